@@ -1,0 +1,31 @@
+package dev.troth.core.block;
+
+import dev.troth.core.store.RowSource;
+import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.PledgeView;
+import dev.troth.ledger.stream.OutgoingMessages;
+import dev.troth.proto.KeySet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the state machine produced from one block. None of it may leave the organization before the block is certified.
+ *
+ * @param timeMillis the block time
+ * @param results one list per command batch, one result per command
+ * @param outgoing ascending by receiver; includes the organization's stream to itself, which this block also delivered
+ * @param answeredPledges this organization's pledges whose offer or withdrawal the home answered in this block
+ * @param nextTimerMillis when the next timer is due, or {@link Long#MAX_VALUE}; not after {@code timeMillis} if the
+ *     work bound left a due timer unfired
+ * @param nextKeySet set if this block ends a key epoch
+ * @param changedState the changes since the previous checkpoint; empty unless this block is a checkpoint
+ */
+public record BlockOutput(
+        long timeMillis,
+        List<List<CommandResult>> results,
+        List<LoggedEvent> events,
+        List<OutgoingMessages> outgoing,
+        List<PledgeView> answeredPledges,
+        long nextTimerMillis,
+        @Nullable KeySet nextKeySet,
+        List<RowSource> changedState) {}

@@ -1,0 +1,7 @@
+package dev.troth.core.block;
+
+import com.google.protobuf.ByteString;
+import dev.troth.proto.Event;
+
+/** An event with its stored bytes and its leaf hash in the block's {@code events_root}. */
+public record LoggedEvent(Event event, ByteString bytes, ByteString leafHash) {}

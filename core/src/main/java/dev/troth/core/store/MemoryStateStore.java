@@ -1,0 +1,50 @@
+package dev.troth.core.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A store on the heap, for replay and tests. */
+public final class MemoryStateStore implements StateStore {
+    private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+
+    @Override
+    public synchronized byte @Nullable [] get(byte[] key) {
+        return values.get(key);
+    }
+
+    @Override
+    public synchronized List<byte @Nullable []> getAll(List<byte[]> keys) {
+        List<byte @Nullable []> result = new ArrayList<>(keys.size());
+        for (byte[] key : keys) {
+            result.add(values.get(key));
+        }
+        return result;
+    }
+
+    @Override
+    public synchronized List<EncodedRow> scan(byte[] start, byte[] end, int limit) {
+        return values.subMap(start, end).entrySet().stream()
+                .limit(limit)
+                .map(entry -> new EncodedRow(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    @Override
+    public synchronized void write(List<EncodedRow> rows) {
+        for (EncodedRow row : rows) {
+            byte[] value = row.value();
+            if (value == null) {
+                values.remove(row.key());
+            } else {
+                values.put(row.key(), value);
+            }
+        }
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,18 @@
+package dev.troth.core.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Thread-safe reads of the rows that checkpoints have stored. Keys are ordered as unsigned bytes. The first byte of a
+ * key names its owner: 0x01 to 0x3F the state machine, 0x40 to 0x4F the block executor, 0x50 and above a projection.
+ */
+public interface StateReader {
+    byte @Nullable [] get(byte[] key);
+
+    /** Returns the values in the order of {@code keys}, with null for an absent key. */
+    List<byte @Nullable []> getAll(List<byte[]> keys);
+
+    /** Returns up to {@code limit} rows with keys in [{@code start}, {@code end}), in ascending order. */
+    List<EncodedRow> scan(byte[] start, byte[] end, int limit);
+}

@@ -1,0 +1,12 @@
+package dev.troth.core.store;
+
+import java.util.List;
+
+/** The stored state of one replica. */
+public interface StateStore extends StateReader, AutoCloseable {
+    /** Writes {@code rows} atomically. After power loss, the store holds some prefix of the completed writes. */
+    void write(List<EncodedRow> rows);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,23 @@
+package dev.troth.core.view;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Resource;
+import dev.troth.proto.Token;
+
+/** The result of one command, as of the moment that it executed. */
+public sealed interface CommandResult {
+    record Refused(ApiError error) implements CommandResult {}
+
+    /** For submitting, withdrawing and responding. The pledge itself may be {@code PENDING} or {@code REFUSED}. */
+    record OfPledge(PledgeView pledge) implements CommandResult {}
+
+    /** For opening and cancelling. The view lists no pledges. */
+    record OfRound(RoundView round) implements CommandResult {}
+
+    record OfResource(Resource resource) implements CommandResult {}
+
+    record OfToken(Token token) implements CommandResult {}
+
+    /** For key set changes, new organizations and operator actions. */
+    record Recorded() implements CommandResult {}
+}

@@ -1,0 +1,31 @@
+package dev.troth.core.view;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Escrow;
+import dev.troth.proto.MessageLocation;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeStatus;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable snapshot of one of this organization's own pledges. Any thread may use it. */
+public interface PledgeView {
+    String getName();
+
+    PledgeStatus getStatus();
+
+    Escrow getEscrow();
+
+    /** Returns whether a withdrawal or a replacement of this pledge waits for the home's answer. */
+    boolean isChangePending();
+
+    /** Returns why the pledge is {@code REFUSED}; for an {@code ACCEPTED} one, why its last withdrawal was refused. */
+    @Nullable
+    ApiError getRefusal();
+
+    /** Returns the location of the home's {@code PledgeAnswer}, if there is one. */
+    @Nullable
+    MessageLocation getAnswerLocation();
+
+    /** Returns every field except the receipt. */
+    Pledge toProto();
+}

@@ -1,0 +1,18 @@
+package dev.troth.core.view;
+
+import dev.troth.proto.MessageLocation;
+import dev.troth.proto.Round;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable snapshot of a round. Any thread may use it. */
+public interface RoundView {
+    /** Returns every field except the receipt. This may run the solver, so call it off the fold thread. */
+    Round toProto();
+
+    /** Returns the location of the home's {@code Outcome}, if this organization has applied it. */
+    @Nullable
+    MessageLocation getOutcomeLocation();
+
+    /** Returns the height of the round actor's last event, or 0 at an organization other than the home. */
+    long getLastEventHeight();
+}

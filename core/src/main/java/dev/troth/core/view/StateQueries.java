@@ -1,0 +1,33 @@
+package dev.troth.core.view;
+
+import dev.troth.proto.ListResourcesResponse;
+import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.RegisterToken;
+import dev.troth.proto.Resource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads of an organization's state. Call them on the fold thread, between blocks. They change nothing. An {@code after}
+ * argument is empty or an earlier result's {@code next_cursor}; a malformed one throws {@code ApiException}.
+ */
+public interface StateQueries {
+    @Nullable
+    Resource getResource(String name);
+
+    ListResourcesResponse listResources(String after, int limit);
+
+    /** Returns the ids of the resources that list {@code subject} as an agent. */
+    List<String> listResourceIdsOfAgent(String subject);
+
+    @Nullable
+    RoundView getRound(String roundId, String after, int limit);
+
+    ListRoundsResponse listRounds(boolean decided, String after, int limit);
+
+    @Nullable
+    PledgeView getPledge(String name);
+
+    /** Returns the tokens that are not revoked. */
+    List<RegisterToken> listTokens();
+}

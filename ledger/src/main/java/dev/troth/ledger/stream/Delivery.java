@@ -1,0 +1,12 @@
+package dev.troth.ledger.stream;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/**
+ * Verified messages that continue the stream from {@code sender} without a gap or a duplicate.
+ *
+ * @param messages serialized {@code StreamMessage}s; the sender certified them, but they may be malformed
+ * @param acknowledgedCount the number of messages that {@code sender} has received on the reverse stream
+ */
+public record Delivery(String sender, long firstSequence, List<ByteString> messages, long acknowledgedCount) {}

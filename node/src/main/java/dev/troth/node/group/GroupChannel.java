@@ -1,0 +1,23 @@
+package dev.troth.node.group;
+
+/** The kinds of traffic between the replicas of one organization. Each {@code code} is part of the wire format. */
+public enum GroupChannel {
+    RAFT(1),
+    RECOVERY(2),
+    CLOCK(3),
+    CERTIFICATION(4),
+    COMMANDS(5),
+    BLOCK_TRANSFER(6),
+    PEER_STATUS(7),
+    READ_INDEX(8);
+
+    private final int code;
+
+    GroupChannel(int code) {
+        this.code = code;
+    }
+
+    public int getCode() {
+        return code;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.troth.node.replication;
+
+import com.google.protobuf.ByteString;
+import dev.troth.proto.KeySet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An organization's agreed sequence of opaque blocks, numbered by height from 1. Any thread may call these methods. */
+public interface ReplicatedLog {
+    /** The leader never has more blocks than this proposed and not yet certified. */
+    int MAX_UNCERTIFIED_BLOCKS = 16;
+
+    /** Restores the log from disk and starts the recovery handshake. */
+    void start(Listener listener);
+
+    /**
+     * Appends {@code block} if this replica still leads in {@code term}. The blocks proposed in one term get
+     * consecutive heights; if one of them is lost, so are all later ones, and the listener learns of a leader change.
+     */
+    void propose(long term, ByteString block);
+
+    /**
+     * Returns the committed block at {@code height}, which is durable on this replica's disk, or null if the log no
+     * longer holds it. In that case it is certified, and another replica's archive or log has it.
+     */
+    @Nullable
+    ByteString readBlock(long height);
+
+    /**
+     * Returns a height that is not below any height committed before this call. Works on any replica. The future always
+     * completes: it fails with an {@code UNAVAILABLE} {@code ApiException} if no leader confirms a height in time.
+     */
+    CompletableFuture<Long> getReadHeight();
+
+    /** Reports that this replica's archive durably holds every block up to {@code height}. */
+    void setArchivedHeight(long height);
+
+    /** Reports the latest certified key set. The leader changes the group's members to match it. */
+    void setKeySet(KeySet keySet);
+
+    /** Ends a recovery wait on an operator's word that this replica's disk has lost nothing. */
+    void declareDiskIntact();
+
+    /** Hands leadership to another member, if this replica leads. */
+    void transferLeadership();
+
+    LogStatus getStatus();
+
+    /** Called serially on the log's own executor, which the listener must not block. */
+    interface Listener {
+        /** Every block up to {@code height} is committed. Heights ascend, and may skip. */
+        void onCommitted(long height);
+
+        /** The leader is {@code leaderId}, or unknown if it is null. This ends any earlier {@link #onLeading}. */
+        void onLeaderChanged(long term, @Nullable String leaderId);
+
+        /** This replica may now propose in {@code term}, and its first block will have {@code committedHeight + 1}. */
+        void onLeading(long term, long committedHeight);
+    }
+}

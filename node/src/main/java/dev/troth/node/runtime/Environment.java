@@ -1,0 +1,33 @@
+package dev.troth.node.runtime;
+
+import dev.troth.core.store.StateStore;
+import dev.troth.ledger.disk.Disk;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything nondeterministic that a replica uses. A process implements it with threads, sockets and files; the
+ * simulation runs many replicas on one thread. Code that runs under both never blocks on another executor, starts no
+ * thread, and reads no other clock or random source.
+ */
+public interface Environment {
+    /** Returns milliseconds since the Unix epoch. This clock can step in either direction. */
+    long getWallMillis();
+
+    long getMonotonicNanos();
+
+    /** Returns a thread-safe generator. In a process it is cryptographically strong. */
+    RandomGenerator getRandom();
+
+    /** Creates an executor. A task that throws halts the replica. */
+    SerialExecutor createExecutor(String name);
+
+    /** Opens the subdirectory {@code name} of the data directory, and creates it if it does not exist. */
+    Disk openDisk(String name);
+
+    StateStore openStateStore();
+
+    Network getNetwork();
+
+    /** Stops the replica at once, as a crash would, and reports {@code cause}. It may return to the caller. */
+    void halt(Throwable cause);
+}

@@ -1,0 +1,22 @@
+package dev.troth.node.runtime;
+
+import dev.troth.proto.Federation;
+import java.util.function.Function;
+
+/** Mutually authenticated connections between replicas, within and across organizations. */
+public interface Network {
+    /** The largest frame. A peer that sends a larger one is disconnected. */
+    int MAX_FRAME_BYTES = 128 << 20;
+
+    /** Sets the organizations whose certificate authorities are trusted for new connections. */
+    void setFederation(Federation federation);
+
+    /** Starts to accept connections. {@code acceptor} is called on an I/O thread once the peer is authenticated. */
+    void listen(Function<Connection, Connection.Listener> acceptor);
+
+    /**
+     * Connects to {@code address}, which must authenticate as the given replica. A failure or a connect timeout is
+     * reported through {@link Connection.Listener#onClosed}, never thrown.
+     */
+    Connection connect(String organizationId, String replicaId, String address, Connection.Listener listener);
+}

@@ -1,0 +1,21 @@
+package dev.troth.protocol;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
+
+/** Builds errors whose {@code retryable} flag follows from their code. */
+public final class ApiErrors {
+    private ApiErrors() {}
+
+    public static ApiError create(ErrorCode code, String message) {
+        return ApiError.newBuilder()
+                .setCode(code)
+                .setMessage(message)
+                .setRetryable(code == ErrorCode.ERROR_CODE_OVERLOADED || code == ErrorCode.ERROR_CODE_UNAVAILABLE)
+                .build();
+    }
+
+    public static ApiException createException(ErrorCode code, String message) {
+        return new ApiException(create(code, message));
+    }
+}
