@@ -1,0 +1,26 @@
+package dev.troth.protocol.json;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.MessageOrBuilder;
+import dev.troth.proto.JsonForm;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a message's JSON object.
+ *
+ * @param inlinedBy the INLINE field whose message holds {@code descriptor}, or null if the message itself holds it
+ */
+public record JsonField(
+        String name,
+        FieldDescriptor descriptor,
+        JsonForm form,
+        @Nullable FieldDescriptor inlinedBy) {
+    MessageOrBuilder getOwner(MessageOrBuilder message) {
+        return inlinedBy == null ? message : (MessageOrBuilder) message.getField(inlinedBy);
+    }
+
+    Message.Builder getOwnerBuilder(Message.Builder builder) {
+        return inlinedBy == null ? builder : builder.getFieldBuilder(inlinedBy);
+    }
+}
