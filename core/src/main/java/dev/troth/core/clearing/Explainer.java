@@ -1,0 +1,72 @@
+package dev.troth.core.clearing;
+
+import dev.troth.proto.Condition;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Says why a pledge cannot join a solved set. The text is logged, so it is part of the rules. Not thread-safe. */
+public final class Explainer {
+    private final ConditionGraph graph;
+    private final FixedPoint members;
+
+    Explainer(ConditionGraph graph, BitSet members) {
+        this.graph = graph;
+        this.members = new FixedPoint(graph, members, graph::getPledgedKw);
+    }
+
+    /**
+     * Names the first false leaf that makes the pledge's condition false when the pledge is added to the set. Returns an
+     * empty string if the condition would be true, which cannot happen for a candidate that the solver removed.
+     */
+    public String explainUnmet(int index) {
+        if (!graph.getPledge(index).terms().hasCondition()) {
+            return "";
+        }
+        members.setSavepoint();
+        members.addKw(index, graph.getPledgedKw(index) - members.getCalledKw(index));
+        Condition leaf = findFalseLeaf(graph.getCondition(index));
+        String reason = leaf == null ? "" : describeLeaf(leaf);
+        members.rollBack();
+        return reason;
+    }
+
+    /** Returns null if {@code condition} is true. */
+    private @Nullable Condition findFalseLeaf(Condition condition) {
+        long threshold = ConditionGraph.getThreshold(condition);
+        List<Condition> children = ConditionGraph.getChildren(condition);
+        if (children.isEmpty()) {
+            return getValue(condition) >= threshold ? null : condition;
+        }
+        Condition firstFalseLeaf = null;
+        int trueCount = 0;
+        for (Condition child : children) {
+            Condition falseLeaf = findFalseLeaf(child);
+            if (falseLeaf == null) {
+                trueCount++;
+            } else if (firstFalseLeaf == null) {
+                firstFalseLeaf = falseLeaf;
+            }
+        }
+        return trueCount >= threshold ? null : firstFalseLeaf;
+    }
+
+    private long getValue(Condition leaf) {
+        return members.getCounterValue(graph.resolveCounter(leaf));
+    }
+
+    private String describeLeaf(Condition leaf) {
+        String comparison = ": " + getValue(leaf) + " of " + ConditionGraph.getThreshold(leaf);
+        return switch (leaf.getKindCase()) {
+            case TOTAL_AT_LEAST_KW -> "total_at_least_kw" + comparison + " kW";
+            case ZONE_TOTAL_AT_LEAST ->
+                "zone_total_at_least" + comparison + " kW in "
+                        + leaf.getZoneTotalAtLeast().getZone();
+            case PARTICIPANTS_AT_LEAST -> "participants_at_least" + comparison + " resources";
+            case REQUIRES_PLEDGE -> "requires_pledge: " + leaf.getRequiresPledge() + " does not hold";
+            case REQUIRES_RESOURCE -> "requires_resource: no pledge on " + leaf.getRequiresResource() + " holds";
+            case ALL_OF, ANY_OF, AT_LEAST, KIND_NOT_SET ->
+                throw new IllegalArgumentException(leaf.getKindCase() + " is not a leaf");
+        };
+    }
+}

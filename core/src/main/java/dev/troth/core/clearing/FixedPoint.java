@@ -1,0 +1,178 @@
+package dev.troth.core.clearing;
+
+import static dev.troth.core.clearing.ConditionGraph.NO_COUNTER;
+import static dev.troth.core.clearing.ConditionGraph.PARTICIPANTS;
+import static dev.troth.core.clearing.ConditionGraph.TOTAL;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/**
+ * A set of pledges with their called amounts, which only shrinks. After {@link #propagate}, it is the greatest subset in
+ * which every member's condition is true. Each leaf, gate and pledge changes at most once, so the work is linear.
+ */
+final class FixedPoint {
+    private final ConditionGraph graph;
+    /** By pledge; 0 for a pledge that is not a member. */
+    private final UndoableArray calledKw;
+
+    private final UndoableArray counterValues;
+    /** By counter. */
+    private final UndoableArray falseLeafCounts;
+    /** By gate. */
+    private final UndoableArray falseChildCounts;
+
+    private final List<UndoableArray> arrays;
+    /** The counters that may have fallen below the threshold of a leaf that is still true. */
+    private final ArrayDeque<Integer> worklist = new ArrayDeque<>();
+
+    private long stepCount;
+
+    /** Starts from all {@code candidates}, at the kW that {@code amounts} gives, and evaluates no condition yet. */
+    FixedPoint(ConditionGraph graph, BitSet candidates, IntToLongFunction amounts) {
+        this.graph = graph;
+        calledKw = new UndoableArray(graph.getPledgeCount());
+        counterValues = new UndoableArray(graph.getCounterCount());
+        falseLeafCounts = new UndoableArray(graph.getCounterCount());
+        falseChildCounts = new UndoableArray(graph.getGateCount());
+        arrays = List.of(calledKw, counterValues, falseLeafCounts, falseChildCounts);
+        candidates.stream().forEach(index -> addKw(index, amounts.applyAsLong(index)));
+        for (int counter = 0; counter < graph.getCounterCount(); counter++) {
+            enqueueIfViolated(counter);
+        }
+    }
+
+    /** Removes pledges with false conditions until none is left. */
+    void propagate() {
+        propagateWhileTotalAtLeast(0);
+    }
+
+    /** As {@link #propagate}, but returns false as soon as the total is below {@code minimumKw}; then roll back. */
+    boolean propagateWhileTotalAtLeast(long minimumKw) {
+        while (getTotalKw() >= minimumKw) {
+            Integer counter = worklist.peekFirst();
+            if (counter == null) {
+                return true;
+            }
+            if (hasTrueLeafAbove(counter, counterValues.get(counter))) {
+                falsifyNextLeaf(counter);
+            } else {
+                worklist.removeFirst();
+            }
+        }
+        return false;
+    }
+
+    /** Lowers a member's called amount by {@code kw}. A reduction to 0 removes it. */
+    void reduceKw(int index, long kw) {
+        if (calledKw.get(index) > 0) {
+            stepCount++;
+            addKw(index, -kw);
+        }
+    }
+
+    /** Treats every total and zone total above {@code kw} as unreachable. */
+    void falsifyThresholdsAbove(long kw) {
+        for (int counter : graph.getPowerCounters()) {
+            while (hasTrueLeafAbove(counter, kw)) {
+                falsifyNextLeaf(counter);
+            }
+        }
+    }
+
+    /** Makes the current state, which must be fully propagated, the one that {@link #rollBack} restores. */
+    void setSavepoint() {
+        arrays.forEach(UndoableArray::setSavepoint);
+    }
+
+    void rollBack() {
+        arrays.forEach(UndoableArray::rollBack);
+        worklist.clear();
+    }
+
+    /** Adds {@code deltaKw} to a pledge's called amount and to every counter that the pledge feeds. */
+    void addKw(int index, long deltaKw) {
+        int wasMember = Long.signum(calledKw.get(index));
+        int membershipDelta = Long.signum(calledKw.add(index, deltaKw)) - wasMember;
+        if (graph.addsToTotal(index)) {
+            addToCounter(TOTAL, deltaKw);
+            addToCounter(graph.getZoneCounter(index), deltaKw);
+        }
+        addToCounter(graph.getPledgeCounter(index), membershipDelta);
+        int resourceCounter = graph.getResourceCounter(index);
+        if (resourceCounter != NO_COUNTER) {
+            int wasParticipant = Long.signum(counterValues.get(resourceCounter));
+            addToCounter(resourceCounter, membershipDelta);
+            addToCounter(PARTICIPANTS, Long.signum(counterValues.get(resourceCounter)) - wasParticipant);
+        }
+    }
+
+    long getCalledKw(int index) {
+        return calledKw.get(index);
+    }
+
+    long getCounterValue(int counter) {
+        return counterValues.get(counter);
+    }
+
+    long getTotalKw() {
+        return counterValues.get(TOTAL);
+    }
+
+    /** Returns the number of changes to leaves, gates and pledges so far, including those that were rolled back. */
+    long getStepCount() {
+        return stepCount;
+    }
+
+    BitSet getMembers() {
+        var members = new BitSet(graph.getPledgeCount());
+        for (int index = 0; index < graph.getPledgeCount(); index++) {
+            if (calledKw.get(index) > 0) {
+                members.set(index);
+            }
+        }
+        return members;
+    }
+
+    private void addToCounter(int counter, long delta) {
+        if (counter != NO_COUNTER && delta != 0) {
+            counterValues.add(counter, delta);
+            if (delta < 0) {
+                enqueueIfViolated(counter);
+            }
+        }
+    }
+
+    private void enqueueIfViolated(int counter) {
+        if (hasTrueLeafAbove(counter, counterValues.get(counter))) {
+            worklist.addLast(counter);
+        }
+    }
+
+    private int getNextLeaf(int counter) {
+        return graph.getFirstLeaf(counter) + (int) falseLeafCounts.get(counter);
+    }
+
+    private boolean hasTrueLeafAbove(int counter, long value) {
+        int leafIndex = getNextLeaf(counter);
+        return leafIndex < graph.getFirstLeaf(counter + 1)
+                && graph.getLeaf(leafIndex).threshold() > value;
+    }
+
+    private void falsifyNextLeaf(int counter) {
+        int parent = graph.getLeaf(getNextLeaf(counter)).parent();
+        falseLeafCounts.add(counter, 1);
+        stepCount++;
+        while (parent >= 0) {
+            stepCount++;
+            ConditionGraph.Gate gate = graph.getGate(parent);
+            if (falseChildCounts.add(parent, 1) != gate.tolerance() + 1L) {
+                return;
+            }
+            parent = gate.parent();
+        }
+        reduceKw(~parent, calledKw.get(~parent));
+    }
+}

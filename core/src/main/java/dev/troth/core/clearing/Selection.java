@@ -1,0 +1,45 @@
+package dev.troth.core.clearing;
+
+import java.util.BitSet;
+import java.util.function.IntToLongFunction;
+
+/** The pledges that a round calls, with their amounts. Every member's condition is true at these amounts. Immutable. */
+public final class Selection {
+    private final ConditionGraph graph;
+    private final BitSet members;
+    private final IntToLongFunction calledKw;
+    private final long totalKw;
+
+    Selection(ConditionGraph graph, BitSet members, IntToLongFunction calledKw, long totalKw) {
+        this.graph = graph;
+        this.members = members;
+        this.calledKw = calledKw;
+        this.totalKw = totalKw;
+    }
+
+    public BitSet getMembers() {
+        return (BitSet) members.clone();
+    }
+
+    /** Returns 0 for a pledge that is not a member. */
+    public long getCalledKw(int index) {
+        return members.get(index) ? calledKw.applyAsLong(index) : 0;
+    }
+
+    /** Returns the called kW of the members whose product is the round's. */
+    public long getTotalKw() {
+        return totalKw;
+    }
+
+    /** Returns the largest set of members among {@code candidates} whose conditions are true at the called amounts. */
+    public BitSet solve(BitSet candidates) {
+        BitSet result = getMembers();
+        result.and(candidates);
+        if (!graph.hasConditions() || result.equals(members)) {
+            return result;
+        }
+        var fixedPoint = new FixedPoint(graph, result, calledKw);
+        fixedPoint.propagate();
+        return fixedPoint.getMembers();
+    }
+}

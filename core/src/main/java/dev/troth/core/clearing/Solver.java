@@ -1,0 +1,62 @@
+package dev.troth.core.clearing;
+
+import dev.troth.core.validation.Defaults;
+import dev.troth.proto.RoundTerms;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Evaluates the conditions of one round. Immutable and thread-safe. Sets of pledges are bit sets of indexes into the list
+ * given to {@link #compile}, and no method changes or retains its arguments.
+ */
+public final class Solver {
+    private final RoundTerms terms;
+    private final ConditionGraph graph;
+
+    private Solver(RoundTerms terms, List<Candidate> pledges) {
+        this.terms = terms;
+        this.graph = new ConditionGraph(terms.getProduct(), pledges);
+    }
+
+    /** Compiles {@code pledges}: every accepted pledge in order of acceptance, including withdrawn and replaced ones. */
+    public static Solver compile(RoundTerms terms, List<Candidate> pledges) {
+        return new Solver(Defaults.apply(terms), pledges);
+    }
+
+    /** Returns the largest subset of {@code candidates} that satisfies all its members' conditions, whatever the target. */
+    public BitSet solve(BitSet candidates) {
+        if (!graph.hasConditions()) {
+            return (BitSet) candidates.clone();
+        }
+        var fixedPoint = new FixedPoint(graph, candidates, graph::getPledgedKw);
+        fixedPoint.propagate();
+        return fixedPoint.getMembers();
+    }
+
+    /** Returns the pledged kW of the {@code members} whose product is the round's. */
+    public long getTotalKw(BitSet members) {
+        return members.stream()
+                .filter(graph::addsToTotal)
+                .mapToLong(graph::getPledgedKw)
+                .sum();
+    }
+
+    /** Takes linear time, so create one explainer for all the pledges that are missing from {@code members}. */
+    public Explainer createExplainer(BitSet members) {
+        return new Explainer(graph, members);
+    }
+
+    /**
+     * Chooses the pledges that take effect. Without a cap, that is all of {@code finalSet} at full kW.
+     *
+     * @param finalSet a result of {@link #solve}
+     * @param confirmed the pledges that may carry the target; if they meet it before the selection, they do after it
+     */
+    public Selection select(BitSet finalSet, BitSet confirmed) {
+        long totalKw = getTotalKw(finalSet);
+        if (terms.getCapKw() == 0 || totalKw <= terms.getCapKw()) {
+            return new Selection(graph, (BitSet) finalSet.clone(), graph::getPledgedKw, totalKw);
+        }
+        return MeritOrder.select(graph, terms, finalSet, confirmed);
+    }
+}

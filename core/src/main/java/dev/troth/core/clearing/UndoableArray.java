@@ -1,0 +1,46 @@
+package dev.troth.core.clearing;
+
+import java.util.Arrays;
+
+/** An array of longs whose writes since the last savepoint can be rolled back in time proportional to their number. */
+final class UndoableArray {
+    private final long[] values;
+    private int[] undoIndexes = new int[16];
+    private long[] undoValues = new long[16];
+    private int undoCount;
+    private boolean hasSavepoint;
+
+    UndoableArray(int length) {
+        values = new long[length];
+    }
+
+    long get(int index) {
+        return values[index];
+    }
+
+    /** Adds {@code delta} to an element and returns its new value. */
+    long add(int index, long delta) {
+        if (hasSavepoint) {
+            if (undoCount == undoIndexes.length) {
+                undoIndexes = Arrays.copyOf(undoIndexes, 2 * undoCount);
+                undoValues = Arrays.copyOf(undoValues, 2 * undoCount);
+            }
+            undoIndexes[undoCount] = index;
+            undoValues[undoCount++] = values[index];
+        }
+        values[index] += delta;
+        return values[index];
+    }
+
+    void setSavepoint() {
+        hasSavepoint = true;
+        undoCount = 0;
+    }
+
+    void rollBack() {
+        while (undoCount > 0) {
+            undoCount--;
+            values[undoIndexes[undoCount]] = undoValues[undoCount];
+        }
+    }
+}

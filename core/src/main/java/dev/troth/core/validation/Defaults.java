@@ -1,0 +1,65 @@
+package dev.troth.core.validation;
+
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.Escrow;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RoundTerms;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+
+/** Puts terms in canonical form, so that two requests with the same meaning compare equal. Each method is idempotent. */
+public final class Defaults {
+    public static final String PRODUCT = "shed";
+    public static final long GRACE_MILLIS = 3_000;
+
+    private Defaults() {}
+
+    /** Fills in the product, the grace period and firm confirmation, and sorts the audience. An empty one stays empty. */
+    public static RoundTerms apply(RoundTerms terms) {
+        return terms.toBuilder()
+                .setProduct(terms.getProduct().isEmpty() ? PRODUCT : terms.getProduct())
+                .setGraceMillis(terms.getGraceMillis() == 0 ? GRACE_MILLIS : terms.getGraceMillis())
+                .setConfirmFirmPledges(!terms.hasConfirmFirmPledges() || terms.getConfirmFirmPledges())
+                .clearAudience()
+                .addAllAudience(new TreeSet<>(terms.getAudienceList()))
+                .build();
+    }
+
+    /** Fills in the product, sorts the agents, and sorts the schedule and the energy budgets by time. */
+    public static ResourceTerms apply(ResourceTerms terms) {
+        List<CapacityStep> schedule = terms.getScheduleList().stream()
+                .sorted(Comparator.comparingLong(step -> step.getWindow().getStartMillis()))
+                .toList();
+        List<EnergyBudget> energyBudgets = terms.getEnergyBudgetsList().stream()
+                .sorted(Comparator.comparingLong(budget -> budget.getPeriod().getStartMillis()))
+                .toList();
+        return terms.toBuilder()
+                .setProduct(terms.getProduct().isEmpty() ? PRODUCT : terms.getProduct())
+                .clearAgents()
+                .addAllAgents(new TreeSet<>(terms.getAgentsList()))
+                .clearSchedule()
+                .addAllSchedule(schedule)
+                .clearEnergyBudgets()
+                .addAllEnergyBudgets(energyBudgets)
+                .build();
+    }
+
+    /**
+     * Fills in the escrow class. An indivisible pledge has a {@code min_kw} of 0, which costs no bytes. Returns its
+     * argument if that is already canonical.
+     */
+    public static PledgeTerms apply(PledgeTerms terms) {
+        boolean hasEscrow = terms.getEscrow() != Escrow.ESCROW_UNSPECIFIED;
+        boolean hasRedundantMinimum = terms.getMinKw() == terms.getKw();
+        if (hasEscrow && !hasRedundantMinimum) {
+            return terms;
+        }
+        return terms.toBuilder()
+                .setEscrowValue(hasEscrow ? terms.getEscrowValue() : Escrow.ESCROW_FIRM_VALUE)
+                .setMinKw(hasRedundantMinimum ? 0 : terms.getMinKw())
+                .build();
+    }
+}

@@ -1,0 +1,49 @@
+package dev.troth.core.validation;
+
+/**
+ * The limits on input. They keep 64-bit arithmetic exact:
+ *
+ * <ul>
+ *   <li>a round's total is at most {@link #MAX_PLEDGES_PER_ROUND} x {@link #MAX_PLEDGE_KW} = 6.0e14 kW;
+ *   <li>one pledge's energy is at most {@link #MAX_PLEDGE_KW} x {@link #MAX_WINDOW_MILLIS} = 7.9e18 kW ms;
+ *   <li>an energy budget, one pledge's energy in a budget period, and the energy of everything that fits a budgeted
+ *       resource's power in that period are each at most 2.7e18 kW ms, so the sum of all three fits as well.
+ * </ul>
+ */
+public final class Limits {
+    private static final long DAY_MILLIS = 86_400_000;
+
+    /** Also the largest capacity of a resource that has an energy budget. */
+    public static final long MAX_PLEDGE_KW = 1_000_000_000L;
+
+    public static final long MAX_CAPACITY_KW = 1_000_000_000_000L;
+    /** For a target, a cap, or a total in a condition. */
+    public static final long MAX_TOTAL_KW = 1_000_000_000_000_000L;
+
+    public static final long MAX_ENERGY_KWH = 700_000_000_000L;
+    /** In either sign. */
+    public static final long MAX_PRICE_PER_MWH = 1_000_000_000_000L;
+
+    /** 9999-12-31T23:59:59.999Z, the last instant that RFC 3339 can express. */
+    public static final long MAX_TIME_MILLIS = 253_402_300_799_999L;
+
+    public static final long MAX_WINDOW_MILLIS = 92 * DAY_MILLIS;
+    public static final long MAX_ENERGY_PERIOD_MILLIS = 31 * DAY_MILLIS;
+    public static final long MAX_GRACE_MILLIS = 3_600_000;
+
+    /** Counts every accepted pledge, including withdrawn and replaced ones. */
+    public static final int MAX_PLEDGES_PER_ROUND = 600_000;
+
+    public static final int MAX_CONDITION_DEPTH = 16;
+    public static final int MAX_CONDITION_NODES = 1_024;
+    public static final int MAX_AUDIENCE_SIZE = 1_000;
+    public static final int MAX_AGENTS_PER_RESOURCE = 1_000;
+    public static final int MAX_SCHEDULE_STEPS = 10_000;
+    public static final int MAX_ENERGY_BUDGETS = 1_000;
+    /** In UTF-16 code units, for a reason, an address or a URL. */
+    public static final int MAX_TEXT_LENGTH = 1_024;
+
+    public static final int MAX_CERTIFICATE_LENGTH = 16_384;
+
+    private Limits() {}
+}

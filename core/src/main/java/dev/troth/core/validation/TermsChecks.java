@@ -1,0 +1,128 @@
+package dev.troth.core.validation;
+
+import static dev.troth.core.validation.FieldChecks.checkNames;
+import static dev.troth.core.validation.FieldChecks.checkNoUnknownField;
+import static dev.troth.core.validation.FieldChecks.checkOptionalName;
+import static dev.troth.core.validation.FieldChecks.checkOwnId;
+import static dev.troth.core.validation.FieldChecks.checkRange;
+import static dev.troth.core.validation.FieldChecks.checkSize;
+import static dev.troth.core.validation.FieldChecks.checkTime;
+import static dev.troth.core.validation.FieldChecks.checkWindow;
+
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.Escrow;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.Window;
+import dev.troth.protocol.Identifiers;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Checks the terms of resources, rounds and pledges. */
+final class TermsChecks {
+    private TermsChecks() {}
+
+    static void checkResource(ResourceTerms terms) throws InvalidFieldException {
+        checkNoUnknownField("terms", terms);
+        long maxCapacityKw = terms.getEnergyBudgetsCount() == 0 ? Limits.MAX_CAPACITY_KW : Limits.MAX_PLEDGE_KW;
+        // A resource may be available during its scheduled steps only.
+        checkRange("capacity_kw", terms.getCapacityKw(), terms.getScheduleCount() == 0 ? 1 : 0, maxCapacityKw);
+        checkOptionalName("product", terms.getProduct());
+        checkOptionalName("zone", terms.getZone());
+        checkNames("agents", terms.getAgentsList(), Limits.MAX_AGENTS_PER_RESOURCE);
+
+        checkSize("schedule", terms.getScheduleCount(), Limits.MAX_SCHEDULE_STEPS, "steps");
+        for (int index = 0; index < terms.getScheduleCount(); index++) {
+            CapacityStep step = terms.getSchedule(index);
+            String field = "schedule[" + index + "]";
+            checkNoUnknownField(field, step);
+            checkWindow(field + ".window", step.getWindow(), Limits.MAX_TIME_MILLIS);
+            checkRange(field + ".capacity_kw", step.getCapacityKw(), 0, maxCapacityKw);
+        }
+        checkDisjoint("schedule", terms.getScheduleList().stream().map(CapacityStep::getWindow));
+
+        checkSize("energy_budgets", terms.getEnergyBudgetsCount(), Limits.MAX_ENERGY_BUDGETS, "periods");
+        for (int index = 0; index < terms.getEnergyBudgetsCount(); index++) {
+            EnergyBudget budget = terms.getEnergyBudgets(index);
+            String field = "energy_budgets[" + index + "]";
+            checkNoUnknownField(field, budget);
+            checkWindow(field + ".period", budget.getPeriod(), Limits.MAX_ENERGY_PERIOD_MILLIS);
+            checkRange(field + ".energy_kwh", budget.getEnergyKwh(), 0, Limits.MAX_ENERGY_KWH);
+        }
+        checkDisjoint("energy_budgets", terms.getEnergyBudgetsList().stream().map(EnergyBudget::getPeriod));
+    }
+
+    static void checkRound(RoundTerms terms) throws InvalidFieldException {
+        checkNoUnknownField("terms", terms);
+        checkRange("target_kw", terms.getTargetKw(), 1, Limits.MAX_TOTAL_KW);
+        checkTime("deadline", terms.getDeadlineMillis());
+        checkWindow("window", terms.getWindow(), Limits.MAX_WINDOW_MILLIS);
+        checkAfterDeadline("window.end", terms.getWindow().getEndMillis(), terms);
+        checkOptionalName("product", terms.getProduct());
+        checkNames("audience", terms.getAudienceList(), Limits.MAX_AUDIENCE_SIZE);
+        if (terms.getGraceMillis() < 0 || terms.getGraceMillis() > Limits.MAX_GRACE_MILLIS) {
+            throw new InvalidFieldException(
+                    "grace",
+                    "must be positive and at most " + Duration.ofMillis(Limits.MAX_GRACE_MILLIS) + ", but is "
+                            + Duration.ofMillis(terms.getGraceMillis()));
+        }
+        if (terms.getDecideByMillis() != 0) {
+            checkTime("decide_by", terms.getDecideByMillis());
+            checkAfterDeadline("decide_by", terms.getDecideByMillis(), terms);
+        }
+        if (terms.getCapKw() != 0) {
+            checkRange("cap_kw", terms.getCapKw(), terms.getTargetKw(), Limits.MAX_TOTAL_KW);
+        }
+    }
+
+    /** Checks the pledge {@code name}, made by {@code organizationId}. */
+    static void checkPledge(String name, PledgeTerms terms, String organizationId) throws InvalidFieldException {
+        FieldChecks.checkName("name", name);
+        checkNoUnknownField("terms", terms);
+        checkOwnId("resource", terms.getResource(), organizationId);
+        checkRange("kw", terms.getKw(), 1, Limits.MAX_PLEDGE_KW);
+        if (terms.getMinKw() != 0) {
+            checkRange("min_kw", terms.getMinKw(), 1, terms.getKw());
+        }
+        checkRange("price_per_mwh", terms.getPricePerMwh(), -Limits.MAX_PRICE_PER_MWH, Limits.MAX_PRICE_PER_MWH);
+        if (terms.getEscrow() == Escrow.UNRECOGNIZED) {
+            throw new InvalidFieldException("escrow", "must be FIRM or SHARED, but is " + terms.getEscrowValue());
+        }
+        if (!terms.getReplaces().isEmpty()) {
+            checkOwnId("replaces", terms.getReplaces(), organizationId);
+            if (Identifiers.getName(terms.getReplaces()).equals(name)) {
+                throw new InvalidFieldException(
+                        "replaces", "is this pledge's own id, " + terms.getReplaces() + "; use a new name");
+            }
+        }
+        if (terms.hasCondition()) {
+            ConditionChecks.checkCondition(terms.getCondition());
+        }
+    }
+
+    private static void checkAfterDeadline(String field, long millis, RoundTerms terms) throws InvalidFieldException {
+        if (millis <= terms.getDeadlineMillis()) {
+            throw new InvalidFieldException(
+                    field,
+                    "must be after deadline, " + Instant.ofEpochMilli(terms.getDeadlineMillis()) + ", but is "
+                            + Instant.ofEpochMilli(millis));
+        }
+    }
+
+    private static void checkDisjoint(String field, Stream<Window> windows) throws InvalidFieldException {
+        List<Window> sorted =
+                windows.sorted(Comparator.comparingLong(Window::getStartMillis)).toList();
+        for (int index = 1; index < sorted.size(); index++) {
+            long startMillis = sorted.get(index).getStartMillis();
+            if (startMillis < sorted.get(index - 1).getEndMillis()) {
+                throw new InvalidFieldException(
+                        field, "has two entries that overlap at " + Instant.ofEpochMilli(startMillis));
+            }
+        }
+    }
+}
