@@ -1,0 +1,59 @@
+package dev.troth.core.block;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.stream.Inbox;
+import dev.troth.ledger.stream.SliceVerdict;
+import dev.troth.proto.Block;
+import dev.troth.proto.Command;
+import dev.troth.proto.CommandBatch;
+import dev.troth.proto.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses each block and passes its slices through the inbox. Called serially, in height order. */
+final class BlockVerifier {
+    private final int rulesVersion;
+    private long lastHeight;
+
+    /** Null before genesis. */
+    private @Nullable Inbox inbox;
+
+    BlockVerifier(int rulesVersion, @Nullable ChainState loaded) {
+        this.rulesVersion = rulesVersion;
+        if (loaded != null) {
+            lastHeight = loaded.getHeight();
+            inbox = new Inbox(loaded.getInboxState());
+        }
+    }
+
+    VerifiedBlock verify(long height, ByteString blockBytes) {
+        if (height != lastHeight + 1) {
+            throw new InvariantViolation("the block at height=" + height + " follows height=" + lastHeight);
+        }
+        Block block = Protobufs.parseTrusted(Block.parser(), blockBytes, "block");
+        if (block.getRulesVersion() != rulesVersion) {
+            throw new InvariantViolation("the block at height=" + height + " has rules_version="
+                    + block.getRulesVersion() + ", and this release executes only rules_version=" + rulesVersion);
+        }
+        if (inbox == null) {
+            inbox = new Inbox(ChainState.fromGenesis(block.getGenesis()).getInboxState());
+        }
+        List<SliceVerdict> verdicts = new ArrayList<>(block.getSlicesCount());
+        for (Slice slice : block.getSlicesList()) {
+            verdicts.add(inbox.accept(slice));
+        }
+        for (CommandBatch batch : block.getCommandBatchesList()) {
+            for (Command command : batch.getCommandsList()) {
+                if (command.hasAddOrganization()) {
+                    inbox.addOrganization(command.getAddOrganization());
+                }
+            }
+        }
+        lastHeight = height;
+        return new VerifiedBlock(height, blockBytes, Hashes.hashInputs(blockBytes), block, verdicts, inbox.getState());
+    }
+}

@@ -1,0 +1,48 @@
+package dev.troth.ledger.archive;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.hash.EventHasher;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.hash.LeafHasher;
+import dev.troth.ledger.hash.MerkleTree;
+import dev.troth.ledger.stream.StreamHeads;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Block;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.MessageBatch;
+import dev.troth.proto.OutgoingBatch;
+
+/** Checks an archived block against its header without executing it. */
+public final class ArchivedBlocks {
+    private ArchivedBlocks() {}
+
+    /**
+     * Checks that {@code header} covers the block's inputs, events and outgoing messages. No header covers {@code urgent}
+     * or {@code rejected_slice_indexes}; a replay checks those.
+     *
+     * @param header the result of verifying the block's certificate
+     */
+    public static void verifyContent(ArchivedBlock archived, BlockHeader header) throws VerificationException {
+        checkHash(Hashes.hashInputs(archived.getBlock()), header.getInputsHash(), "inputs_hash", header);
+        Block block = Protobufs.parse(Block.parser(), archived.getBlock(), "the block");
+        MerkleTree events = new EventHasher(block.getSaltSeed()).buildTree(archived.getEventsList());
+        checkHash(events.getRoot(), header.getEventsRoot(), "events_root", header);
+        for (OutgoingBatch outgoing : archived.getOutgoingList()) {
+            MessageBatch batch = outgoing.getBatch();
+            MerkleTree messages = new LeafHasher(batch.getSaltSeed()).buildTree(batch.getMessagesList());
+            checkHash(messages.getRoot(), outgoing.getMessagesRoot(), "messages_root", header);
+        }
+        checkHash(
+                new StreamHeads(archived.getOutgoingList()).getRoot(), header.getStreamsRoot(), "streams_root", header);
+    }
+
+    private static void checkHash(ByteString computed, ByteString expected, String field, BlockHeader header)
+            throws VerificationException {
+        if (!computed.equals(expected)) {
+            throw new VerificationException(
+                    "the block at height " + header.getHeight() + " does not match its " + field);
+        }
+    }
+}

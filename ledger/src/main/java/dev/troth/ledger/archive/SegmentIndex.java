@@ -1,0 +1,55 @@
+package dev.troth.ledger.archive;
+
+import dev.troth.ledger.disk.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The position of each block in a segment's log file. A position is only a hint, which the record's header confirms, so
+ * the index file needs neither a checksum nor a sync. Thread-safe.
+ */
+final class SegmentIndex {
+    private final Segment segment;
+
+    /** Grows on demand. */
+    private long[] positions = new long[0];
+
+    /** Of several records for one height the last one counts, because a repair appends. */
+    SegmentIndex(Segment segment, List<RecordHeader> headers) {
+        this.segment = segment;
+        headers.forEach(this::add);
+    }
+
+    static long readPosition(DiskFile indexFile, Segment segment, long height) {
+        ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES);
+        indexFile.read((long) segment.getSlot(height) * Long.BYTES, bytes);
+        return bytes.getLong(0);
+    }
+
+    Segment getSegment() {
+        return segment;
+    }
+
+    synchronized void add(RecordHeader header) {
+        if (segment.containsHeight(header.height())) {
+            int slot = segment.getSlot(header.height());
+            if (slot >= positions.length) {
+                positions = Arrays.copyOf(positions, Math.min(2 * (slot + 1), segment.blockCount()));
+            }
+            positions[slot] = header.position();
+        }
+    }
+
+    /** Returns 0 for a block that has no record. The header at that position then names another height. */
+    synchronized long getPosition(long height) {
+        int slot = segment.getSlot(height);
+        return slot < positions.length ? positions[slot] : 0;
+    }
+
+    synchronized void write(DiskFile indexFile) {
+        ByteBuffer bytes = ByteBuffer.allocate(positions.length * Long.BYTES);
+        bytes.asLongBuffer().put(positions);
+        indexFile.write(0, bytes);
+    }
+}

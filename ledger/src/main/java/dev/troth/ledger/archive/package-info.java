@@ -1,0 +1,2 @@
+/** The append-only store of an organization's certified blocks. */
+package dev.troth.ledger.archive;

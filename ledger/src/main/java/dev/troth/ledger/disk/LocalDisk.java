@@ -1,0 +1,152 @@
+package dev.troth.ledger.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A directory of the local file system. */
+public final class LocalDisk implements Disk {
+    private final Path directory;
+    private final Set<StandardOpenOption> openOptions;
+
+    /** Creates {@code directory} durably if it does not exist. */
+    public LocalDisk(Path directory) {
+        this(directory, Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        createDirectory(directory.toAbsolutePath());
+    }
+
+    private LocalDisk(Path directory, Set<StandardOpenOption> openOptions) {
+        this.directory = directory;
+        this.openOptions = openOptions;
+    }
+
+    /** Returns a disk that needs no write permission. It creates no file, and the files that it opens refuse writes. */
+    public static LocalDisk openReadOnly(Path directory) {
+        return new LocalDisk(directory, Set.of(StandardOpenOption.READ));
+    }
+
+    @Override
+    public DiskFile open(String name) {
+        Path path = directory.resolve(name);
+        return new LocalFile(path, call(path, () -> FileChannel.open(path, openOptions)));
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return call(directory, () -> {
+            try (Stream<Path> paths = Files.list(directory)) {
+                return paths.map(path -> path.getFileName().toString()).sorted().toList();
+            }
+        });
+    }
+
+    @Override
+    public void rename(String source, String target) {
+        Path path = directory.resolve(source);
+        run(path, () -> Files.move(path, directory.resolve(target), StandardCopyOption.ATOMIC_MOVE));
+    }
+
+    @Override
+    public void delete(String name) {
+        Path path = directory.resolve(name);
+        run(path, () -> Files.deleteIfExists(path));
+    }
+
+    @Override
+    public void syncDirectory() {
+        syncDirectory(directory);
+    }
+
+    private static void syncDirectory(Path path) {
+        run(path, () -> {
+            try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+                channel.force(true);
+            }
+        });
+    }
+
+    private static void createDirectory(Path path) {
+        Path parent = path.getParent();
+        if (parent != null && !Files.isDirectory(path)) {
+            createDirectory(parent);
+            run(path, () -> Files.createDirectories(path));
+            syncDirectory(parent);
+        }
+    }
+
+    private interface IoCall<T> {
+        T call() throws IOException;
+    }
+
+    private interface IoAction {
+        void run() throws IOException;
+    }
+
+    private static <T> T call(Path path, IoCall<T> operation) {
+        try {
+            return operation.call();
+        } catch (IOException e) {
+            throw new UncheckedIOException("I/O error on " + path + ": " + e, e);
+        }
+    }
+
+    private static void run(Path path, IoAction action) {
+        call(path, () -> {
+            action.run();
+            return path;
+        });
+    }
+
+    private record LocalFile(Path path, FileChannel channel) implements DiskFile {
+        @Override
+        public long getSize() {
+            return call(path, channel::size);
+        }
+
+        @Override
+        public int read(long position, ByteBuffer destination) {
+            int start = destination.position();
+            run(path, () -> {
+                int byteCount = 0;
+                while (destination.hasRemaining() && byteCount >= 0) {
+                    byteCount = channel.read(destination, position + destination.position() - start);
+                }
+            });
+            return destination.position() - start;
+        }
+
+        @Override
+        public void write(long position, ByteBuffer source) {
+            int start = source.position();
+            run(path, () -> {
+                while (source.hasRemaining()) {
+                    channel.write(source, position + source.position() - start);
+                }
+            });
+        }
+
+        @Override
+        public void truncate(long size) {
+            run(path, () -> channel.truncate(size));
+        }
+
+        /** {@code fdatasync} also flushes the file's size. */
+        @Override
+        public void sync() {
+            run(path, () -> channel.force(false));
+        }
+
+        @Override
+        public void close() {
+            run(path, channel::close);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package dev.troth.ledger.hash;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.VerificationException;
+import java.util.List;
+
+/**
+ * Hashes the salted leaves of one tree. A proof discloses one leaf's salt and not the seed, so its sibling hashes cannot
+ * be used to test guesses about other leaves. Not thread-safe.
+ */
+public final class LeafHasher {
+    public static final int SALT_SIZE = 16;
+
+    private final Hasher hasher = new Hasher();
+    private final ByteString seed;
+
+    // One hash yields the salts of two adjacent leaves.
+    private final byte[] saltPair = new byte[2 * SALT_SIZE];
+    private int saltPairIndex = -1;
+
+    public LeafHasher(ByteString seed) {
+        this.seed = seed;
+    }
+
+    /** Returns the leaf hash of {@code data} under a salt that a proof disclosed. */
+    public static ByteString hashDisclosedLeaf(ByteString salt, ByteString data) throws VerificationException {
+        // With a salt of any other size, a prover could move the boundary between the salt and the data.
+        if (salt.size() != SALT_SIZE) {
+            throw new VerificationException("salt has " + salt.size() + " bytes, expected " + SALT_SIZE);
+        }
+        return new Hasher().begin(HashDomain.SALTED_LEAF).put(salt).put(data).finish();
+    }
+
+    public ByteString getSalt(int index) {
+        return ByteString.copyFrom(saltPair, deriveSalt(index), SALT_SIZE);
+    }
+
+    public ByteString hashLeaf(int index, ByteString data) {
+        return beginLeaf(index, data).finish();
+    }
+
+    public MerkleTree buildTree(List<ByteString> leaves) {
+        byte[] nodes = MerkleTree.allocateNodes(leaves.size());
+        for (int index = 0; index < leaves.size(); index++) {
+            beginLeaf(index, leaves.get(index)).finish(nodes, index * Hashes.SIZE);
+        }
+        return new MerkleTree(nodes, leaves.size(), hasher);
+    }
+
+    private Hasher beginLeaf(int index, ByteString data) {
+        int saltOffset = deriveSalt(index);
+        return hasher.begin(HashDomain.SALTED_LEAF)
+                .put(saltPair, saltOffset, SALT_SIZE)
+                .put(data);
+    }
+
+    /** Returns the offset in {@code saltPair} of the salt of leaf {@code index}. */
+    private int deriveSalt(int index) {
+        if (saltPairIndex != index / 2) {
+            saltPairIndex = index / 2;
+            hasher.begin(HashDomain.SALT).putInt(saltPairIndex).put(seed).finish(saltPair, 0);
+        }
+        return (index % 2) * SALT_SIZE;
+    }
+}

@@ -1,0 +1,76 @@
+package dev.troth.ledger.key;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.ReplicaSignature;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Checks a certificate against the keys of one epoch. */
+public final class Certificates {
+    private Certificates() {}
+
+    public static boolean isValidSignature(KeySet keySet, ByteString headerBytes, ReplicaSignature signature) {
+        int index = signature.getMemberIndex();
+        return index >= 0
+                && index < keySet.getMembersCount()
+                && HeaderSignatures.isValid(
+                        keySet.getMembers(index).getPublicKey(), headerBytes, signature.getSignature());
+    }
+
+    /** Returns the header without checking any signature. */
+    public static BlockHeader parseHeader(Certificate certificate) throws VerificationException {
+        return Protobufs.parse(BlockHeader.parser(), certificate.getHeader(), "the certificate's header");
+    }
+
+    /** Returns the header of a certificate that was verified earlier. */
+    public static BlockHeader getTrustedHeader(Certificate certificate) {
+        return Protobufs.parseTrusted(BlockHeader.parser(), certificate.getHeader(), "header");
+    }
+
+    /**
+     * Returns the header if a majority of {@code keySet} signed it. One invalid or repeated signature fails the
+     * certificate even beside a valid majority, so a certificate has no unchecked part.
+     */
+    public static BlockHeader verify(String federationId, String organizationId, KeySet keySet, Certificate certificate)
+            throws VerificationException {
+        BlockHeader header = parseHeader(certificate);
+        if (!header.getFederationId().equals(federationId)) {
+            throw createFailure(organizationId, header, "its federation_id is not " + federationId);
+        }
+        if (!header.getOrganizationId().equals(organizationId)) {
+            throw createFailure(organizationId, header, "its header names another organization");
+        }
+        if (header.getKeyEpoch() != keySet.getEpoch()) {
+            throw createFailure(
+                    organizationId, header, "key_epoch is " + header.getKeyEpoch() + ", expected " + keySet.getEpoch());
+        }
+        int signatureCount = certificate.getSignaturesCount();
+        int quorum = KeySets.getQuorum(keySet);
+        if (signatureCount < quorum) {
+            throw createFailure(
+                    organizationId, header, "it has " + signatureCount + " of the " + quorum + " required signatures");
+        }
+        Set<Integer> signers = new HashSet<>();
+        for (ReplicaSignature signature : certificate.getSignaturesList()) {
+            int index = signature.getMemberIndex();
+            if (!signers.add(index)) {
+                throw createFailure(organizationId, header, "member_index " + index + " is repeated");
+            }
+            if (!isValidSignature(keySet, certificate.getHeader(), signature)) {
+                throw createFailure(
+                        organizationId, header, "the signature with member_index " + index + " does not verify");
+            }
+        }
+        return header;
+    }
+
+    private static VerificationException createFailure(String organizationId, BlockHeader header, String reason) {
+        return new VerificationException(
+                "the certificate of " + organizationId + " at height " + header.getHeight() + " is invalid: " + reason);
+    }
+}

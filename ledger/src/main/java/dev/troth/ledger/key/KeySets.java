@@ -1,0 +1,75 @@
+package dev.troth.ledger.key;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Federation;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.Member;
+import dev.troth.proto.Organization;
+import dev.troth.protocol.Identifiers;
+import java.util.HashSet;
+import java.util.Set;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for the members of a key epoch. */
+public final class KeySets {
+    public static final int MIN_MEMBER_COUNT = 3;
+    public static final int MAX_MEMBER_COUNT = 5;
+
+    private KeySets() {}
+
+    public static int getQuorum(KeySet keySet) {
+        return keySet.getMembersCount() / 2 + 1;
+    }
+
+    /** Returns the keys of epoch 0, or null if {@code federation} does not list the organization. */
+    public static @Nullable KeySet findInitialKeySet(Federation federation, String organizationId) {
+        for (Organization organization : federation.getOrganizationsList()) {
+            if (organization.getId().equals(organizationId)) {
+                return organization.getKeySet();
+            }
+        }
+        return null;
+    }
+
+    /** Requires 3 to 5 members with distinct, valid ids and distinct keys in the curve's prime-order subgroup. */
+    public static void validate(KeySet keySet) throws VerificationException {
+        int memberCount = keySet.getMembersCount();
+        if (memberCount < MIN_MEMBER_COUNT || memberCount > MAX_MEMBER_COUNT) {
+            throw new VerificationException("members has " + memberCount + " entries, expected " + MIN_MEMBER_COUNT
+                    + " to " + MAX_MEMBER_COUNT);
+        }
+        Set<String> ids = new HashSet<>();
+        Set<ByteString> publicKeys = new HashSet<>();
+        for (int index = 0; index < memberCount; index++) {
+            Member member = keySet.getMembers(index);
+            String field = "members[" + index + "]";
+            if (!Identifiers.isValidName(member.getId())) {
+                throw new VerificationException(field + ".id must match [A-Za-z0-9._-]{1,64}");
+            }
+            if (!ids.add(member.getId())) {
+                throw new VerificationException(field + ".id repeats \"" + member.getId() + "\"");
+            }
+            // Anyone can forge a signature under a key of small order.
+            if (member.getPublicKey().size() != HeaderSignatures.PUBLIC_KEY_SIZE
+                    || !Ed25519.validatePublicKeyFull(member.getPublicKey().toByteArray(), 0)) {
+                throw new VerificationException(field + ".public_key is not a 32-byte Ed25519 key of prime order");
+            }
+            if (!publicKeys.add(member.getPublicKey())) {
+                throw new VerificationException(field + ".public_key repeats the key of another member");
+            }
+        }
+    }
+
+    /** Returns the validated keys of the epoch that follows {@code header}, the last header of its epoch. */
+    public static KeySet getSuccessor(BlockHeader header) throws VerificationException {
+        if (!header.hasNextKeySet() || header.getNextKeySet().getEpoch() != header.getKeyEpoch() + 1) {
+            throw new VerificationException("the header at height " + header.getHeight()
+                    + " has no next_key_set for epoch " + (header.getKeyEpoch() + 1));
+        }
+        validate(header.getNextKeySet());
+        return header.getNextKeySet();
+    }
+}

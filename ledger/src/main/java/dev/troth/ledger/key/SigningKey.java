@@ -1,0 +1,68 @@
+package dev.troth.ledger.key;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.StringReader;
+import java.security.Signature;
+import java.util.Base64;
+import java.util.random.RandomGenerator;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.bouncycastle.crypto.util.PrivateKeyFactory;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
+
+/** A replica's Ed25519 private key. Thread-safe. */
+public final class SigningKey {
+    private static final String PEM_TYPE = "PRIVATE KEY";
+    private static final ByteString PKCS8_PREFIX = ByteString.fromHex("302e020100300506032b657004220420");
+
+    private final byte[] pkcs8;
+    private final ByteString publicKey;
+    private final Signature signer;
+
+    private SigningKey(Ed25519PrivateKeyParameters key) {
+        pkcs8 = PKCS8_PREFIX.concat(ByteString.copyFrom(key.getEncoded())).toByteArray();
+        publicKey = ByteString.copyFrom(key.generatePublicKey().getEncoded());
+        signer = HeaderSignatures.createSigner(pkcs8);
+    }
+
+    /** Outside tests, {@code random} must be a {@code SecureRandom}. */
+    public static SigningKey generate(RandomGenerator random) {
+        byte[] seed = new byte[Ed25519PrivateKeyParameters.KEY_SIZE];
+        random.nextBytes(seed);
+        return new SigningKey(new Ed25519PrivateKeyParameters(seed));
+    }
+
+    /**
+     * Reads unencrypted PKCS #8, as {@code openssl genpkey -algorithm ed25519} writes it.
+     *
+     * @throws IllegalArgumentException if {@code pem} holds no such key
+     */
+    public static SigningKey fromPem(String pem) {
+        String expected = "expected an Ed25519 key in a PEM block of type " + PEM_TYPE;
+        try (PemReader reader = new PemReader(new StringReader(pem))) {
+            PemObject block = reader.readPemObject();
+            if (block != null
+                    && block.getType().equals(PEM_TYPE)
+                    && PrivateKeyFactory.createKey(block.getContent()) instanceof Ed25519PrivateKeyParameters key) {
+                return new SigningKey(key);
+            }
+        } catch (IOException | RuntimeException e) {
+            throw new IllegalArgumentException(expected + ": " + e.getMessage(), e);
+        }
+        throw new IllegalArgumentException(expected);
+    }
+
+    public String toPem() {
+        return "-----BEGIN " + PEM_TYPE + "-----\n" + Base64.getEncoder().encodeToString(pkcs8) + "\n-----END "
+                + PEM_TYPE + "-----\n";
+    }
+
+    public ByteString getPublicKey() {
+        return publicKey;
+    }
+
+    public synchronized ByteString signHeader(ByteString headerBytes) {
+        return HeaderSignatures.sign(signer, headerBytes);
+    }
+}

@@ -1,0 +1,148 @@
+package dev.troth.ledger.stream;
+
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.hash.LeafHasher;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.BatchProof;
+import dev.troth.proto.Block;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.MessageLocation;
+import dev.troth.proto.MessageProof;
+import dev.troth.proto.Receipt;
+import dev.troth.proto.Slice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receipts for the messages that one block delivered, those from the organization to itself included. A location that
+ * the block did not deliver throws {@link IllegalArgumentException}. Thread-safe.
+ */
+public final class BlockProofs {
+    private record ProvenBatch(HashedBatch hashed, LeafHasher salts, BatchProof proof) {
+        synchronized MessageProof getMessageProof(long sequence) {
+            int index = (int) (sequence - proof.getFirstSequence());
+            return MessageProof.newBuilder()
+                    .setMessage(hashed.batch().getMessages(index))
+                    .setSalt(salts.getSalt(index))
+                    .setProof(hashed.tree().getProof(index))
+                    .build();
+        }
+    }
+
+    private final List<HashedSlice> slices;
+    private final Function<String, List<Certificate>> keyHistoryOfOrganization;
+
+    /** The batches that were asked for, by sender and first sequence number. */
+    private final Map<String, NavigableMap<Long, ProvenBatch>> provenBatches = new HashMap<>();
+
+    private BlockProofs(
+            List<HashedSlice> accepted,
+            StreamHeads heads,
+            @Nullable HashedBatch ownBatch,
+            Certificate certificate,
+            Function<String, List<Certificate>> keyHistoryOfOrganization) {
+        this.slices = new ArrayList<>(accepted);
+        this.keyHistoryOfOrganization = keyHistoryOfOrganization;
+        String ownId = Certificates.getTrustedHeader(certificate).getOrganizationId();
+        if (heads.findBatch(ownId) >= 0) {
+            Slice slice =
+                    Slices.build(ownId, List.of(), ownId, heads, certificate, keyHistoryOfOrganization.apply(ownId));
+            slices.add(new HashedSlice(slice, ownBatch == null ? null : List.of(ownBatch)));
+        }
+    }
+
+    /**
+     * Reuses the trees that verifying and sealing the block computed.
+     *
+     * @param keyHistoryOfOrganization the certificates that end the key epochs of an organization, this one included, as
+     *     of this block or any later one
+     */
+    public static BlockProofs create(
+            List<HashedSlice> accepted,
+            Outbox.Extension outgoing,
+            Certificate certificate,
+            Function<String, List<Certificate>> keyHistoryOfOrganization) {
+        return new BlockProofs(accepted, outgoing.getHeads(), outgoing.ownBatch, certificate, keyHistoryOfOrganization);
+    }
+
+    /** Hashes only the slices that receipts are asked of. */
+    public static BlockProofs fromArchive(
+            ArchivedBlock archived, Function<String, List<Certificate>> keyHistoryOfOrganization) {
+        Block block = Protobufs.parseTrusted(Block.parser(), archived.getBlock(), "archived block");
+        Set<Integer> rejectedIndexes = new HashSet<>(archived.getRejectedSliceIndexesList());
+        List<HashedSlice> accepted = IntStream.range(0, block.getSlicesCount())
+                .filter(index -> !rejectedIndexes.contains(index))
+                .mapToObj(index -> new HashedSlice(block.getSlices(index), null))
+                .toList();
+        return new BlockProofs(
+                accepted,
+                new StreamHeads(archived.getOutgoingList()),
+                null,
+                archived.getCertificate(),
+                keyHistoryOfOrganization);
+    }
+
+    public MessageProof getMessageProof(MessageLocation location) {
+        return getBatch(location).getMessageProof(location.getSequence());
+    }
+
+    /** Returns the same instance for all messages of one batch. */
+    public BatchProof getBatchProof(MessageLocation location) {
+        return getBatch(location).proof();
+    }
+
+    public Receipt getReceipt(MessageLocation location) {
+        return Receipt.newBuilder()
+                .setMessage(getMessageProof(location))
+                .setBatch(getBatchProof(location))
+                .build();
+    }
+
+    private synchronized ProvenBatch getBatch(MessageLocation location) {
+        NavigableMap<Long, ProvenBatch> batches =
+                provenBatches.computeIfAbsent(location.getSender(), _ -> new TreeMap<>());
+        Map.Entry<Long, ProvenBatch> entry = batches.floorEntry(location.getSequence());
+        if (entry != null
+                && location.getSequence() < entry.getValue().hashed().end().getMessageCount()) {
+            return entry.getValue();
+        }
+        for (HashedSlice slice : slices) {
+            if (slice.getSlice().getSender().equals(location.getSender())
+                    && slice.containsSequence(location.getSequence())) {
+                ProvenBatch batch = proveBatch(slice, location.getSequence());
+                batches.put(batch.proof().getFirstSequence(), batch);
+                return batch;
+            }
+        }
+        throw new IllegalArgumentException("the block did not deliver sequence=" + location.getSequence()
+                + " from sender=" + location.getSender());
+    }
+
+    private ProvenBatch proveBatch(HashedSlice hashedSlice, long sequence) {
+        Slice slice = hashedSlice.getSlice();
+        List<HashedBatch> remaining = hashedSlice.getBatches().stream()
+                .filter(batch -> batch.end().getMessageCount() > sequence)
+                .toList();
+        HashedBatch first = remaining.getFirst();
+        BatchProof.Builder proof = BatchProof.newBuilder()
+                .setReceiver(slice.getReceiver())
+                .setFirstSequence(first.start().getMessageCount())
+                .setPreviousHash(first.start().getChainHash())
+                .setHeadProof(slice.getHeadProof())
+                .setCertificate(slice.getCertificate())
+                .addAllKeyHistory(Slices.selectKeyHistory(
+                        keyHistoryOfOrganization.apply(slice.getSender()), slice.getCertificate()));
+        remaining.forEach(batch -> proof.addBatches(batch.digest()));
+        return new ProvenBatch(first, new LeafHasher(first.batch().getSaltSeed()), proof.build());
+    }
+}

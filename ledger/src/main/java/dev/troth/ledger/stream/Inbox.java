@@ -1,0 +1,170 @@
+package dev.troth.ledger.stream;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.ledger.key.KeySets;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.ConflictEvidence;
+import dev.troth.proto.Federation;
+import dev.troth.proto.InboundStream;
+import dev.troth.proto.Organization;
+import dev.troth.proto.ReplicaSignature;
+import dev.troth.proto.Slice;
+import dev.troth.proto.StreamHead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns slices into verified messages, each exactly once and in order. A verdict depends only on the state and the
+ * slice, so all replicas agree on it. Not thread-safe.
+ */
+public final class Inbox {
+    private final String organizationId;
+    private final SortedMap<String, InboundStream> streams;
+    private Federation federation;
+
+    /** Null after a change, until {@link #getState} is called. */
+    private @Nullable InboxState snapshot;
+
+    public Inbox(InboxState state) {
+        organizationId = state.getOrganizationId();
+        streams = new TreeMap<>(state.streams);
+        federation = state.getFederation();
+        snapshot = state;
+    }
+
+    public InboxState getState() {
+        if (snapshot == null) {
+            snapshot = new InboxState(organizationId, federation, new TreeMap<>(streams));
+        }
+        return snapshot;
+    }
+
+    /** Adds a peer, unless an organization has its id already. */
+    public void addOrganization(Organization organization) {
+        if (KeySets.findInitialKeySet(federation, organization.getId()) == null) {
+            federation = federation.toBuilder().addOrganizations(organization).build();
+            streams.put(organization.getId(), InboxState.createStream(organization));
+            snapshot = null;
+        }
+    }
+
+    /** A slice that overlaps the cursor is verified whole, and delivered from the cursor on. */
+    public SliceVerdict accept(Slice slice) {
+        InboundStream stream = streams.get(slice.getSender());
+        if (stream == null) {
+            return new SliceVerdict.Invalid("sender is not a peer of " + organizationId);
+        }
+        if (!slice.getReceiver().equals(organizationId)) {
+            return new SliceVerdict.Invalid("receiver is not " + organizationId);
+        }
+        if (Long.compareUnsigned(slice.getFirstSequence(), stream.getReceivedCount()) > 0) {
+            return new SliceVerdict.Gap();
+        }
+        if (Slices.getEndSequence(slice) <= stream.getReceivedCount()) {
+            return new SliceVerdict.Stale();
+        }
+        try {
+            return verifyAndAdvance(stream, slice);
+        } catch (VerificationException e) {
+            return new SliceVerdict.Invalid(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private SliceVerdict verifyAndAdvance(InboundStream stream, Slice slice) throws VerificationException {
+        if (slice.getBatchesList().stream().anyMatch(batch -> batch.getMessagesCount() == 0)) {
+            throw new VerificationException("a batch has no messages");
+        }
+        InboundStream.Builder next = stream.toBuilder();
+        for (int epoch = stream.getKeyHistoryCount(); epoch < slice.getKeyHistoryCount(); epoch++) {
+            Certificate epochEnd = detach(slice.getKeyHistory(epoch));
+            advanceEpoch(next, epochEnd, verifyCertificate(next, epochEnd));
+        }
+        Certificate certificate = detach(slice.getCertificate());
+        BlockHeader header = verifyCertificate(next, certificate);
+        HashedSlice hashed = new HashedSlice(slice, null);
+        StreamHead end = hashed.getBatches().getLast().end();
+        StreamHashes.verifyHead(end, slice.getHeadProof(), header);
+
+        List<HashedBatch> newBatches = hashed.getBatches().stream()
+                .filter(batch -> batch.end().getMessageCount() > stream.getReceivedCount())
+                .toList();
+        String contradiction = findContradiction(stream, newBatches.getFirst().start(), header);
+        if (contradiction != null) {
+            return reportConflict(stream, certificate, contradiction);
+        }
+        if (header.hasNextKeySet()) {
+            advanceEpoch(next, certificate, header);
+        }
+
+        List<ByteString> messages = new ArrayList<>((int) (end.getMessageCount() - stream.getReceivedCount()));
+        long acknowledgedCount = stream.getAcknowledgedCount();
+        for (HashedBatch batch : newBatches) {
+            messages.addAll(batch.batch().getMessagesList());
+            acknowledgedCount = Math.max(acknowledgedCount, batch.batch().getAcknowledgedCount());
+        }
+        streams.put(
+                stream.getSender(),
+                next.setReceivedCount(end.getMessageCount())
+                        .setChainHash(end.getChainHash())
+                        .setAcknowledgedCount(acknowledgedCount)
+                        .setLastCertificate(certificate)
+                        .setLastHeight(header.getHeight())
+                        .build());
+        snapshot = null;
+        return new SliceVerdict.Accepted(
+                new Delivery(stream.getSender(), stream.getReceivedCount(), messages, acknowledgedCount), hashed);
+    }
+
+    private BlockHeader verifyCertificate(InboundStream.Builder stream, Certificate certificate)
+            throws VerificationException {
+        return Certificates.verify(federation.getId(), stream.getSender(), stream.getKeySet(), certificate);
+    }
+
+    private static void advanceEpoch(InboundStream.Builder stream, Certificate epochEnd, BlockHeader header)
+            throws VerificationException {
+        stream.setKeySet(KeySets.getSuccessor(header)).addKeyHistory(epochEnd);
+    }
+
+    /** Returns why a certified batch that begins at {@code start} cannot continue {@code stream}, or null if it can. */
+    private static @Nullable String findContradiction(InboundStream stream, StreamHead start, BlockHeader header) {
+        if (start.getMessageCount() != stream.getReceivedCount()
+                || !start.getChainHash().equals(stream.getChainHash())) {
+            return "the block at height " + header.getHeight() + " certifies another history of the first "
+                    + stream.getReceivedCount() + " messages";
+        }
+        if (header.getHeight() <= stream.getLastHeight()) {
+            return "the block at height " + header.getHeight() + " certifies more messages than the one at height "
+                    + stream.getLastHeight();
+        }
+        return null;
+    }
+
+    private static SliceVerdict reportConflict(InboundStream stream, Certificate certificate, String description) {
+        if (!stream.hasLastCertificate()) {
+            return new SliceVerdict.Invalid(description);
+        }
+        return new SliceVerdict.Conflict(ConflictEvidence.newBuilder()
+                .setDescription(description)
+                .setFirst(stream.getLastCertificate())
+                .setSecond(certificate)
+                .build());
+    }
+
+    /** Copies a certificate that may alias a whole block, and drops unknown fields, which no signature covers. */
+    private static Certificate detach(Certificate certificate) {
+        Certificate.Builder copy = Certificate.newBuilder()
+                .setHeader(ByteString.copyFrom(certificate.getHeader().toByteArray()));
+        for (ReplicaSignature signature : certificate.getSignaturesList()) {
+            copy.addSignatures(ReplicaSignature.newBuilder()
+                    .setMemberIndex(signature.getMemberIndex())
+                    .setSignature(ByteString.copyFrom(signature.getSignature().toByteArray())));
+        }
+        return copy.build();
+    }
+}

@@ -1,0 +1,2 @@
+/** Certified streams between organizations: the sender's batches, the receiver's cursors, and receipts. */
+package dev.troth.ledger.stream;
