@@ -1,0 +1,142 @@
+package dev.troth.node.process;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.troth.core.store.StateStore;
+import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.Network;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.tls.TlsIdentity;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The environment of a replica that runs as its own process. It holds an exclusive lock on the data directory. */
+public final class ProcessEnvironment implements Environment, AutoCloseable {
+    /** The exit status after {@link #halt}: {@code EX_SOFTWARE} of sysexits.h. */
+    public static final int HALT_EXIT_STATUS = 70;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ProcessEnvironment.class);
+
+    private final Path dataDirectory;
+    private final TlsNetwork network;
+    private final FileChannel lockFile;
+    private final SecureRandom random = new SecureRandom();
+    private final List<ThreadExecutor> executors = new CopyOnWriteArrayList<>();
+    private @Nullable RocksStateStore stateStore;
+
+    public ProcessEnvironment(Path dataDirectory, TlsIdentity identity, String peerListenAddress) {
+        this.dataDirectory = dataDirectory.toAbsolutePath();
+        this.network = new TlsNetwork(identity, peerListenAddress, this::halt);
+        try {
+            this.lockFile = lockDirectory(this.dataDirectory);
+        } catch (IOException e) {
+            network.close();
+            throw new UncheckedIOException("cannot lock data_directory=" + dataDirectory + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public long getWallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public SerialExecutor createExecutor(String name) {
+        var executor = new ThreadExecutor(name, this::halt);
+        executors.add(executor);
+        return executor;
+    }
+
+    @Override
+    public Disk openDisk(String name) {
+        return new LocalDisk(createDirectory(dataDirectory.resolve(name)));
+    }
+
+    @Override
+    public synchronized StateStore openStateStore() {
+        if (stateStore == null) {
+            stateStore = new RocksStateStore(createDirectory(dataDirectory.resolve("state")));
+        }
+        return stateStore;
+    }
+
+    @Override
+    public Network getNetwork() {
+        return network;
+    }
+
+    /** Runs no shutdown hook: a replica whose invariant is broken must not write or send anything more. */
+    @Override
+    public void halt(Throwable cause) {
+        try {
+            LOG.error("halting the replica: {}", cause.toString(), cause);
+        } finally {
+            Runtime.getRuntime().halt(HALT_EXIT_STATUS);
+        }
+    }
+
+    /** Waits for running tasks and discards queued ones. Must not be called from one of this environment's threads. */
+    @Override
+    public void close() {
+        executors.forEach(ThreadExecutor::shutdown);
+        executors.forEach(ThreadExecutor::awaitTermination);
+        network.close();
+        synchronized (this) {
+            if (stateStore != null) {
+                stateStore.close();
+            }
+        }
+        try {
+            lockFile.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot unlock data_directory=" + dataDirectory, e);
+        }
+    }
+
+    private static FileChannel lockDirectory(Path directory) throws IOException {
+        FileChannel file = FileChannel.open(createDirectory(directory).resolve("lock"), CREATE, WRITE);
+        if (file.tryLock() == null) {
+            file.close();
+            throw new IOException("another process is using it");
+        }
+        return file;
+    }
+
+    /** Syncs the parent too: without its directory entry, power loss would drop a directory's synced files. */
+    private static Path createDirectory(Path directory) {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectory(parent);
+            try {
+                Files.createDirectories(directory);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot create directory=" + directory + ": " + e, e);
+            }
+            new LocalDisk(parent).syncDirectory();
+        }
+        return directory;
+    }
+}

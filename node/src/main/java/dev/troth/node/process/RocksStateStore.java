@@ -1,0 +1,201 @@
+package dev.troth.node.process;
+
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.StateStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The state store in RocksDB, tuned for one large sorted batch per checkpoint and for lookups of names that are nearly
+ * always new. Memtables and the cache are allocated as they fill, so an idle store is small. A write is durable when it
+ * returns. Errors are thrown as {@link UncheckedIOException}.
+ */
+public final class RocksStateStore implements StateStore {
+    private static final long MEMTABLE_BYTES = 32 << 20;
+    private static final long CACHE_BYTES = 128 << 20;
+    private static final double BLOOM_BITS_PER_KEY = 12;
+
+    static {
+        loadNativeLibrary();
+    }
+
+    private final Path directory;
+    private final Cache cache = new LRUCache(CACHE_BYTES, 2);
+    private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    private final Options options = createOptions(cache, filter);
+    private final WriteOptions writeOptions = new WriteOptions().setSync(true).setMemtableInsertHintPerBatch(true);
+    private final RocksDB database;
+
+    /** Operations hold the read lock, because a native call on a closed database crashes the JVM. */
+    private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
+
+    public RocksStateStore(Path directory) {
+        this.directory = directory;
+        try {
+            Files.createDirectories(directory);
+            this.database = RocksDB.open(options, directory.toString());
+        } catch (RocksDBException | IOException e) {
+            closeOptions();
+            throw createFailure("open", e);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return getAll(List.of(key)).getFirst();
+    }
+
+    @Override
+    public List<byte @Nullable []> getAll(List<byte[]> keys) {
+        return keys.isEmpty() ? List.of() : runOperation("read", () -> database.multiGetAsList(keys));
+    }
+
+    @Override
+    public List<EncodedRow> scan(byte[] start, byte[] end, int limit) {
+        return runOperation("scan", () -> {
+            try (var upperBound = new Slice(end);
+                    var readOptions = new ReadOptions().setIterateUpperBound(upperBound);
+                    var iterator = database.newIterator(readOptions)) {
+                List<EncodedRow> rows = new ArrayList<>();
+                for (iterator.seek(start); rows.size() < limit && iterator.isValid(); iterator.next()) {
+                    rows.add(new EncodedRow(iterator.key(), iterator.value()));
+                }
+                iterator.status();
+                return rows;
+            }
+        });
+    }
+
+    @Override
+    public void write(List<EncodedRow> rows) {
+        runOperation("write", () -> {
+            try (var batch = new WriteBatch()) {
+                for (EncodedRow row : rows) {
+                    byte[] value = row.value();
+                    if (value == null) {
+                        batch.delete(row.key());
+                    } else {
+                        batch.put(row.key(), value);
+                    }
+                }
+                database.write(writeOptions, batch);
+                return batch.count();
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        lifecycleLock.writeLock().lock();
+        try {
+            database.close();
+            closeOptions();
+        } finally {
+            lifecycleLock.writeLock().unlock();
+        }
+    }
+
+    private static Options createOptions(Cache cache, Filter filter) {
+        // Filters and indexes grow with history. They are partitioned and live in the cache, which bounds their memory.
+        var table = new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(16 << 10)
+                .setFilterPolicy(filter)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true)
+                .setPinL0FilterAndIndexBlocksInCache(false);
+        return new Options()
+                .setCreateIfMissing(true)
+                .setTableFormatConfig(table)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setWriteBufferSize(MEMTABLE_BYTES)
+                .setMaxWriteBufferNumber(3)
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                // Most rows are written once and kept for ever, so write amplification matters more than space.
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setLevel0FileNumCompactionTrigger(6)
+                .setMaxBackgroundJobs(3)
+                .setMaxFileOpeningThreads(2)
+                // Incremental writeback keeps a compaction from delaying the Raft log's fsync on the same device.
+                .setBytesPerSync(1 << 20)
+                .setAllowFAllocate(false)
+                .setStatsDumpPeriodSec(0)
+                .setMaxLogFileSize(4 << 20)
+                .setKeepLogFileNum(3);
+    }
+
+    /** RocksDB's own loader deletes its extracted library only at a clean exit, so every crash would leak a copy. */
+    private static void loadNativeLibrary() {
+        try {
+            Path libraryDirectory = Files.createTempDirectory("troth-rocksdb");
+            NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toString());
+            RocksDB.loadLibrary();
+            try (var files = Files.newDirectoryStream(libraryDirectory)) {
+                for (Path file : files) {
+                    Files.delete(file);
+                }
+            }
+            Files.delete(libraryDirectory);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot extract the RocksDB library into java.io.tmpdir", e);
+        }
+    }
+
+    private void closeOptions() {
+        writeOptions.close();
+        options.close();
+        filter.close();
+        cache.close();
+    }
+
+    private <T> T runOperation(String verb, Operation<T> operation) {
+        lifecycleLock.readLock().lock();
+        try {
+            if (!database.isOwningHandle()) {
+                throw new IllegalStateException("the state store in directory=" + directory + " is closed");
+            }
+            return operation.run();
+        } catch (RocksDBException e) {
+            throw createFailure(verb, e);
+        } finally {
+            lifecycleLock.readLock().unlock();
+        }
+    }
+
+    private UncheckedIOException createFailure(String verb, Exception cause) {
+        return new UncheckedIOException(
+                "cannot " + verb + " the state store in directory=" + directory + ": " + cause.getMessage(),
+                new IOException(cause));
+    }
+
+    private interface Operation<T> {
+        T run() throws RocksDBException;
+    }
+}

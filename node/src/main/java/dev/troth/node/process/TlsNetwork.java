@@ -1,0 +1,229 @@
+package dev.troth.node.process;
+
+import dev.troth.node.runtime.Connection;
+import dev.troth.node.runtime.Network;
+import dev.troth.node.tls.FederationTrustManager;
+import dev.troth.node.tls.ReplicaName;
+import dev.troth.node.tls.TlsIdentity;
+import dev.troth.proto.Federation;
+import dev.troth.protocol.HostPort;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connections over TCP and mutual TLS 1.3, with epoll and BoringSSL. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel, which is reported.
+final class TlsNetwork implements Network, AutoCloseable {
+    static final String TLS_HANDLER = "tls";
+
+    private static final Logger LOG = LoggerFactory.getLogger(TlsNetwork.class);
+    private static final int EVENT_LOOP_COUNT = 2;
+
+    /** Short, because the kernel's SYN backoff would otherwise delay reconnection after a partition heals. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+    /** The kernel closes a connection whose peer has vanished after about 30 s, whether it is idle or not. */
+    private static final Map<ChannelOption<?>, Object> SOCKET_OPTIONS = Map.of(
+            ChannelOption.TCP_NODELAY,
+            true,
+            ChannelOption.SO_KEEPALIVE,
+            true,
+            EpollChannelOption.TCP_KEEPIDLE,
+            15,
+            EpollChannelOption.TCP_KEEPINTVL,
+            5,
+            EpollChannelOption.TCP_USER_TIMEOUT,
+            30_000,
+            ChannelOption.WRITE_BUFFER_WATER_MARK,
+            new WriteBufferWaterMark(256 << 10, 1 << 20));
+
+    private final FederationTrustManager trustManager = new FederationTrustManager();
+    private final String listenAddress;
+    private final Consumer<Throwable> failureHandler;
+    private final SslContext serverContext;
+    private final SslContext clientContext;
+    private final EventLoopGroup eventLoops;
+
+    TlsNetwork(TlsIdentity identity, String listenAddress, Consumer<Throwable> failureHandler) {
+        this.listenAddress = listenAddress;
+        this.failureHandler = failureHandler;
+        var key = identity.parsePrivateKey();
+        var certificate = identity.parseCertificate();
+        this.serverContext =
+                buildContext(SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE));
+        // A peer is identified by its certificate's subject, which connect checks, and not by a host name.
+        this.clientContext = buildContext(
+                SslContextBuilder.forClient().keyManager(key, certificate).endpointIdentificationAlgorithm(null));
+        this.eventLoops = new MultiThreadIoEventLoopGroup(
+                EVENT_LOOP_COUNT, new DefaultThreadFactory("troth-network", true), EpollIoHandler.newFactory());
+    }
+
+    @Override
+    public void setFederation(Federation federation) {
+        trustManager.setFederation(federation);
+    }
+
+    @Override
+    public void listen(Function<Connection, Connection.Listener> acceptor) {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(createInitializer(
+                        serverContext,
+                        (channel, remote) -> new TlsConnection(remote, channel.eventLoop(), null, failureHandler)
+                                .accept(channel, acceptor)))
+                .bind(resolveAddress(listenAddress))
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new UncheckedIOException(
+                    "cannot bind peer_listen_address=" + listenAddress + ": "
+                            + binding.cause().getMessage(),
+                    new IOException(binding.cause()));
+        }
+    }
+
+    @Override
+    public Connection connect(String organizationId, String replicaId, String address, Connection.Listener listener) {
+        var expected = new ReplicaName(organizationId, replicaId);
+        EventLoop eventLoop = eventLoops.next();
+        var connection = new TlsConnection(expected, eventLoop, listener, failureHandler);
+        Bootstrap bootstrap = new Bootstrap()
+                .group(eventLoop)
+                .channel(EpollSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(createInitializer(clientContext, (channel, actual) -> {
+                    if (actual.equals(expected)) {
+                        connection.open(channel);
+                    } else {
+                        LOG.warn("address={} authenticated as {}, expected {}", address, actual, expected);
+                        channel.close();
+                    }
+                }));
+        // A DNS lookup blocks, so it runs on neither the caller's thread nor an event loop.
+        Thread.startVirtualThread(() -> {
+            try {
+                ChannelFuture attempt = bootstrap.connect(resolveAddress(address));
+                attempt.addListener(_ -> {
+                    if (attempt.isSuccess()) {
+                        attempt.channel().closeFuture().addListener(_ -> connection.close());
+                    } else {
+                        LOG.debug("cannot connect to {} at address={}", expected, address, attempt.cause());
+                        connection.close();
+                    }
+                });
+            } catch (RuntimeException e) {
+                LOG.warn("cannot connect to {}: {}", expected, e.getMessage());
+                connection.close();
+            }
+        });
+        return connection;
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private SslContext buildContext(SslContextBuilder builder) {
+        try {
+            return builder.sslProvider(SslProvider.OPENSSL)
+                    .protocols("TLSv1.3")
+                    .trustManager(trustManager)
+                    .build();
+        } catch (SSLException e) {
+            throw new IllegalArgumentException("cannot use the TLS certificate and key: " + e.getMessage(), e);
+        }
+    }
+
+    private static InetSocketAddress resolveAddress(String address) {
+        HostPort parsed = HostPort.parse(address);
+        var resolved = new InetSocketAddress(parsed.host(), parsed.port());
+        if (resolved.isUnresolved()) {
+            throw new IllegalArgumentException("cannot resolve the host of address=" + address);
+        }
+        return resolved;
+    }
+
+    private ChannelInitializer<Channel> createInitializer(
+            SslContext context, BiConsumer<Channel, ReplicaName> onAuthenticated) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channel.config().setOptions(SOCKET_OPTIONS);
+                channel.pipeline()
+                        .addLast(TLS_HANDLER, context.newHandler(channel.alloc()))
+                        .addLast(new HandshakeHandler(onAuthenticated));
+            }
+        };
+    }
+
+    /** The last handler of a pipeline: reports the authenticated peer, and closes the channel on any error. */
+    private final class HandshakeHandler extends ChannelInboundHandlerAdapter {
+        private final BiConsumer<Channel, ReplicaName> onAuthenticated;
+
+        HandshakeHandler(BiConsumer<Channel, ReplicaName> onAuthenticated) {
+            this.onAuthenticated = onAuthenticated;
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event)
+                throws SSLException, CertificateException {
+            if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+                var session = context.pipeline().get(SslHandler.class).engine().getSession();
+                var certificate = (X509Certificate) session.getPeerCertificates()[0];
+                onAuthenticated.accept(context.channel(), ReplicaName.fromCertificate(certificate));
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            var remoteAddress = context.channel().remoteAddress();
+            switch (cause) {
+                case Error error -> failureHandler.accept(error);
+                case IOException reset -> LOG.debug("lost the connection to address={}", remoteAddress, reset);
+                default -> LOG.warn("closing the connection to address={}: {}", remoteAddress, describe(cause));
+            }
+            context.close();
+        }
+
+        /** BoringSSL reports a generic alert; the trust manager's reason is the root cause. */
+        private static String describe(Throwable failure) {
+            Throwable cause = failure.getCause();
+            return cause == null || failure instanceof CertificateException ? failure.toString() : describe(cause);
+        }
+    }
+}

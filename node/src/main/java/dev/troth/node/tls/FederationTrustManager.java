@@ -1,0 +1,61 @@
+package dev.troth.node.tls;
+
+import dev.troth.proto.Federation;
+import dev.troth.proto.Organization;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.X509TrustManager;
+
+/**
+ * Accepts a certificate only if the CA of the organization that it names issued it. A trust store that held every CA
+ * would let any organization impersonate any other.
+ */
+public final class FederationTrustManager implements X509TrustManager {
+    private volatile Federation federation = Federation.getDefaultInstance();
+
+    public void setFederation(Federation federation) {
+        this.federation = federation;
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authenticationType) throws CertificateException {
+        verifyCertificate(chain[0]);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authenticationType) throws CertificateException {
+        verifyCertificate(chain[0]);
+    }
+
+    /** Names no issuer, so that a peer always presents its one certificate. */
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+        return new X509Certificate[0];
+    }
+
+    private void verifyCertificate(X509Certificate certificate) throws CertificateException {
+        ReplicaName name = ReplicaName.fromCertificate(certificate);
+        Organization organization = federation.getOrganizationsList().stream()
+                .filter(candidate -> candidate.getId().equals(name.organizationId()))
+                .findFirst()
+                .orElseThrow(() -> new CertificateException(
+                        "organizationId=" + name.organizationId() + " is not in the federation"));
+        try {
+            var anchor = new TrustAnchor(Pem.parseCertificate(organization.getCaCertificate()), null);
+            var parameters = new PKIXParameters(Set.of(anchor));
+            parameters.setRevocationEnabled(false);
+            var path = CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificate));
+            CertPathValidator.getInstance("PKIX").validate(path, parameters);
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new CertificateException(
+                    "the certificate of " + name + " is not valid under its organization's CA: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package dev.troth.node.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.core.store.EncodedRow;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStateStoreTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsWritesAndDeletionsAcrossReopening() {
+        try (var store = new RocksStateStore(directory)) {
+            store.write(List.of(createRow("b", "2"), createRow("a", "1"), createRow("empty", "")));
+            store.write(List.of(new EncodedRow(encode("b"), null), createRow("a", "3")));
+        }
+        try (var store = new RocksStateStore(directory)) {
+            assertThat(store.getAll(List.of(encode("b"), encode("empty"), encode("a"), encode("absent"))))
+                    .containsExactly(null, encode(""), encode("3"), null);
+            assertThat(store.getAll(List.of())).isEmpty();
+        }
+    }
+
+    @Test
+    void scansHalfOpenRangeInUnsignedOrder() {
+        try (var store = new RocksStateStore(directory)) {
+            store.write(List.of(createRow("a", "1"), createRow("b", "2"), createRow("é", "3"), createRow("ü", "4")));
+            assertThat(store.scan(encode("b"), encode("ü"), 10))
+                    .extracting(EncodedRow::value)
+                    .containsExactly(encode("2"), encode("3"));
+            assertThat(store.scan(encode("a"), encode("ü"), 1)).hasSize(1);
+        }
+    }
+
+    @Test
+    void refusesReadsAfterClosing() {
+        var store = new RocksStateStore(directory);
+        store.close();
+        assertThatThrownBy(() -> store.get(encode("a"))).hasMessageContaining("is closed");
+    }
+
+    private static EncodedRow createRow(String key, String value) {
+        return new EncodedRow(encode(key), encode(value));
+    }
+
+    private static byte[] encode(String text) {
+        return text.getBytes(UTF_8);
+    }
+}

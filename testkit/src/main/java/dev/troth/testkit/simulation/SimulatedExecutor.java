@@ -1,0 +1,98 @@
+package dev.troth.testkit.simulation;
+
+import dev.troth.node.runtime.SerialExecutor;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread of a simulated process. A task takes no virtual time, but starts after a random scheduling delay, which
+ * varies how the threads interleave. The latency of a task's syncs delays the same thread's next task.
+ */
+final class SimulatedExecutor implements SerialExecutor {
+    private final Simulation simulation;
+    private final SimulatedProcess process;
+    private final RandomGenerator random;
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final Runnable runNextTask = this::runNextTask;
+    private boolean scheduled;
+    private long blockedNanos;
+
+    SimulatedExecutor(Simulation simulation, SimulatedProcess process, RandomGenerator random) {
+        this.simulation = simulation;
+        this.process = process;
+        this.random = random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (process.isAlive()) {
+            tasks.add(task);
+            scheduleNextTask();
+        }
+    }
+
+    @Override
+    public ScheduledTask schedule(Duration delay, Runnable task) {
+        var timer = new Timer(task);
+        simulation.schedule(delay, () -> {
+            if (timer.task != null) {
+                execute(timer);
+            }
+        });
+        return timer;
+    }
+
+    void scheduleNextTask() {
+        if (!scheduled && !tasks.isEmpty()) {
+            scheduled = true;
+            simulation.scheduleNanos(blockedNanos + drawSchedulingDelayNanos(), runNextTask);
+            blockedNanos = 0;
+        }
+    }
+
+    private void runNextTask() {
+        if (!process.isAlive() || process.isPaused()) {
+            scheduled = false;
+            return;
+        }
+        SimulatedStorage storage = process.getMachine().getStorage();
+        long syncNanosBefore = storage.getTotalSyncNanos();
+        try {
+            tasks.remove().run();
+        } catch (RuntimeException | Error failure) {
+            process.halt(failure);
+        }
+        blockedNanos = storage.getTotalSyncNanos() - syncNanosBefore;
+        scheduled = false;
+        scheduleNextTask();
+    }
+
+    /** Mostly microseconds, with a tail that lets one thread fall several blocks behind another. */
+    private long drawSchedulingDelayNanos() {
+        int rank = random.nextInt(1_000);
+        return random.nextLong(rank == 0 ? 20_000_000 : rank < 30 ? 2_000_000 : 100_000);
+    }
+
+    private static final class Timer implements ScheduledTask, Runnable {
+        private @Nullable Runnable task;
+
+        Timer(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void run() {
+            if (task != null) {
+                task.run();
+            }
+        }
+
+        @Override
+        public void cancel() {
+            task = null;
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package dev.troth.testkit.simulation;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** An inode: its cached contents, its durable contents, and the unsynced operations that separate them. */
+final class SimulatedFile {
+    private static final int SECTOR_BYTES = 512;
+
+    private final List<Operation> unsynced = new ArrayList<>();
+    private Contents cached = new Contents();
+    private Contents durable = new Contents();
+
+    int getSize() {
+        return cached.size;
+    }
+
+    int read(int position, ByteBuffer destination) {
+        int length = Math.min(destination.remaining(), cached.size - position);
+        if (length <= 0) {
+            return 0;
+        }
+        destination.put(cached.bytes, position, length);
+        return length;
+    }
+
+    void write(int position, byte[] bytes) {
+        applyUnsynced(new Write(position, bytes));
+    }
+
+    void truncate(int size) {
+        if (size < cached.size) {
+            applyUnsynced(new Truncation(size));
+        }
+    }
+
+    void sync() {
+        unsynced.forEach(durable::apply);
+        unsynced.clear();
+    }
+
+    void flipBit(int position, int bitIndex) {
+        cached.flipBit(position, bitIndex);
+        durable.flipBit(position, bitIndex);
+    }
+
+    /** Keeps none of the unsynced operations, a prefix that ends in a torn write, or any subset of their sectors. */
+    void losePower(RandomGenerator random) {
+        if (unsynced.isEmpty()) {
+            return;
+        }
+        switch (random.nextInt(3)) {
+            case 0 -> persistPrefix(random);
+            case 1 -> persistSectors(random);
+            default -> {}
+        }
+        unsynced.clear();
+        cached = durable.copy();
+    }
+
+    /** Returns a file that durably holds this file's cached contents. */
+    SimulatedFile copy() {
+        var copy = new SimulatedFile();
+        copy.cached = cached.copy();
+        copy.durable = cached.copy();
+        return copy;
+    }
+
+    private void applyUnsynced(Operation operation) {
+        cached.apply(operation);
+        unsynced.add(operation);
+    }
+
+    private void persistPrefix(RandomGenerator random) {
+        int completeCount = random.nextInt(unsynced.size() + 1);
+        unsynced.subList(0, completeCount).forEach(durable::apply);
+        if (completeCount < unsynced.size() && unsynced.get(completeCount) instanceof Write torn) {
+            durable.apply(torn.slice(0, random.nextInt(torn.bytes.length + 1)));
+        }
+    }
+
+    private void persistSectors(RandomGenerator random) {
+        for (Operation operation : unsynced) {
+            if (operation instanceof Write write) {
+                for (int start = 0, end; start < write.bytes.length; start = end) {
+                    end = Math.min(write.bytes.length, start + SECTOR_BYTES - (write.position + start) % SECTOR_BYTES);
+                    if (random.nextBoolean()) {
+                        durable.apply(write.slice(start, end));
+                    }
+                }
+            } else if (random.nextBoolean()) {
+                durable.apply(operation);
+            }
+        }
+    }
+
+    private sealed interface Operation {}
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Write(int position, byte[] bytes) implements Operation {
+        Write slice(int start, int end) {
+            return new Write(position + start, Arrays.copyOfRange(bytes, start, end));
+        }
+    }
+
+    private record Truncation(int size) implements Operation {}
+
+    /** Every byte at or beyond {@code size} is zero, so a write past the end leaves a hole of zeros. */
+    private static final class Contents {
+        private byte[] bytes = new byte[0];
+        private int size;
+
+        void apply(Operation operation) {
+            switch (operation) {
+                case Write(int position, byte[] source) -> {
+                    int end = position + source.length;
+                    if (end > bytes.length) {
+                        bytes = Arrays.copyOf(bytes, Math.max(end, 2 * bytes.length));
+                    }
+                    System.arraycopy(source, 0, bytes, position, source.length);
+                    size = Math.max(size, end);
+                }
+                case Truncation(int newSize) -> {
+                    if (newSize < size) {
+                        Arrays.fill(bytes, newSize, size, (byte) 0);
+                        size = newSize;
+                    }
+                }
+            }
+        }
+
+        void flipBit(int position, int bitIndex) {
+            if (position < size) {
+                bytes[position] = (byte) (bytes[position] ^ (1 << bitIndex));
+            }
+        }
+
+        Contents copy() {
+            var copy = new Contents();
+            copy.bytes = Arrays.copyOf(bytes, size);
+            copy.size = size;
+            return copy;
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package dev.troth.testkit.simulation;
+
+import dev.troth.node.runtime.Environment;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's host: a clock, a disk that outlives processes, and at most one running process. */
+public final class SimulatedMachine {
+    private final Simulation simulation;
+    private final String organizationId;
+    private final String replicaId;
+    private final String address;
+    private final SimulatedStorage storage;
+    private @Nullable SimulatedProcess process;
+    private boolean poweredOn = true;
+    private long clockOffsetMillis;
+    private Consumer<Throwable> haltHandler;
+
+    SimulatedMachine(Simulation simulation, String organizationId, String replicaId, String address) {
+        this.simulation = simulation;
+        this.organizationId = organizationId;
+        this.replicaId = replicaId;
+        this.address = address;
+        this.storage = new SimulatedStorage(simulation, this::losePower);
+        this.haltHandler = cause -> {
+            throw new SimulationFailure(simulation, this + " halted: " + cause, cause);
+        };
+    }
+
+    public String getOrganizationId() {
+        return organizationId;
+    }
+
+    public String getReplicaId() {
+        return replicaId;
+    }
+
+    public String getAddress() {
+        return address;
+    }
+
+    public SimulatedStorage getStorage() {
+        return storage;
+    }
+
+    /** Starts a process and returns its environment, on which the caller builds the code under test. */
+    public Environment start() {
+        if (isRunning()) {
+            throw new IllegalStateException(this + " is already running");
+        }
+        poweredOn = true;
+        process = new SimulatedProcess(simulation, this);
+        return process;
+    }
+
+    /** Starts a process and runs {@code main} as its first task. Returns null if the process died during that task. */
+    public <T> @Nullable T startProgram(Function<Environment, T> main) {
+        Environment environment = start();
+        try {
+            T program = main.apply(environment);
+            return isRunning() ? program : null;
+        } catch (RuntimeException | ProcessKilled failure) {
+            environment.halt(failure);
+            return null;
+        }
+    }
+
+    /** Returns whether a process exists, paused or not. */
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    public boolean isPaused() {
+        return process != null && process.isPaused();
+    }
+
+    /** Runs {@code task} on the process's I/O thread, as a client request would. Dropped if no process is running. */
+    public void execute(Runnable task) {
+        if (process != null) {
+            process.getIoExecutor().execute(task);
+        }
+    }
+
+    /** Kills the process. Its connections are reset, and its unsynced writes stay in the page cache. */
+    public void crash() {
+        SimulatedProcess killed = process;
+        process = null;
+        if (killed != null) {
+            killed.kill(poweredOn);
+        }
+    }
+
+    /** Kills the process without notifying its peers, and drops or tears its unsynced writes. */
+    public void losePower() {
+        poweredOn = false;
+        crash();
+        storage.losePower();
+    }
+
+    /** Suspends every thread of the process. Its clocks keep running and its connections stay open. */
+    public void pause() {
+        if (process != null) {
+            process.pause();
+        }
+    }
+
+    public void resume() {
+        if (process != null) {
+            process.resume();
+        }
+    }
+
+    /** Steps the wall clock to the true time plus {@code offset}. */
+    public void setClockOffset(Duration offset) {
+        clockOffsetMillis = offset.toMillis();
+    }
+
+    /** Replaces the default reaction to {@link Environment#halt}, which is to throw {@link SimulationFailure}. */
+    public void setHaltHandler(Consumer<Throwable> handler) {
+        haltHandler = handler;
+    }
+
+    long getWallMillis() {
+        return simulation.getWallMillis() + clockOffsetMillis;
+    }
+
+    boolean isPoweredOn() {
+        return poweredOn;
+    }
+
+    @Nullable
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    /** The handler runs as its own event, so the halted code cannot catch what the handler throws. */
+    void halt(Throwable cause) {
+        crash();
+        simulation.scheduleNanos(0, () -> haltHandler.accept(cause));
+    }
+
+    @Override
+    public String toString() {
+        return organizationId + '/' + replicaId;
+    }
+}

@@ -1,0 +1,122 @@
+package dev.troth.testkit.simulation;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links between machines. As with TCP, a blocked link is silent: it holds its frames, and delivers them late and in
+ * order if it heals before the connection times out.
+ */
+public final class SimulatedNetwork {
+    private final RandomGenerator random;
+    private final Map<String, SimulatedMachine> machinesByAddress = new LinkedHashMap<>();
+    private final Set<Link> blockedLinks = new HashSet<>();
+    private long localLatencyNanos = Duration.ofMillis(1).toNanos() / 4;
+    private long remoteLatencyNanos = Duration.ofMillis(20).toNanos();
+    private FrameInterceptor interceptor = (_, _, frame) -> List.of(frame);
+
+    SimulatedNetwork(Simulation simulation) {
+        this.random = simulation.createRandom();
+    }
+
+    /** Sets the least one-way delay. Each frame takes up to 25% longer, and one in 200 up to five times as long. */
+    public void setLatency(Duration withinOrganization, Duration betweenOrganizations) {
+        localLatencyNanos = withinOrganization.toNanos();
+        remoteLatencyNanos = betweenOrganizations.toNanos();
+    }
+
+    /** Blocks one direction. A new connection needs both. */
+    public void block(SimulatedMachine sender, SimulatedMachine receiver) {
+        blockedLinks.add(new Link(sender, receiver));
+    }
+
+    public void unblock(SimulatedMachine sender, SimulatedMachine receiver) {
+        if (blockedLinks.remove(new Link(sender, receiver))) {
+            listConnections(receiver).forEach(SimulatedConnection::deliverArrivedPackets);
+        }
+    }
+
+    /** Blocks both directions between every machine of {@code side} and every machine of {@code otherSide}. */
+    public void partition(Collection<SimulatedMachine> side, Collection<SimulatedMachine> otherSide) {
+        for (SimulatedMachine first : side) {
+            for (SimulatedMachine second : otherSide) {
+                block(first, second);
+                block(second, first);
+            }
+        }
+    }
+
+    /** Partitions {@code side} from all other machines. */
+    public void isolate(Collection<SimulatedMachine> side) {
+        List<SimulatedMachine> others = new ArrayList<>(machinesByAddress.values());
+        others.removeAll(side);
+        partition(side, others);
+    }
+
+    /** Unblocks every link. */
+    public void heal() {
+        blockedLinks.clear();
+        for (SimulatedMachine machine : machinesByAddress.values()) {
+            listConnections(machine).forEach(SimulatedConnection::deliverArrivedPackets);
+        }
+    }
+
+    /** Resets each connection of {@code machine}, and drops the frames in flight on it. */
+    public void resetConnections(SimulatedMachine machine) {
+        listConnections(machine).forEach(SimulatedConnection::reset);
+    }
+
+    public void setFrameInterceptor(FrameInterceptor interceptor) {
+        this.interceptor = interceptor;
+    }
+
+    void attachMachine(SimulatedMachine machine) {
+        machinesByAddress.put(machine.getAddress(), machine);
+    }
+
+    @Nullable
+    SimulatedMachine findMachine(String address) {
+        return machinesByAddress.get(address);
+    }
+
+    FrameInterceptor getInterceptor() {
+        return interceptor;
+    }
+
+    boolean isBlocked(SimulatedMachine sender, SimulatedMachine receiver) {
+        return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(sender, receiver));
+    }
+
+    long drawLatencyNanos(SimulatedMachine sender, SimulatedMachine receiver) {
+        long latencyNanos = sender.getOrganizationId().equals(receiver.getOrganizationId())
+                ? localLatencyNanos
+                : remoteLatencyNanos;
+        return latencyNanos + random.nextLong(1 + (random.nextInt(200) == 0 ? 4 * latencyNanos : latencyNanos / 4));
+    }
+
+    int drawDeliveredCount(int packetCount) {
+        return random.nextInt(packetCount + 1);
+    }
+
+    private static List<SimulatedConnection> listConnections(SimulatedMachine machine) {
+        SimulatedProcess process = machine.getProcess();
+        return process == null ? List.of() : process.getSockets().listConnections();
+    }
+
+    /** Observes each frame as it is sent, and plays a faulty sender by returning the frames to deliver instead. */
+    @FunctionalInterface
+    public interface FrameInterceptor {
+        List<ByteString> intercept(SimulatedMachine sender, SimulatedMachine receiver, ByteString frame);
+    }
+
+    private record Link(SimulatedMachine sender, SimulatedMachine receiver) {}
+}

@@ -1,0 +1,122 @@
+package dev.troth.testkit.simulation;
+
+import dev.troth.core.store.StateStore;
+import dev.troth.ledger.disk.Disk;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.Network;
+import dev.troth.node.runtime.SerialExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** One process, from its start to its death. A dead process runs no task, writes nothing and sends nothing. */
+final class SimulatedProcess implements Environment {
+    private final Simulation simulation;
+    private final SimulatedMachine machine;
+    private final RandomGenerator random;
+    private final RandomGenerator schedulingRandom;
+    private final long monotonicOriginNanos;
+    private final List<SimulatedExecutor> executors = new ArrayList<>();
+    private final SerialExecutor ioExecutor;
+    private final SimulatedSockets sockets;
+    private boolean alive = true;
+    private boolean paused;
+
+    SimulatedProcess(Simulation simulation, SimulatedMachine machine) {
+        this.simulation = simulation;
+        this.machine = machine;
+        this.random = simulation.createRandom();
+        this.schedulingRandom = simulation.createRandom();
+        // As with System.nanoTime, the origin is arbitrary and may be negative.
+        this.monotonicOriginNanos = schedulingRandom.nextLong(-(1L << 50), 1L << 50);
+        this.ioExecutor = createExecutor("io");
+        this.sockets = new SimulatedSockets(simulation, this);
+    }
+
+    @Override
+    public long getWallMillis() {
+        return machine.getWallMillis();
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return monotonicOriginNanos + simulation.getElapsedNanos();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public SerialExecutor createExecutor(String name) {
+        var executor = new SimulatedExecutor(simulation, this, schedulingRandom);
+        executors.add(executor);
+        return executor;
+    }
+
+    @Override
+    public Disk openDisk(String name) {
+        return machine.getStorage().openDisk(name, this::beginMutation);
+    }
+
+    @Override
+    public StateStore openStateStore() {
+        return machine.getStorage().openStateStore(this::beginMutation);
+    }
+
+    @Override
+    public Network getNetwork() {
+        return sockets;
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+        if (alive) {
+            machine.halt(cause);
+        }
+    }
+
+    SimulatedMachine getMachine() {
+        return machine;
+    }
+
+    SerialExecutor getIoExecutor() {
+        return ioExecutor;
+    }
+
+    SimulatedSockets getSockets() {
+        return sockets;
+    }
+
+    boolean isAlive() {
+        return alive;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    void pause() {
+        paused = true;
+    }
+
+    void resume() {
+        paused = false;
+        executors.forEach(SimulatedExecutor::scheduleNextTask);
+    }
+
+    void kill(boolean resetsConnections) {
+        alive = false;
+        sockets.abandonConnections(resetsConnections);
+    }
+
+    private void beginMutation() {
+        if (alive) {
+            machine.getStorage().countMutation();
+        }
+        if (!alive) {
+            throw new ProcessKilled();
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package dev.troth.testkit.simulation;
+
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.StateStore;
+import dev.troth.ledger.disk.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+
+/** A machine's data directory and state store, with the faults that they can suffer. */
+public final class SimulatedStorage {
+    public static final Duration DEFAULT_SYNC_LATENCY = Duration.ofMillis(1);
+
+    private static final int MAX_LOST_BATCHES = 3;
+
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final Runnable powerSwitch;
+    private SortedMap<String, SimulatedDirectory> directories = new TreeMap<>();
+    private List<List<EncodedRow>> stateBatches = new ArrayList<>();
+    private int durableBatchCount;
+    private long syncLatencyNanos = DEFAULT_SYNC_LATENCY.toNanos();
+    private long totalSyncNanos;
+    private int mutationsUntilPowerLoss;
+    private boolean full;
+
+    SimulatedStorage(Simulation simulation, Runnable powerSwitch) {
+        this.simulation = simulation;
+        this.random = simulation.createRandom();
+        this.powerSwitch = powerSwitch;
+    }
+
+    /** Opens a directory from outside any process, to inspect or damage it. */
+    public Disk openDisk(String name) {
+        return openDisk(name, () -> {});
+    }
+
+    public List<String> listDirectories() {
+        return List.copyOf(directories.keySet());
+    }
+
+    /** While the disk is full, a write that would grow a file stores a random prefix and throws. */
+    public void setFull(boolean full) {
+        this.full = full;
+    }
+
+    /** Sets the mean duration of one sync. */
+    public void setSyncLatency(Duration latency) {
+        syncLatencyNanos = latency.toNanos();
+    }
+
+    /**
+     * Cuts the machine's power just before the process's {@code mutationCount}th next write, sync, truncation or
+     * directory change, which is in the middle of a task. Zero cancels it.
+     */
+    public void schedulePowerLoss(int mutationCount) {
+        mutationsUntilPowerLoss = mutationCount;
+    }
+
+    /** Flips one bit of the byte at {@code position}, both on the disk and in the page cache. */
+    public void corruptByte(String directoryName, String fileName, long position) {
+        getDirectory(directoryName).getFile(fileName).flipBit(Math.toIntExact(position), random.nextInt(Byte.SIZE));
+    }
+
+    /** Takes an atomic snapshot of everything that has been written, synced or not. */
+    public Snapshot takeSnapshot() {
+        return new Snapshot(copyDirectories(directories), List.copyOf(stateBatches));
+    }
+
+    /** Rolls the disk back. The machine must have no running process. */
+    public void restoreSnapshot(Snapshot snapshot) {
+        directories = copyDirectories(snapshot.directories);
+        stateBatches = new ArrayList<>(snapshot.stateBatches);
+        durableBatchCount = stateBatches.size();
+    }
+
+    /** Replaces the disk with an empty one. The machine must have no running process. */
+    public void erase() {
+        restoreSnapshot(new Snapshot(new TreeMap<>(), List.of()));
+    }
+
+    Disk openDisk(String name, Runnable beforeMutation) {
+        return new SimulatedDisk(this, getDirectory(name), beforeMutation);
+    }
+
+    StateStore openStateStore(Runnable beforeMutation) {
+        return new SimulatedStateStore(stateBatches, batch -> {
+            beforeMutation.run();
+            requireFreeSpace();
+            simulation.addToTrace(batch.size());
+            performSync(() -> stateBatches.add(batch));
+        });
+    }
+
+    void countMutation() {
+        if (mutationsUntilPowerLoss > 0 && --mutationsUntilPowerLoss == 0) {
+            powerSwitch.run();
+        }
+    }
+
+    void requireFreeSpace() {
+        if (full) {
+            throw new UncheckedIOException(new DiskFullException());
+        }
+    }
+
+    void performWrite(SimulatedFile file, int position, byte[] bytes) {
+        if (full && position + bytes.length > file.getSize()) {
+            file.write(position, Arrays.copyOf(bytes, random.nextInt(Math.max(1, bytes.length))));
+            throw new UncheckedIOException(new DiskFullException());
+        }
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        simulation.addToTrace(checksum.getValue());
+        file.write(position, bytes);
+    }
+
+    void performSync(Runnable sync) {
+        totalSyncNanos += random.nextLong(syncLatencyNanos / 2, syncLatencyNanos * 3 / 2 + 1);
+        sync.run();
+    }
+
+    long getTotalSyncNanos() {
+        return totalSyncNanos;
+    }
+
+    void losePower() {
+        mutationsUntilPowerLoss = 0;
+        directories.values().forEach(directory -> directory.losePower(random));
+        durableBatchCount = Math.max(durableBatchCount, stateBatches.size() - random.nextInt(MAX_LOST_BATCHES + 1));
+        stateBatches.subList(durableBatchCount, stateBatches.size()).clear();
+    }
+
+    private SimulatedDirectory getDirectory(String name) {
+        return directories.computeIfAbsent(name, _ -> new SimulatedDirectory());
+    }
+
+    private static SortedMap<String, SimulatedDirectory> copyDirectories(SortedMap<String, SimulatedDirectory> source) {
+        SortedMap<String, SimulatedDirectory> copy = new TreeMap<>(source);
+        copy.replaceAll((_, directory) -> directory.copy());
+        return copy;
+    }
+
+    /** The contents of a disk at one instant. It can be restored any number of times. */
+    public static final class Snapshot {
+        private final SortedMap<String, SimulatedDirectory> directories;
+        private final List<List<EncodedRow>> stateBatches;
+
+        private Snapshot(SortedMap<String, SimulatedDirectory> directories, List<List<EncodedRow>> stateBatches) {
+            this.directories = directories;
+            this.stateBatches = stateBatches;
+        }
+    }
+
+    /** The cause of an {@link UncheckedIOException} from a full disk. */
+    public static final class DiskFullException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        DiskFullException() {
+            super("No space left on device");
+        }
+    }
+}
