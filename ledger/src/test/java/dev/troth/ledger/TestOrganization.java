@@ -1,0 +1,148 @@
+package dev.troth.ledger;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.hash.EventHasher;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.ledger.stream.Outbox;
+import dev.troth.ledger.stream.OutgoingMessages;
+import dev.troth.ledger.stream.Slices;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Block;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.Federation;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.Member;
+import dev.troth.proto.Organization;
+import dev.troth.proto.OutgoingBatch;
+import dev.troth.proto.Slice;
+import dev.troth.proto.StreamMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** An organization that certifies whatever it is given, with no state machine behind it. */
+public final class TestOrganization {
+    public static final String FEDERATION_ID = "grid";
+
+    private final String id;
+    private final RandomGenerator random;
+    private final KeySet initialKeySet;
+    private final List<ArchivedBlock> blocks = new ArrayList<>();
+    private final List<Certificate> keyHistory = new ArrayList<>();
+    private List<SigningKey> keys;
+    private Outbox outbox;
+
+    /** Two instances with one id have the same keys, so they can play an organization that forks its log. */
+    public TestOrganization(String id, int memberCount) {
+        this.id = id;
+        random = new SplittableRandom(id.hashCode());
+        keys = generateKeys(memberCount);
+        initialKeySet = createKeySet(0, keys);
+        outbox = Outbox.create(id, List.of());
+    }
+
+    public static Federation createFederation(TestOrganization... organizations) {
+        return Federation.newBuilder()
+                .setId(FEDERATION_ID)
+                .addAllOrganizations(
+                        Stream.of(organizations).map(TestOrganization::toProto).toList())
+                .build();
+    }
+
+    public static ByteString createMessage(String roundName) {
+        return StreamMessage.newBuilder().setRoundName(roundName).build().toByteString();
+    }
+
+    public Organization toProto() {
+        return Organization.newBuilder().setId(id).setKeySet(initialKeySet).build();
+    }
+
+    public List<Certificate> getKeyHistory() {
+        return keyHistory;
+    }
+
+    /** Appends a block that sends one message per round name. */
+    public ArchivedBlock send(String receiver, String... roundNames) {
+        return appendBlock(Block.getDefaultInstance(), receiver, List.of(roundNames), UnaryOperator.identity());
+    }
+
+    /** Appends a block that ends the key epoch, and sends one message. */
+    public ArchivedBlock rotateKeys(String receiver, int memberCount) {
+        List<SigningKey> nextKeys = generateKeys(memberCount);
+        KeySet nextKeySet = createKeySet(keyHistory.size() + 1, nextKeys);
+        ArchivedBlock block = appendBlock(
+                Block.getDefaultInstance(),
+                receiver,
+                List.of("end-of-epoch"),
+                header -> header.setNextKeySet(nextKeySet));
+        keys = nextKeys;
+        keyHistory.add(block.getCertificate());
+        return block;
+    }
+
+    public ArchivedBlock appendBlock(
+            Block inputs, String receiver, List<String> roundNames, UnaryOperator<BlockHeader.Builder> editHeader) {
+        ByteString saltSeed = ByteString.copyFromUtf8(Long.toString(random.nextLong()));
+        ByteString blockBytes = inputs.toBuilder().setSaltSeed(saltSeed).build().toByteString();
+        List<ByteString> messages =
+                roundNames.stream().map(TestOrganization::createMessage).toList();
+        var outgoing = new OutgoingMessages(receiver, outbox.getSentCount(receiver), messages, blocks.size(), true);
+        Outbox.Extension extension = outbox.append(List.of(outgoing), saltSeed);
+        outbox = extension.getOutbox();
+        BlockHeader.Builder header = BlockHeader.newBuilder()
+                .setFederationId(FEDERATION_ID)
+                .setOrganizationId(id)
+                .setKeyEpoch(keyHistory.size())
+                .setHeight(blocks.size() + 1)
+                .setInputsHash(Hashes.hashInputs(blockBytes))
+                .setEventsRoot(new EventHasher(saltSeed).buildTree(messages).getRoot())
+                .setStreamsRoot(extension.getHeads().getRoot());
+        blocks.add(ArchivedBlock.newBuilder()
+                .setBlock(blockBytes)
+                .setCertificate(certify(editHeader.apply(header).build()))
+                .addAllEvents(messages)
+                .addAllOutgoing(extension.getHeads().getBatches())
+                .build());
+        return blocks.getLast();
+    }
+
+    /** Signs with the smallest majority of the current keys. */
+    public Certificate certify(BlockHeader header) {
+        Certificate.Builder certificate = Certificate.newBuilder().setHeader(header.toByteString());
+        for (int index = 0; index <= keys.size() / 2; index++) {
+            certificate
+                    .addSignaturesBuilder()
+                    .setMemberIndex(index)
+                    .setSignature(keys.get(index).signHeader(certificate.getHeader()));
+        }
+        return certificate.build();
+    }
+
+    /** Returns the slice of the blocks from {@code firstHeight} to {@code lastHeight}, inclusive. */
+    public Slice buildSlice(String receiver, int firstHeight, int lastHeight) {
+        List<OutgoingBatch> earlierBatches = blocks.subList(firstHeight - 1, lastHeight - 1).stream()
+                .map(block -> block.getOutgoing(0))
+                .filter(batch -> batch.getReceiver().equals(receiver))
+                .toList();
+        return Slices.build(id, earlierBatches, receiver, blocks.get(lastHeight - 1), keyHistory);
+    }
+
+    private List<SigningKey> generateKeys(int count) {
+        return Stream.generate(() -> SigningKey.generate(random)).limit(count).toList();
+    }
+
+    private static KeySet createKeySet(long epoch, List<SigningKey> keys) {
+        KeySet.Builder keySet = KeySet.newBuilder().setEpoch(epoch);
+        for (SigningKey key : keys) {
+            keySet.addMembers(Member.newBuilder()
+                    .setId("replica-" + keySet.getMembersCount())
+                    .setPublicKey(key.getPublicKey()));
+        }
+        return keySet.build();
+    }
+}
