@@ -1,6 +1,7 @@
 package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.validation.Validation;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.hash.Hashes;
@@ -48,7 +49,9 @@ final class BlockVerifier {
         }
         for (CommandBatch batch : block.getCommandBatchesList()) {
             for (Command command : batch.getCommandsList()) {
-                if (command.hasAddOrganization()) {
+                // The state machine adds an organization under the same condition.
+                if (command.hasAddOrganization()
+                        && Validation.validateCommand(command, inbox.getState().getOrganizationId()) == null) {
                     inbox.addOrganization(command.getAddOrganization());
                 }
             }

@@ -9,6 +9,7 @@ import dev.troth.proto.Organization;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** An organization's cursors and its peers' keys. Immutable. */
 public final class InboxState {
@@ -85,6 +86,12 @@ public final class InboxState {
     /** Returns the certificate that ends each earlier key epoch of the peer, from epoch 0. */
     public List<Certificate> getKeyHistory(String peerId) {
         return getStream(peerId).getKeyHistoryList();
+    }
+
+    /** Returns the certificate of the last slice accepted from the peer, or null. */
+    public @Nullable Certificate getLastCertificate(String peerId) {
+        InboundStream stream = getStream(peerId);
+        return stream.hasLastCertificate() ? stream.getLastCertificate() : null;
     }
 
     private InboundStream getStream(String peerId) {
