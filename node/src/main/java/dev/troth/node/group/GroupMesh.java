@@ -1,0 +1,201 @@
+package dev.troth.node.group;
+
+import com.google.protobuf.ByteString;
+import dev.troth.node.runtime.Connection;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.Network;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.LinkHeartbeat;
+import dev.troth.proto.Member;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * Connects the replicas of one organization. Each replica sends on the connections that it opens, and a frame is one
+ * channel byte followed by the message. Heartbeats detect silent connections and carry the latest key set, so a replica
+ * that knows only an old one learns the members from any replica that it reaches or that reaches it.
+ */
+public final class GroupMesh implements GroupLinks {
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+    private static final int HEARTBEAT_CODE = 0;
+    private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+    /** Bulk traffic is dropped first, so that it cannot fill the queue that consensus needs. */
+    private static final long MAX_QUEUED_BULK_BYTES = 16 << 20;
+
+    private final Network network;
+    private final SerialExecutor executor;
+    private final String organizationId;
+    private final String replicaId;
+    private final long incarnation;
+    private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
+    private final Map<String, OutboundLink> outboundLinks = new ConcurrentSkipListMap<>();
+    private final Map<String, Connection> inboundConnections = new ConcurrentHashMap<>();
+
+    private volatile KeySet keySet;
+    private boolean started;
+
+    public GroupMesh(Environment environment, String organizationId, String replicaId, KeySet members) {
+        this.network = environment.getNetwork();
+        this.executor = environment.createExecutor("group");
+        this.organizationId = organizationId;
+        this.replicaId = replicaId;
+        this.incarnation = environment.getRandom().nextLong();
+        this.keySet = members;
+    }
+
+    public void start() {
+        executor.execute(() -> {
+            started = true;
+            updateLinks(keySet);
+            executor.repeat(HEARTBEAT_INTERVAL, () -> outboundLinks.values().forEach(OutboundLink::sendHeartbeat));
+        });
+    }
+
+    /** Reports a certified key set. One of an earlier epoch only supplies the addresses of former members. */
+    public void setKeySet(KeySet reported) {
+        executor.execute(() -> updateLinks(reported));
+    }
+
+    /** Returns the latest key set known, which may be ahead of the blocks that this replica has executed. */
+    public KeySet getKeySet() {
+        return keySet;
+    }
+
+    /** Returns the IDs of the members of {@code keySet}, in its order. */
+    public static List<String> getMemberIds(KeySet keySet) {
+        return keySet.getMembersList().stream().map(Member::getId).toList();
+    }
+
+    /** Returns whether a message to {@code targetId} could be sent now. A caller uses it to skip encoding one. */
+    public boolean isConnected(String targetId) {
+        OutboundLink link = outboundLinks.get(targetId);
+        return link != null && link.isOpen();
+    }
+
+    /** Takes over a connection that another replica of this organization opened. */
+    public Connection.Listener accept(Connection connection) {
+        if (!connection.getRemoteOrganizationId().equals(organizationId)) {
+            throw new IllegalArgumentException("A connection from organization " + connection.getRemoteOrganizationId()
+                    + " cannot join the group of " + organizationId);
+        }
+        Connection replaced = inboundConnections.put(connection.getRemoteReplicaId(), connection);
+        if (replaced != null) {
+            replaced.close();
+        }
+        return new InboundListener();
+    }
+
+    @Override
+    public void register(GroupChannel channel, Receiver receiver) {
+        receivers.put(channel.getCode(), receiver);
+    }
+
+    @Override
+    public void send(String targetId, GroupChannel channel, ByteString message) {
+        OutboundLink link = outboundLinks.get(targetId);
+        if (link != null) {
+            boolean bulk = channel == GroupChannel.BLOCK_TRANSFER || channel == GroupChannel.COMMANDS;
+            link.send(createFrame(channel.getCode(), message), bulk ? MAX_QUEUED_BULK_BYTES : MAX_QUEUED_BYTES);
+        }
+    }
+
+    /** Also sends to former members that are still connected: they vote until the Raft group has removed them. */
+    @Override
+    public void broadcast(GroupChannel channel, ByteString message) {
+        List<String> memberIds = getMemberIds(keySet);
+        for (String targetId : outboundLinks.keySet()) {
+            if (memberIds.contains(targetId) || inboundConnections.containsKey(targetId)) {
+                send(targetId, channel, message);
+            }
+        }
+    }
+
+    private void updateLinks(KeySet reported) {
+        addLinks(keySet);
+        addLinks(reported);
+        if (reported.getEpoch() > keySet.getEpoch()) {
+            keySet = reported;
+        }
+        outboundLinks.values().forEach(link -> link.setMember(false));
+        for (Member member : keySet.getMembersList()) {
+            OutboundLink link = outboundLinks.get(member.getId());
+            if (link != null && started) {
+                link.setMember(true);
+                link.setAddress(member.getPeerAddress());
+                link.connectIfNeeded();
+            }
+        }
+    }
+
+    private void addLinks(KeySet members) {
+        for (Member member : members.getMembersList()) {
+            String targetId = member.getId();
+            if (!targetId.equals(replicaId) && !outboundLinks.containsKey(targetId)) {
+                outboundLinks.put(
+                        targetId,
+                        new OutboundLink(
+                                executor,
+                                member.getPeerAddress(),
+                                (address, listener) -> network.connect(organizationId, targetId, address, listener),
+                                this::createHeartbeat,
+                                frame -> receiveHeartbeat(targetId, frame)));
+            }
+        }
+    }
+
+    private ByteString createHeartbeat() {
+        return createFrame(
+                HEARTBEAT_CODE,
+                LinkHeartbeat.newBuilder()
+                        .setIncarnation(incarnation)
+                        .setKeySet(keySet)
+                        .build()
+                        .toByteString());
+    }
+
+    private void receiveHeartbeat(String senderId, ByteString frame) {
+        LinkHeartbeat heartbeat =
+                frame.isEmpty() ? null : GroupMessages.parse(LinkHeartbeat.parser(), senderId, frame.substring(1));
+        if (heartbeat == null) {
+            return;
+        }
+        if (heartbeat.getKeySet().getEpoch() != keySet.getEpoch()) {
+            updateLinks(heartbeat.getKeySet());
+        }
+        OutboundLink link = outboundLinks.get(senderId);
+        if (link != null) {
+            link.onRemoteIncarnation(heartbeat.getIncarnation());
+        }
+    }
+
+    private static ByteString createFrame(int code, ByteString message) {
+        return ByteString.copyFrom(new byte[] {(byte) code}).concat(message);
+    }
+
+    private final class InboundListener implements Connection.Listener {
+        @Override
+        public void onFrame(Connection connection, ByteString frame) {
+            if (frame.isEmpty()) {
+                return;
+            }
+            int code = frame.byteAt(0);
+            Receiver receiver = receivers.get(code);
+            if (receiver != null) {
+                receiver.receive(connection.getRemoteReplicaId(), frame.substring(1));
+            } else if (code == HEARTBEAT_CODE && connection.getQueuedBytes() < MAX_QUEUED_BULK_BYTES) {
+                connection.send(createHeartbeat());
+                executor.execute(() -> receiveHeartbeat(connection.getRemoteReplicaId(), frame));
+            }
+        }
+
+        @Override
+        public void onClosed(Connection connection) {
+            inboundConnections.remove(connection.getRemoteReplicaId(), connection);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package dev.troth.node.group;
+
+import com.google.protobuf.ByteString;
+import dev.troth.node.runtime.Connection;
+import dev.troth.node.runtime.SerialExecutor;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection on which this replica sends to one other replica. It reconnects while it is in use. Any thread may
+ * call {@link #send} and {@link #isOpen}; the other methods run on the mesh's executor.
+ */
+final class OutboundLink {
+    /** Timeouts count heartbeats rather than time, so a pause of this process closes no connection. */
+    private static final int MAX_UNANSWERED_HEARTBEATS = 6;
+
+    private static final int MAX_IDLE_HEARTBEATS = 20;
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
+
+    /** Opens a connection to an address. */
+    interface Connector {
+        Connection connect(String address, Connection.Listener listener);
+    }
+
+    private final SerialExecutor executor;
+    private final Connector connector;
+    private final Supplier<ByteString> heartbeat;
+    private final Consumer<ByteString> heartbeatReceiver;
+
+    private String address;
+    private boolean member;
+    private @Nullable Attempt attempt;
+    private int idleHeartbeatCount = MAX_IDLE_HEARTBEATS;
+    private volatile boolean used;
+    private volatile @Nullable Connection openConnection;
+
+    OutboundLink(
+            SerialExecutor executor,
+            String address,
+            Connector connector,
+            Supplier<ByteString> heartbeat,
+            Consumer<ByteString> heartbeatReceiver) {
+        this.executor = executor;
+        this.address = address;
+        this.connector = connector;
+        this.heartbeat = heartbeat;
+        this.heartbeatReceiver = heartbeatReceiver;
+    }
+
+    void send(ByteString frame, long maxQueuedBytes) {
+        used = true;
+        Connection connection = openConnection;
+        if (connection != null && connection.getQueuedBytes() < maxQueuedBytes) {
+            connection.send(frame);
+        }
+    }
+
+    /** Also marks the link as in use, because the caller has something to send. */
+    boolean isOpen() {
+        used = true;
+        return openConnection != null;
+    }
+
+    /** A link to a member is always in use. A link to a former member is in use only while it carries messages. */
+    void setMember(boolean member) {
+        this.member = member;
+    }
+
+    void setAddress(String address) {
+        if (!this.address.equals(address)) {
+            this.address = address;
+            close();
+        }
+    }
+
+    void connectIfNeeded() {
+        if (attempt == null && isInUse()) {
+            attempt = new Attempt();
+        }
+    }
+
+    /** Reconnects at once if the connection is absent or leads to another process than {@code incarnation}. */
+    void onRemoteIncarnation(long incarnation) {
+        if (attempt != null && attempt.remoteIncarnation != null && attempt.remoteIncarnation != incarnation) {
+            close();
+        }
+        connectIfNeeded();
+        if (attempt != null && openConnection != null) {
+            attempt.remoteIncarnation = incarnation;
+        }
+    }
+
+    void sendHeartbeat() {
+        idleHeartbeatCount = used ? 0 : Math.min(idleHeartbeatCount + 1, MAX_IDLE_HEARTBEATS);
+        used = false;
+        if (attempt != null && openConnection != null) {
+            if (!isInUse() || ++attempt.unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEATS) {
+                close();
+            } else {
+                attempt.connection.send(heartbeat.get());
+            }
+        }
+        connectIfNeeded();
+    }
+
+    private boolean isInUse() {
+        return member || idleHeartbeatCount < MAX_IDLE_HEARTBEATS;
+    }
+
+    private void close() {
+        if (attempt != null) {
+            attempt.connection.close();
+        }
+        attempt = null;
+        openConnection = null;
+    }
+
+    /** One connection. Its events are ignored once another has replaced it. */
+    private final class Attempt implements Connection.Listener {
+        private final Connection connection;
+        private @Nullable Long remoteIncarnation;
+        private int unansweredHeartbeatCount;
+
+        Attempt() {
+            connection = connector.connect(address, this);
+        }
+
+        @Override
+        public void onOpened(Connection opened) {
+            executeIfCurrent(() -> {
+                opened.send(heartbeat.get());
+                openConnection = opened;
+            });
+        }
+
+        @Override
+        public void onFrame(Connection source, ByteString frame) {
+            executeIfCurrent(() -> {
+                unansweredHeartbeatCount = 0;
+                heartbeatReceiver.accept(frame);
+            });
+        }
+
+        @Override
+        public void onClosed(Connection closed) {
+            executeIfCurrent(() -> {
+                close();
+                executor.schedule(RECONNECT_DELAY, OutboundLink.this::connectIfNeeded);
+            });
+        }
+
+        private void executeIfCurrent(Runnable task) {
+            executor.execute(() -> {
+                if (equals(attempt)) {
+                    task.run();
+                }
+            });
+        }
+    }
+}

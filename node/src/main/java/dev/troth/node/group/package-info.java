@@ -1,0 +1,2 @@
+/** Links between the replicas of one organization. */
+package dev.troth.node.group;

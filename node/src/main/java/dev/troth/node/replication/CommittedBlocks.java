@@ -1,0 +1,55 @@
+package dev.troth.node.replication;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.InvariantViolation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The committed blocks that the log still holds. Any thread may read them and report the archived height. */
+final class CommittedBlocks {
+    private final NavigableMap<Long, LoggedBlock> blocks = new ConcurrentSkipListMap<>();
+    private final AtomicLong archivedHeight = new AtomicLong();
+    private long height;
+
+    @Nullable
+    ByteString readBlock(long blockHeight) {
+        LoggedBlock block = blocks.get(blockHeight);
+        return block == null ? null : block.readData();
+    }
+
+    long getArchivedHeight() {
+        return archivedHeight.get();
+    }
+
+    void setArchivedHeight(long reported) {
+        archivedHeight.accumulateAndGet(reported, Math::max);
+    }
+
+    long getHeight() {
+        return height;
+    }
+
+    void append(LoggedBlock block) {
+        if (block.getHeight() != height + 1) {
+            throw new InvariantViolation("The block at height " + block.getHeight() + " follows height " + height);
+        }
+        blocks.put(++height, block);
+    }
+
+    /** Discards the blocks up to {@code lastDiscardedHeight}, and returns the others. */
+    List<LoggedBlock> discardUntil(long lastDiscardedHeight) {
+        blocks.headMap(lastDiscardedHeight, true).clear();
+        return new ArrayList<>(blocks.values());
+    }
+
+    /** Continues from a snapshot at {@code snapshotHeight}, whose last blocks are {@code tail}. */
+    void install(long snapshotHeight, List<LoggedBlock> tail) {
+        tail.forEach(block -> blocks.put(block.getHeight(), block));
+        height = snapshotHeight;
+        discardUntil(snapshotHeight - tail.size());
+    }
+}

@@ -1,0 +1,177 @@
+package dev.troth.node.replication;
+
+import dev.troth.node.group.GroupChannel;
+import dev.troth.node.group.GroupMesh;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.RaftReplicaState;
+import dev.troth.proto.RaftVote;
+import dev.troth.proto.ReplicaRole;
+import dev.troth.proto.StateProbe;
+import io.microraft.persistence.RestoredRaftState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A replica from the moment its disk is read: it runs the recovery handshake, and then a {@link RaftParticipant}. */
+final class GroupMember {
+    private static final Duration HANDSHAKE_RETRY_INTERVAL = Duration.ofMillis(50);
+
+    private final Environment environment;
+    private final SerialExecutor executor;
+    private final GroupMesh mesh;
+    private final String replicaId;
+    private final KeySet initialKeySet;
+    private final RestoredLog restored = new RestoredLog();
+    private final LocalLog local;
+    private final Recovery recovery;
+    private final QuorumGate gate;
+    private final long incarnation;
+    private final Map<String, Long> answeredIncarnations = new TreeMap<>();
+    private @Nullable RaftParticipant participant;
+
+    GroupMember(
+            Environment environment,
+            SerialExecutor executor,
+            GroupMesh mesh,
+            String replicaId,
+            KeySet initialKeySet,
+            LogOptions options,
+            CommittedBlocks blocks) {
+        this.environment = environment;
+        this.executor = executor;
+        this.mesh = mesh;
+        this.replicaId = replicaId;
+        this.initialKeySet = initialKeySet;
+        FailureLatch failures = new FailureLatch();
+        local = new LocalLog(options, new LogStore(environment, options, failures, restored), blocks, failures);
+        recovery = new Recovery(replicaId, getRestoredVoterIds(), restored.getLastPosition());
+        gate = new QuorumGate(environment.getRandom());
+        incarnation = environment.getRandom().nextLong();
+        mesh.setKeySet(initialKeySet);
+        restored.getKeySets().forEach(mesh::setKeySet);
+        executor.execute(this::requestAnswers);
+    }
+
+    /** Returns null until the handshake has ended. */
+    @Nullable
+    RaftParticipant getParticipant() {
+        return participant;
+    }
+
+    void receiveRecoveryProbe(String senderId, StateProbe probe) {
+        if (!probe.hasState()) {
+            answerRecovery(senderId, probe);
+        } else if (probe.getNonce() == incarnation && !recovery.isRecovered()) {
+            recovery.addAnswer(senderId, probe.getState());
+        }
+    }
+
+    void declareDiskIntact() {
+        recovery.declareDiskIntact();
+    }
+
+    void tick() {
+        local.store().retireSegments();
+        if (participant != null) {
+            participant.tick();
+        }
+    }
+
+    /** Reacts to the task that has just run. */
+    void advance() {
+        if (participant == null && recovery.isBounded()) {
+            participant = startParticipant();
+        }
+        if (participant != null) {
+            participant.advance();
+            recovery.observeOwnPosition(participant.getLastPosition());
+        }
+    }
+
+    LogStatus getStatus() {
+        long term = local.store().getVote().getTerm();
+        String leaderId = participant == null ? null : participant.getLeaderId();
+        KeySet keySet = mesh.getKeySet();
+        String waitReason = "";
+        if (leaderId == null && !GroupMesh.getMemberIds(keySet).contains(replicaId)) {
+            waitReason = "waiting for a key set change, because key epoch " + keySet.getEpoch() + " does not list "
+                    + replicaId;
+        } else if (!recovery.isRecovered()) {
+            waitReason = recovery.describeWait(local.store().isCorrupt());
+        }
+        ReplicaRole role =
+                replicaId.equals(leaderId) ? ReplicaRole.REPLICA_ROLE_LEADER : ReplicaRole.REPLICA_ROLE_FOLLOWER;
+        return new LogStatus(
+                waitReason.isEmpty() ? role : ReplicaRole.REPLICA_ROLE_RECOVERING,
+                term,
+                leaderId,
+                local.blocks().getHeight(),
+                waitReason);
+    }
+
+    /** Keeps asking after the handshake has ended, because later answers can lower an unreachable minimum position. */
+    private void requestAnswers() {
+        if (recovery.isRecovered()) {
+            return;
+        }
+        TreeSet<String> targetIds = new TreeSet<>(recovery.getVoterIds());
+        targetIds.addAll(GroupMesh.getMemberIds(mesh.getKeySet()));
+        StateProbe request = StateProbe.newBuilder().setNonce(incarnation).build();
+        targetIds.forEach(targetId -> mesh.send(targetId, GroupChannel.RECOVERY, request.toByteString()));
+        executor.schedule(HANDSHAKE_RETRY_INTERVAL, this::requestAnswers);
+    }
+
+    private void answerRecovery(String senderId, StateProbe request) {
+        Long previous = answeredIncarnations.put(senderId, request.getNonce());
+        if (previous == null || previous != request.getNonce()) {
+            gate.startGeneration();
+            if (participant != null) {
+                participant.repeatRequests();
+            }
+        }
+        // The requester will wait for the reported position, so it must not be one that a power loss takes back.
+        local.store().flush();
+        RaftReplicaState.Builder state = participant == null ? describeRestoredState() : participant.describeState();
+        state.setRecovered(recovery.isRecovered());
+        mesh.send(
+                senderId,
+                GroupChannel.RECOVERY,
+                request.toBuilder().setState(state).build().toByteString());
+    }
+
+    private RaftReplicaState.Builder describeRestoredState() {
+        return RaftReplicaState.newBuilder()
+                .setTerm(local.store().getVote().getTerm())
+                .setLastLogTerm(restored.getLastPosition().term())
+                .setLastLogIndex(restored.getLastPosition().index())
+                .addAllVoterIds(getRestoredVoterIds());
+    }
+
+    private List<String> getRestoredVoterIds() {
+        return restored.getVoterIds(GroupMesh.getMemberIds(initialKeySet));
+    }
+
+    private RaftParticipant startParticipant() {
+        // The replica may have voted in this term. A vote for itself, which no candidacy uses, prevents a second one.
+        int highestTerm = recovery.getHighestTerm();
+        if (highestTerm >= local.store().getVote().getTerm()) {
+            local.store()
+                    .writeVote(RaftVote.newBuilder()
+                            .setTerm(highestTerm)
+                            .setCandidateId(replicaId)
+                            .build());
+        }
+        RestoredRaftState state = restored.toRaftState(
+                replicaId,
+                GroupMesh.getMemberIds(initialKeySet),
+                local.store().getVote(),
+                local.options().batchBytes());
+        restored.clear();
+        return new RaftParticipant(environment, executor, mesh, local, recovery, gate, initialKeySet, state);
+    }
+}

@@ -1,0 +1,163 @@
+package dev.troth.node.replication;
+
+import com.google.protobuf.ByteString;
+import dev.troth.node.group.GroupMesh;
+import dev.troth.node.runtime.Environment;
+import dev.troth.proto.KeySet;
+import io.microraft.MembershipChangeMode;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One term as leader, from the commit of its first entry. It proposes blocks, changes the voters to match the key set,
+ * and resigns in favor of a fitter replica. A leader that has resigned never proposes again in its term.
+ */
+final class Leadership {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
+    private static final long TRANSFER_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
+    private static final int MIN_VOTER_COUNT = 3;
+
+    private final Environment environment;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+    private final PeerHealth peers;
+    private final int term;
+
+    private long lastProposedHeight;
+    private long lastProposedEpoch;
+    private @Nullable Resignation resignation;
+
+    private record Resignation(ReplicaEndpoint successor, long startNanos) {}
+
+    Leadership(Environment environment, RaftNodeImpl node, PeerHealth peers, long committedHeight) {
+        this.environment = environment;
+        this.node = node;
+        this.state = node.state();
+        this.peers = peers;
+        this.term = state.term();
+        this.lastProposedHeight = committedHeight;
+    }
+
+    int getTerm() {
+        return term;
+    }
+
+    boolean hasResigned() {
+        return resignation != null;
+    }
+
+    void propose(ByteString block) {
+        if (resignation == null) {
+            stepDownIfRefused(node.replicate(new LoggedBlock(++lastProposedHeight, block)));
+        }
+    }
+
+    /**
+     * Logs {@code keySet} if it is newer than the log's. The voters follow the logged key set, because a leader that is
+     * still executing old blocks reports old ones.
+     */
+    void proposeKeySet(KeySet keySet, KeySet loggedKeySet) {
+        if (resignation == null && keySet.getEpoch() > Math.max(lastProposedEpoch, loggedKeySet.getEpoch())) {
+            lastProposedEpoch = keySet.getEpoch();
+            stepDownIfRefused(node.replicate(keySet));
+        }
+    }
+
+    /**
+     * Takes one step from the voters toward the members of {@code keySet}. A member is added once it responds, and a
+     * former member is removed once a responsive majority remains without it, so no step stops the group.
+     */
+    void reconcileVoters(KeySet keySet) {
+        if (resignation != null
+                || state.committedGroupMembers().getLogIndex()
+                        != state.effectiveGroupMembers().getLogIndex()) {
+            return;
+        }
+        List<String> memberIds = GroupMesh.getMemberIds(keySet);
+        List<String> voterIds = ReplicaEndpoint.toIds(state.votingMembers());
+        Optional<String> addedId = memberIds.stream()
+                .filter(id -> !voterIds.contains(id) && peers.isResponsive(id))
+                .findFirst();
+        if (addedId.isPresent()) {
+            changeMembership(addedId.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+        } else if (!memberIds.contains(ReplicaEndpoint.toId(state.localEndpoint()))) {
+            resign(keySet, "it is not a member of key epoch " + keySet.getEpoch());
+        } else {
+            getOtherVoterIds().stream()
+                    .filter(id -> !memberIds.contains(id) && isRemovable(id))
+                    .findFirst()
+                    .ifPresent(id -> changeMembership(id, MembershipChangeMode.REMOVE_MEMBER));
+        }
+    }
+
+    void resignIfUnfit(KeySet keySet, PeerHealth.Fitness own) {
+        Optional<PeerHealth.Fitness> best = findSuccessor(keySet).map(peers::getFitness);
+        if (best.isPresent() && own.isMuchWorseThan(best.get())) {
+            resign(keySet, "its " + own + " is much worse than " + best.get());
+        }
+    }
+
+    /** Starts a transfer to the fittest voter in {@code keySet}, if one responds. */
+    void resign(KeySet keySet, String reason) {
+        Optional<String> successorId = findSuccessor(keySet);
+        if (resignation == null && successorId.isPresent()) {
+            LOGGER.info("The leader of term {} resigns in favor of {}: {}", term, successorId.get(), reason);
+            resignation = new Resignation(new ReplicaEndpoint(successorId.get()), environment.getMonotonicNanos());
+        }
+    }
+
+    /** Triggers the successor's election once the log is committed, or steps down after the transfer timeout. */
+    void advanceResignation() {
+        if (resignation == null) {
+            return;
+        }
+        if (environment.getMonotonicNanos() - resignation.startNanos() > TRANSFER_TIMEOUT_NANOS) {
+            node.toFollower(term);
+        } else if (state.leadershipTransferState() == null
+                && state.commitIndex() == state.log().lastLogOrSnapshotIndex()) {
+            stepDownIfRefused(node.transferLeadership(resignation.successor()));
+        }
+    }
+
+    private Optional<String> findSuccessor(KeySet keySet) {
+        List<String> eligibleIds = new ArrayList<>(getOtherVoterIds());
+        eligibleIds.retainAll(GroupMesh.getMemberIds(keySet));
+        return peers.findSuccessor(eligibleIds);
+    }
+
+    private boolean isRemovable(String removedId) {
+        int remainingCount = state.votingMemberCount() - 1;
+        long responsiveCount = 1
+                + getOtherVoterIds().stream()
+                        .filter(id -> !id.equals(removedId) && peers.isResponsive(id))
+                        .count();
+        return remainingCount >= MIN_VOTER_COUNT && responsiveCount > remainingCount / 2;
+    }
+
+    private List<String> getOtherVoterIds() {
+        return ReplicaEndpoint.toIds(state.remoteVotingMembers());
+    }
+
+    private void changeMembership(String replicaId, MembershipChangeMode mode) {
+        stepDownIfRefused(node.changeMembership(
+                new ReplicaEndpoint(replicaId),
+                mode,
+                state.committedGroupMembers().getLogIndex()));
+    }
+
+    /** MicroRaft refuses a request before it returns. Ending the term ensures that no later block follows a lost one. */
+    private void stepDownIfRefused(CompletableFuture<?> result) {
+        if (result.isCompletedExceptionally() && state.leaderState() != null) {
+            LOGGER.warn("The leader of term {} steps down after a refused request", term, result.exceptionNow());
+            node.toFollower(term);
+        }
+    }
+}

@@ -1,0 +1,4 @@
+package dev.troth.node.replication;
+
+/** One replica's copy of the log. */
+record LocalLog(LogOptions options, LogStore store, CommittedBlocks blocks, FailureLatch failures) {}

@@ -1,0 +1,209 @@
+package dev.troth.node.replication;
+
+import dev.troth.node.runtime.Environment;
+import dev.troth.proto.RaftRecord;
+import dev.troth.proto.RaftSnapshot;
+import dev.troth.proto.RaftVote;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores Raft state in a {@link WriteAheadLog}. A block is written once: a snapshot refers to the records of its tail,
+ * which keeps their segments. Corruption needs no repair protocol of its own, because the valid prefix is an old disk,
+ * and every start recovers from one.
+ */
+final class LogStore implements RaftStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
+    private static final int SYNC_SAMPLE_COUNT = 4;
+
+    private final Environment environment;
+    private final LogOptions options;
+    private final FailureLatch failures;
+    private final WriteAheadLog log;
+    private final boolean corrupt;
+    private final Deque<LoggedBlock> cachedBlocks = new ArrayDeque<>();
+    private final long[] recentSyncNanos = new long[SYNC_SAMPLE_COUNT];
+
+    private long cachedBytes;
+    private long syncCount;
+    private RaftVote vote;
+    private boolean voteSynced;
+    private RaftSnapshot snapshot;
+    private long snapshotSegmentNumber;
+    private long compactedIndex;
+
+    /** Opens the store and reads its contents into {@code restored}. They are durable when this returns. */
+    LogStore(Environment environment, LogOptions options, FailureLatch failures, RestoredLog restored) {
+        this.environment = environment;
+        this.options = options;
+        this.failures = failures;
+        log = new WriteAheadLog(environment.openDisk("raft"), restored::applyRecord);
+        corrupt = log.isCorrupt() || !restored.isComplete();
+        if (!restored.isComplete()) {
+            restored.clear();
+            log.deleteAll();
+        }
+        if (corrupt) {
+            LOGGER.warn(
+                    "The Raft log is corrupt after index {}; the other replicas will supply the rest",
+                    restored.getLastPosition().index());
+        }
+        vote = restored.getVote();
+        snapshot = restored.getSnapshot();
+        snapshotSegmentNumber = restored.getSnapshotSegmentNumber();
+        compactedIndex = snapshot.getIndex();
+        startSegment();
+    }
+
+    /** Returns whether opening the store found that it had lost durable records. */
+    boolean isCorrupt() {
+        return corrupt;
+    }
+
+    RaftVote getVote() {
+        return vote;
+    }
+
+    RaftSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    /** Returns the shortest of the last few syncs, so that one pause of the process does not look like a slow disk. */
+    long getSyncMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(
+                Arrays.stream(recentSyncNanos).min().orElseThrow());
+    }
+
+    /** Writes the vote. Call {@link #syncVote} before it has any effect outside this process. */
+    void writeVote(RaftVote newVote) {
+        failures.run(() -> append(RaftRecord.newBuilder().setVote(newVote)));
+        vote = newVote;
+        voteSynced = false;
+    }
+
+    void syncVote() {
+        if (!voteSynced) {
+            flush();
+        }
+    }
+
+    /** Makes {@code manifest} the durable snapshot. If it is {@code installed}, it replaces all entries. */
+    void saveSnapshot(RaftSnapshot manifest, boolean installed) {
+        RaftRecord.Builder record = installed
+                ? RaftRecord.newBuilder().setInstalledSnapshot(manifest)
+                : RaftRecord.newBuilder().setLocalSnapshot(manifest);
+        long segmentNumber = append(record).segment().getNumber();
+        flush();
+        snapshot = manifest;
+        snapshotSegmentNumber = segmentNumber;
+    }
+
+    /** Retires the segments that neither the entries in memory nor the snapshot need. */
+    void retireSegments() {
+        long index = Math.min(compactedIndex, snapshot.getIndex());
+        log.retireSegments(segment -> segment.getNumber() < snapshotSegmentNumber
+                && segment.isCoveredBy(index, snapshot.getArchivedHeight()));
+    }
+
+    /** MicroRaft stores a term and then a vote in it; syncing only before the next message saves one sync of the two. */
+    @Override
+    public void persistAndFlushTerm(RaftTermPersistentState state) {
+        RaftEndpoint candidate = state.getVotedFor();
+        writeVote(RaftVote.newBuilder()
+                .setTerm(state.getTerm())
+                .setCandidateId(candidate == null ? "" : ReplicaEndpoint.toId(candidate))
+                .build());
+    }
+
+    @Override
+    public void persistLogEntries(List<LogEntry> entries) {
+        failures.run(() -> {
+            for (LogEntry entry : entries) {
+                Segment.Location location = append(RaftRecord.newBuilder().setEntry(EntryCodec.encodeEntry(entry)));
+                if (entry.getOperation() instanceof LoggedBlock block) {
+                    cacheBlock(block, location);
+                }
+            }
+        });
+    }
+
+    @Override
+    public void persistSnapshotChunk(SnapshotChunk chunk) {
+        failures.run(() -> {
+            for (LoggedBlock block : ((SnapshotPart) chunk.getOperation()).blocks()) {
+                if (!block.isStored()) {
+                    cacheBlock(block, append(RaftRecord.newBuilder().setTailBlock(block.encode())));
+                }
+            }
+        });
+    }
+
+    @Override
+    public void truncateLogEntriesUntil(long index) {
+        compactedIndex = index;
+    }
+
+    @Override
+    public void flush() {
+        failures.run(() -> {
+            if (!log.isSynced()) {
+                long startNanos = environment.getMonotonicNanos();
+                log.sync();
+                recentSyncNanos[(int) (syncCount++ % SYNC_SAMPLE_COUNT)] = environment.getMonotonicNanos() - startNanos;
+            }
+        });
+        voteSynced = true;
+    }
+
+    /** The record of the next entry or snapshot replaces the truncated entries. */
+    @Override
+    public void truncateLogEntriesFrom(long index) {}
+
+    /** The blocks of an abandoned transfer are committed ones, and are retired with their segments. */
+    @Override
+    public void deleteSnapshotChunks(long index, int chunkCount) {}
+
+    /** The configuration supplies the endpoint, and the log says whether it votes. */
+    @Override
+    public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {}
+
+    /** The federation file supplies the initial members. */
+    @Override
+    public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+    private Segment.Location append(RaftRecord.Builder record) {
+        if (log.getSegmentLength() >= options.segmentBytes()) {
+            startSegment();
+        }
+        return log.append(record);
+    }
+
+    /** Every segment repeats the vote, so that no segment has to be kept for it. */
+    private void startSegment() {
+        log.startSegment();
+        log.append(RaftRecord.newBuilder().setVote(vote));
+    }
+
+    private void cacheBlock(LoggedBlock block, Segment.Location location) {
+        block.setLocation(location);
+        cachedBlocks.add(block);
+        cachedBytes += block.getSize();
+        while (cachedBytes > options.cacheBytes() || cachedBlocks.size() > options.snapshotInterval()) {
+            LoggedBlock evicted = cachedBlocks.remove();
+            evicted.evictData();
+            cachedBytes -= evicted.getSize();
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package dev.troth.node.replication;
+
+import dev.troth.node.group.GroupChannel;
+import dev.troth.node.group.GroupMesh;
+import dev.troth.proto.RaftAppendRejected;
+import dev.troth.proto.RaftEnvelope;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.transport.Transport;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries MicroRaft's messages. It applies the vote filter of {@link Recovery} and the {@link QuorumGate}, and resolves
+ * the exchanges in which MicroRaft alone would make no progress.
+ */
+final class RaftMessenger implements Transport {
+    private final GroupMesh mesh;
+    private final LocalLog local;
+    private final Recovery recovery;
+    private final QuorumGate gate;
+    private final Supplier<RaftNodeImpl> node;
+
+    /** The session of the message that MicroRaft is handling. It responds before its handler returns. */
+    private long handledSession;
+
+    private @Nullable RaftMessage lastVoteRequest;
+
+    RaftMessenger(GroupMesh mesh, LocalLog local, Recovery recovery, QuorumGate gate, Supplier<RaftNodeImpl> node) {
+        this.mesh = mesh;
+        this.local = local;
+        this.recovery = recovery;
+        this.gate = gate;
+        this.node = node;
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint target) {
+        return mesh.isConnected(ReplicaEndpoint.toId(target));
+    }
+
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+        local.failures().run(() -> {
+            if (message instanceof VoteRequest) {
+                lastVoteRequest = message;
+            }
+            if (isReachable(target)) {
+                sendEnvelope(
+                        ReplicaEndpoint.toId(target),
+                        MessageCodec.encode(message, local.options().batchBytes()));
+            }
+        });
+    }
+
+    void receive(String senderId, RaftEnvelope envelope) {
+        if (gate.observeGeneration(senderId, envelope.getGeneration())) {
+            repeatRequests();
+        }
+        handledSession = envelope.getSession();
+        RaftState state = node.get().state();
+        boolean currentTerm = envelope.getTerm() == state.term();
+        switch (envelope.getBodyCase()) {
+            case APPEND_ACCEPTED -> {
+                if (currentTerm && state.role() == RaftRole.LEADER) {
+                    gate.withhold(new QuorumGate.Response(senderId, envelope));
+                }
+            }
+            case VOTE_GRANTED -> {
+                if (!envelope.getVoteGranted()) {
+                    deliver(senderId, envelope);
+                } else if (currentTerm && state.role() == RaftRole.CANDIDATE) {
+                    gate.withhold(new QuorumGate.Response(senderId, envelope));
+                }
+            }
+            case PRE_VOTE_REQUEST -> {
+                if (recovery.maySupportCandidate(LogPosition.of(envelope.getPreVoteRequest()))) {
+                    deliver(senderId, envelope);
+                }
+            }
+            case VOTE_REQUEST -> receiveVoteRequest(senderId, envelope);
+            case PRE_VOTE_GRANTED -> receivePreVote(senderId, envelope);
+            case APPEND_REJECTED -> deliver(senderId, currentTerm ? rewindFollower(senderId, envelope) : envelope);
+            case SNAPSHOT_OFFER -> receiveSnapshotOffer(senderId, envelope);
+            case CHUNK_REQUEST -> {
+                // Snapshots at one index differ between replicas, so only the leader may supply chunks.
+                if (currentTerm && state.role() == RaftRole.LEADER) {
+                    deliver(senderId, envelope);
+                }
+            }
+            case APPEND, ELECTION_TRIGGER -> deliver(senderId, envelope);
+            case BODY_NOT_SET -> {}
+        }
+    }
+
+    /** Passes MicroRaft the withheld responses that now have a majority. */
+    void releaseResponses() {
+        RaftState state = node.get().state();
+        LeaderState leader = state.leaderState();
+        if (gate.isEmpty() || (leader == null && state.role() != RaftRole.CANDIDATE)) {
+            return;
+        }
+        List<String> otherVoterIds = ReplicaEndpoint.toIds(state.remoteVotingMembers());
+        List<QuorumGate.Response> responses = leader == null
+                ? gate.release(state.term(), otherVoterIds, -1, 0)
+                : gate.release(state.term(), otherVoterIds, state.commitIndex(), leader.flushedLogIndex());
+        responses.forEach(response -> deliver(response.senderId(), response.envelope()));
+    }
+
+    /** Repeats the outstanding requests after a new session has invalidated their responses. */
+    void repeatRequests() {
+        RaftState state = node.get().state();
+        RaftMessage voteRequest = lastVoteRequest;
+        if (state.role() == RaftRole.LEADER) {
+            state.leaderState().getFollowerStates().values().forEach(FollowerState::resetRequestBackoff);
+            node.get().broadcastAppendEntriesRequest();
+        } else if (state.role() == RaftRole.CANDIDATE && voteRequest != null) {
+            state.remoteVotingMembers().forEach(voter -> send(voter, voteRequest));
+        }
+    }
+
+    private void sendEnvelope(String targetId, RaftEnvelope.Builder envelope) {
+        RaftState state = node.get().state();
+        LogPosition position = LogPosition.of(state.log().lastLogOrSnapshotEntry());
+        // MicroRaft counts a candidate's own vote even if the candidate has been removed from the group.
+        if ((envelope.hasPreVoteRequest() || envelope.hasVoteRequest())
+                && !(recovery.maySupportCandidate(position) && state.isVotingMember(state.localEndpoint()))) {
+            return;
+        }
+        if (envelope.hasAppendRejected()) {
+            envelope.getAppendRejectedBuilder().setLastLogIndex(position.index());
+        }
+        local.store().syncVote();
+        envelope.setGeneration(gate.getGeneration())
+                .setSession(
+                        envelope.hasAppendAccepted() || envelope.hasVoteGranted() ? handledSession : gate.getSession())
+                .setArchivedHeight(local.blocks().getArchivedHeight())
+                .setSyncMicros(local.store().getSyncMicros());
+        mesh.send(targetId, GroupChannel.RAFT, envelope.build().toByteString());
+    }
+
+    private void deliver(String senderId, RaftEnvelope envelope) {
+        node.get().handle(MessageCodec.decode(senderId, envelope));
+    }
+
+    private void receiveVoteRequest(String senderId, RaftEnvelope envelope) {
+        RaftState state = node.get().state();
+        LogPosition candidatePosition = LogPosition.of(envelope.getVoteRequest());
+        // MicroRaft repeats a vote without comparing logs, but the candidate may have lost its disk since the first.
+        boolean repeatsVoteForShorterLog = envelope.getTerm() == state.term()
+                && new ReplicaEndpoint(senderId).equals(state.votedEndpoint())
+                && candidatePosition.isBefore(LogPosition.of(state.log().lastLogOrSnapshotEntry()));
+        if (recovery.maySupportCandidate(candidatePosition) && !repeatsVoteForShorterLog) {
+            deliver(senderId, envelope);
+        }
+    }
+
+    /**
+     * MicroRaft ignores the term of a refused pre-vote. A replica with the longest log and an old term would then be
+     * refused for its term forever, while it refuses the others for their logs.
+     */
+    private void receivePreVote(String senderId, RaftEnvelope envelope) {
+        RaftState state = node.get().state();
+        if (!envelope.getPreVoteGranted() && envelope.getTerm() > state.term() + 1 && state.leader() == null) {
+            node.get().toFollower(envelope.getTerm());
+        } else {
+            deliver(senderId, envelope);
+        }
+    }
+
+    /**
+     * MicroRaft steps back one entry for each rejection, and never below what the follower once acknowledged. This
+     * moves it directly to the end of the follower's log, and returns the rejection as if it had been for that index.
+     */
+    private RaftEnvelope rewindFollower(String senderId, RaftEnvelope envelope) {
+        LeaderState leader = node.get().state().leaderState();
+        FollowerState follower = leader == null ? null : leader.getFollowerStateOrNull(new ReplicaEndpoint(senderId));
+        RaftAppendRejected rejection = envelope.getAppendRejected();
+        if (follower == null || follower.nextIndex() != rejection.getExpectedNextIndex()) {
+            return envelope;
+        }
+        long nextIndex = Math.min(follower.nextIndex(), rejection.getLastLogIndex() + 2);
+        follower.nextIndex(nextIndex);
+        follower.matchIndex(0);
+        return envelope.toBuilder()
+                .setAppendRejected(rejection.toBuilder().setExpectedNextIndex(nextIndex))
+                .build();
+    }
+
+    /** MicroRaft does not respond to a snapshot below its commit index, so the leader would offer it forever. */
+    private void receiveSnapshotOffer(String senderId, RaftEnvelope envelope) {
+        deliver(senderId, envelope);
+        RaftState state = node.get().state();
+        if (envelope.getTerm() == state.term() && envelope.getSnapshotOffer().getIndex() < state.commitIndex()) {
+            sendEnvelope(
+                    senderId,
+                    RaftEnvelope.newBuilder()
+                            .setTerm(state.term())
+                            .setFlowControlSequence(envelope.getFlowControlSequence())
+                            .setAppendAccepted(state.commitIndex()));
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package dev.troth.node.replication;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.InvariantViolation;
+import dev.troth.node.group.GroupChannel;
+import dev.troth.node.group.GroupMesh;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.RaftEnvelope;
+import dev.troth.proto.RaftReplicaState;
+import dev.troth.proto.StateProbe;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.persistence.RestoredRaftState;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A running MicroRaft node. MicroRaft must not be called from its own callbacks, so this class reacts to it in
+ * {@link #advance}, which runs after every task.
+ */
+final class RaftParticipant {
+    private final Environment environment;
+    private final GroupMesh mesh;
+    private final LocalLog local;
+    private final KeySet initialKeySet;
+    private final PeerHealth peers;
+    private final RaftMessenger messenger;
+    private final BlockStateMachine stateMachine;
+    private final RaftTimers timers;
+    private final RaftNodeImpl node;
+    private @Nullable Leadership leadership;
+
+    RaftParticipant(
+            Environment environment,
+            SerialExecutor executor,
+            GroupMesh mesh,
+            LocalLog local,
+            Recovery recovery,
+            QuorumGate gate,
+            KeySet initialKeySet,
+            RestoredRaftState restoredState) {
+        this.environment = environment;
+        this.mesh = mesh;
+        this.local = local;
+        this.initialKeySet = initialKeySet;
+        peers = new PeerHealth(environment);
+        messenger = new RaftMessenger(mesh, local, recovery, gate, this::getNode);
+        stateMachine = new BlockStateMachine(local, () -> getNode().state(), mesh::setKeySet);
+        timers = new RaftTimers(environment, executor, local.store()::getSyncMicros);
+        node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(MessageCodec.GROUP_ID)
+                .setRestoredState(restoredState)
+                .setConfig(RaftTimers.createConfig(local.options()))
+                .setExecutor(timers)
+                .setClock(timers.toClock())
+                .setRandom(new Random(environment.getRandom().nextLong()))
+                .setTransport(messenger)
+                .setStore(local.store())
+                .setStateMachine(stateMachine)
+                .build();
+        // The executor runs the start inline, so this does not block; it throws if the start failed.
+        node.start().join();
+    }
+
+    int getTerm() {
+        return node.state().term();
+    }
+
+    LogPosition getLastPosition() {
+        return LogPosition.of(node.state().log().lastLogOrSnapshotEntry());
+    }
+
+    /** Returns the leader, or null if it is unknown or is this replica and has resigned. */
+    @Nullable
+    String getLeaderId() {
+        boolean known = node.state().leader() != null && (leadership == null || !leadership.hasResigned());
+        return known ? ReplicaEndpoint.toId(node.state().leader()) : null;
+    }
+
+    boolean isLeading() {
+        return leadership != null && !leadership.hasResigned();
+    }
+
+    RaftReplicaState.Builder describeState() {
+        RaftReplicaState.Builder description = RaftReplicaState.newBuilder()
+                .setTerm(getTerm())
+                .setLastLogTerm(getLastPosition().term())
+                .setLastLogIndex(getLastPosition().index())
+                .addAllVoterIds(getVoterIds());
+        return leadership == null
+                ? description
+                : description.setLeaderCommittedHeight(local.blocks().getHeight());
+    }
+
+    void receive(String senderId, RaftEnvelope envelope) {
+        peers.recordMessage(senderId, envelope);
+        messenger.receive(senderId, envelope);
+    }
+
+    /** Only a replica that takes part in Raft replies to a read probe, so a reply shows that it can become a voter. */
+    void onProbeReply(String senderId) {
+        peers.recordResponse(senderId);
+    }
+
+    void repeatRequests() {
+        messenger.repeatRequests();
+    }
+
+    void propose(long term, ByteString block) {
+        if (leadership != null && leadership.getTerm() == term) {
+            leadership.propose(block);
+        }
+    }
+
+    void transferLeadership() {
+        if (leadership != null) {
+            leadership.resign(getLoggedKeySet(), "a transfer was requested");
+        }
+    }
+
+    /** Does the leader's periodic work. */
+    void tick() {
+        if (leadership == null) {
+            return;
+        }
+        KeySet keySet = getLoggedKeySet();
+        if (!new TreeSet<>(GroupMesh.getMemberIds(keySet)).equals(new TreeSet<>(getVoterIds()))) {
+            mesh.broadcast(
+                    GroupChannel.READ_INDEX, StateProbe.getDefaultInstance().toByteString());
+            leadership.reconcileVoters(keySet);
+        }
+        leadership.proposeKeySet(mesh.getKeySet(), keySet);
+        leadership.resignIfUnfit(
+                keySet,
+                new PeerHealth.Fitness(
+                        local.blocks().getArchivedHeight(), local.store().getSyncMicros()));
+    }
+
+    void advance() {
+        timers.advanceClock();
+        messenger.releaseResponses();
+        updateLeadership();
+        if (leadership != null) {
+            leadership.advanceResignation();
+            updateLeadership();
+        }
+        local.failures().throwIfFailed();
+        if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+            throw new InvariantViolation("The Raft node terminated in term " + getTerm());
+        }
+    }
+
+    private void updateLeadership() {
+        RaftState state = node.state();
+        if (state.leaderState() == null || (leadership != null && leadership.getTerm() != state.term())) {
+            leadership = null;
+        }
+        // A new leader's log ends with the first entry of its term until this class proposes another.
+        if (leadership == null
+                && state.leaderState() != null
+                && state.commitIndex() == getLastPosition().index()) {
+            leadership = new Leadership(environment, node, peers, local.blocks().getHeight());
+        }
+    }
+
+    private KeySet getLoggedKeySet() {
+        return Objects.requireNonNullElse(stateMachine.getKeySet(), initialKeySet);
+    }
+
+    private List<String> getVoterIds() {
+        return ReplicaEndpoint.toIds(node.state().votingMembers());
+    }
+
+    private RaftNodeImpl getNode() {
+        return node;
+    }
+}

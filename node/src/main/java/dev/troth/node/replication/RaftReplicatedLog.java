@@ -1,0 +1,194 @@
+package dev.troth.node.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import dev.troth.node.group.GroupChannel;
+import dev.troth.node.group.GroupMesh;
+import dev.troth.node.group.GroupMessages;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.RaftEnvelope;
+import dev.troth.proto.RaftReplicaState;
+import dev.troth.proto.ReplicaRole;
+import dev.troth.proto.StateProbe;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The thread-safe face of a {@link GroupMember}: it moves calls and messages to one executor, and reports changes. */
+public final class RaftReplicatedLog implements ReplicatedLog {
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    /** Messages that arrive while this much is waiting for a stalled disk are dropped; their senders repeat them. */
+    private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+    private static final int QUEUED_MESSAGE_OVERHEAD_BYTES = 256;
+
+    private final Environment environment;
+    private final GroupMesh mesh;
+    private final String replicaId;
+    private final KeySet initialKeySet;
+    private final LogOptions options;
+    private final SerialExecutor executor;
+    private final CommittedBlocks blocks = new CommittedBlocks();
+    private final ReadHeights readHeights;
+    private final AtomicLong queuedBytes = new AtomicLong();
+
+    private @Nullable GroupMember member;
+    private @Nullable Listener listener;
+    private long reportedLeadingTerm;
+    private volatile LogStatus status =
+            new LogStatus(ReplicaRole.REPLICA_ROLE_RECOVERING, 0, null, 0, "reading the log from disk");
+
+    /** @param initialKeySet the key set of epoch 0, which need not list this replica */
+    public RaftReplicatedLog(Environment environment, GroupMesh mesh, String replicaId, KeySet initialKeySet) {
+        this(environment, mesh, replicaId, initialKeySet, LogOptions.DEFAULT);
+    }
+
+    public RaftReplicatedLog(
+            Environment environment, GroupMesh mesh, String replicaId, KeySet initialKeySet, LogOptions options) {
+        this.environment = environment;
+        this.mesh = mesh;
+        this.replicaId = replicaId;
+        this.initialKeySet = initialKeySet;
+        this.options = options;
+        executor = new ObservedExecutor(environment.createExecutor("raft"), this::reportChanges);
+        readHeights = new ReadHeights(environment, executor, mesh, replicaId, this::describeState);
+        register(
+                GroupChannel.RAFT,
+                RaftEnvelope.parser(),
+                (senderId, envelope) -> runIfParticipating(participant -> participant.receive(senderId, envelope)));
+        register(GroupChannel.READ_INDEX, StateProbe.parser(), this::receiveReadProbe);
+        register(GroupChannel.RECOVERY, StateProbe.parser(), (senderId, probe) -> {
+            if (member != null) {
+                member.receiveRecoveryProbe(senderId, probe);
+            }
+        });
+    }
+
+    @Override
+    public void start(Listener logListener) {
+        executor.execute(() -> {
+            listener = logListener;
+            GroupMember started =
+                    new GroupMember(environment, executor, mesh, replicaId, initialKeySet, options, blocks);
+            member = started;
+            executor.repeat(TICK_INTERVAL, () -> {
+                readHeights.retryRound();
+                started.tick();
+            });
+        });
+    }
+
+    @Override
+    public void propose(long term, ByteString block) {
+        executor.execute(() -> runIfParticipating(participant -> participant.propose(term, block)));
+    }
+
+    @Override
+    public @Nullable ByteString readBlock(long height) {
+        try {
+            return blocks.readBlock(height);
+        } catch (RuntimeException e) {
+            environment.halt(e);
+            throw e;
+        }
+    }
+
+    @Override
+    public CompletableFuture<Long> getReadHeight() {
+        return readHeights.requestHeight();
+    }
+
+    @Override
+    public void setArchivedHeight(long height) {
+        blocks.setArchivedHeight(height);
+    }
+
+    @Override
+    public void setKeySet(KeySet keySet) {
+        mesh.setKeySet(keySet);
+    }
+
+    @Override
+    public void declareDiskIntact() {
+        executor.execute(() -> {
+            if (member != null) {
+                member.declareDiskIntact();
+            }
+        });
+    }
+
+    @Override
+    public void transferLeadership() {
+        executor.execute(() -> runIfParticipating(RaftParticipant::transferLeadership));
+    }
+
+    @Override
+    public LogStatus getStatus() {
+        return status;
+    }
+
+    private <T> void register(GroupChannel channel, Parser<T> parser, BiConsumer<String, T> receiver) {
+        mesh.register(channel, (senderId, bytes) -> {
+            T message = queuedBytes.get() < MAX_QUEUED_BYTES ? GroupMessages.parse(parser, senderId, bytes) : null;
+            if (message != null) {
+                long size = bytes.size() + (long) QUEUED_MESSAGE_OVERHEAD_BYTES;
+                queuedBytes.addAndGet(size);
+                executor.execute(() -> {
+                    queuedBytes.addAndGet(-size);
+                    receiver.accept(senderId, message);
+                });
+            }
+        });
+    }
+
+    private void receiveReadProbe(String senderId, StateProbe probe) {
+        readHeights.receive(senderId, probe);
+        if (probe.hasState()) {
+            runIfParticipating(participant -> participant.onProbeReply(senderId));
+        }
+    }
+
+    private @Nullable RaftParticipant getParticipant() {
+        return member == null ? null : member.getParticipant();
+    }
+
+    private void runIfParticipating(Consumer<RaftParticipant> action) {
+        RaftParticipant participant = getParticipant();
+        if (participant != null) {
+            action.accept(participant);
+        }
+    }
+
+    private @Nullable RaftReplicaState describeState() {
+        RaftParticipant participant = getParticipant();
+        return participant == null ? null : participant.describeState().build();
+    }
+
+    private void reportChanges() {
+        if (member == null || listener == null) {
+            return;
+        }
+        member.advance();
+        LogStatus previous = status;
+        LogStatus current = member.getStatus();
+        status = current;
+        if (current.committedHeight() > previous.committedHeight()) {
+            listener.onCommitted(current.committedHeight());
+        }
+        if (current.term() != previous.term() || !Objects.equals(current.leaderId(), previous.leaderId())) {
+            listener.onLeaderChanged(current.term(), current.leaderId());
+        }
+        RaftParticipant participant = member.getParticipant();
+        if (participant != null && participant.isLeading() && reportedLeadingTerm != current.term()) {
+            reportedLeadingTerm = current.term();
+            listener.onLeading(current.term(), current.committedHeight());
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package dev.troth.node.replication;
+
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+import io.microraft.RaftConfig;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.PreVoteTimeoutTask;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * MicroRaft's executor and clock. Its heartbeats are configured in whole seconds, so its time runs ten times as fast as
+ * real time: heartbeats every 100 ms, and an election after 400 ms without one.
+ */
+final class RaftTimers implements RaftNodeExecutor, InstantSource {
+    private static final int TIME_SCALE = 10;
+
+    /** A longer gap between readings is a pause of this process, which is no evidence that another replica failed. */
+    private static final long MAX_CLOCK_STEP_NANOS = Duration.ofMillis(150).toNanos();
+
+    private final Environment environment;
+    private final SerialExecutor executor;
+    private final LongSupplier syncMicros;
+    private long lastReadNanos;
+
+    // MicroRaft takes time 0 for its last heartbeat until it receives one; that must already have timed out.
+    private Instant now = Instant.EPOCH.plus(Duration.ofHours(1));
+
+    RaftTimers(Environment environment, SerialExecutor executor, LongSupplier syncMicros) {
+        this.environment = environment;
+        this.executor = executor;
+        this.syncMicros = syncMicros;
+        this.lastReadNanos = environment.getMonotonicNanos();
+    }
+
+    static RaftConfig createConfig(LogOptions options) {
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(1)
+                .setLeaderHeartbeatTimeoutSecs(4)
+                .setLeaderElectionTimeoutMillis(1000)
+                .setCommitCountToTakeSnapshot(options.snapshotInterval())
+                .setMaxPendingLogEntryCount(16 * ReplicatedLog.MAX_UNCERTIFIED_BLOCKS)
+                .setAppendEntriesRequestBatchSize(64)
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .setRaftNodeReportPublishPeriodSecs(3600)
+                .build();
+    }
+
+    Clock toClock() {
+        return withZone(ZoneOffset.UTC);
+    }
+
+    /** Call it at least once for each heartbeat period, or idle time is taken for a pause. */
+    void advanceClock() {
+        long nanos = environment.getMonotonicNanos();
+        now = now.plusNanos(TIME_SCALE * Math.min(nanos - lastReadNanos, MAX_CLOCK_STEP_NANOS));
+        lastReadNanos = nanos;
+    }
+
+    @Override
+    public Instant instant() {
+        advanceClock();
+        return now;
+    }
+
+    /** Runs {@code task} at once: MicroRaft's methods are only called on the log's executor. */
+    @Override
+    public void execute(Runnable task) {
+        task.run();
+    }
+
+    @Override
+    public void submit(Runnable task) {
+        executor.execute(task);
+    }
+
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        long nanos = unit.toNanos(delay) / TIME_SCALE;
+        if (task instanceof HeartbeatTask) {
+            // Followers check for a timeout in this task. Without jitter, those that started together split their
+            // votes.
+            nanos -= environment.getRandom().nextLong(nanos / 4);
+        } else if (task instanceof LeaderElectionTimeoutTask || task instanceof PreVoteTimeoutTask) {
+            // A vote takes a sync, so an election on slow disks needs a longer timeout to finish.
+            nanos += 2 * TimeUnit.MICROSECONDS.toNanos(syncMicros.getAsLong());
+            nanos += environment.getRandom().nextLong(nanos);
+        }
+        executor.schedule(Duration.ofNanos(nanos), task);
+    }
+}

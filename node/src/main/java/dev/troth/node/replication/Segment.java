@@ -1,0 +1,151 @@
+package dev.troth.node.replication;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.troth.ledger.disk.DiskFile;
+import dev.troth.proto.RaftRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of the write-ahead log. A record is a 4-byte length, a 4-byte checksum and a {@link RaftRecord}. The checksum
+ * also covers the segment's number, so the records left from a file's previous use are invalid.
+ */
+final class Segment {
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    private final long number;
+    private final DiskFile file;
+    private long length;
+    private long syncedLength;
+    private long maxIndex;
+    private long maxHeight;
+    private boolean closed;
+
+    /** Where a record is. */
+    record Location(Segment segment, long position) {}
+
+    Segment(long number, DiskFile file) {
+        this.number = number;
+        this.file = file;
+    }
+
+    static int getStoredSize(RaftRecord record) {
+        return HEADER_BYTES + record.getSerializedSize();
+    }
+
+    long getNumber() {
+        return number;
+    }
+
+    /** Returns the length of the valid records, which may be less than the size of the file. */
+    long getLength() {
+        return length;
+    }
+
+    long getSyncedLength() {
+        return syncedLength;
+    }
+
+    /** Returns whether this segment has no entry above {@code index} and no block above {@code height}. */
+    boolean isCoveredBy(long index, long height) {
+        return maxIndex <= index && maxHeight <= height;
+    }
+
+    /** Writes {@code record} through {@code buffer}, whose capacity must be at least its stored size. */
+    Location append(RaftRecord record, ByteBuffer buffer) {
+        int size = record.getSerializedSize();
+        buffer.clear().limit(HEADER_BYTES + size);
+        try {
+            CodedOutputStream output = CodedOutputStream.newInstance(buffer.slice(HEADER_BYTES, size));
+            record.writeTo(output);
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        buffer.putInt(0, size).putInt(Integer.BYTES, computeChecksum(buffer.slice(HEADER_BYTES, size)));
+        file.write(length, buffer);
+        return advance(record);
+    }
+
+    /** Extends the valid records by {@code record}, which the file holds at {@link #getLength}. */
+    Location advance(RaftRecord record) {
+        Location location = new Location(this, length);
+        length += getStoredSize(record);
+        maxIndex = Math.max(maxIndex, record.getEntry().getIndex());
+        maxHeight = Math.max(maxHeight, record.getEntry().getBlock().getHeight());
+        maxHeight = Math.max(maxHeight, record.getTailBlock().getHeight());
+        return location;
+    }
+
+    void sync() {
+        file.sync();
+        syncedLength = length;
+    }
+
+    /** Returns the record at {@code position}, or null if there is no valid one. Any thread may call it. */
+    synchronized @Nullable RaftRecord read(long position) {
+        ByteBuffer header = readHeader(position);
+        if (header == null) {
+            return null;
+        }
+        ByteBuffer payload = ByteBuffer.allocate(header.getInt(0));
+        file.read(position + HEADER_BYTES, payload);
+        if (computeChecksum(payload.clear()) != header.getInt(Integer.BYTES)) {
+            return null;
+        }
+        CodedInputStream input =
+                UnsafeByteOperations.unsafeWrap(payload.array()).newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return RaftRecord.parseFrom(input);
+        } catch (IOException e) {
+            return null;
+        }
+    }
+
+    /**
+     * Returns whether a later record proves that the invalid record at {@link #getLength} was once durable, so that it is
+     * corrupt rather than torn. A corrupt length field or last record cannot be told from a torn write.
+     */
+    synchronized boolean hasCorruptTail() {
+        long position = length;
+        for (ByteBuffer header = readHeader(position); header != null; header = readHeader(position)) {
+            RaftRecord record = read(position);
+            if (record != null && record.getSyncedLength() > length) {
+                return true;
+            }
+            position += HEADER_BYTES + header.getInt(0);
+        }
+        return false;
+    }
+
+    synchronized boolean isClosed() {
+        return closed;
+    }
+
+    synchronized void close() {
+        closed = true;
+        file.close();
+    }
+
+    private @Nullable ByteBuffer readHeader(long position) {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        if (closed || file.read(position, header) < HEADER_BYTES) {
+            return null;
+        }
+        int size = header.getInt(0);
+        return size > 0 && size <= file.getSize() - position - HEADER_BYTES ? header : null;
+    }
+
+    private int computeChecksum(ByteBuffer payload) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, number));
+        checksum.update(payload);
+        return (int) checksum.getValue();
+    }
+}
