@@ -8,6 +8,8 @@ import static dev.troth.core.validation.FieldChecks.checkOwnId;
 import static dev.troth.core.validation.FieldChecks.checkSize;
 import static dev.troth.core.validation.FieldChecks.checkText;
 
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.KeySets;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Command;
 import dev.troth.proto.EffectResponse;
@@ -136,6 +138,11 @@ public final class Validation {
             checkName(memberField + ".id", member.getId());
             checkText(memberField + ".peer_address", member.getPeerAddress());
             checkText(memberField + ".url", member.getUrl());
+        }
+        try {
+            KeySets.validate(keySet);
+        } catch (VerificationException exception) {
+            throw new InvalidFieldException(field, "is invalid: " + exception.getMessage());
         }
     }
 

@@ -18,8 +18,10 @@ public final class Certificates {
         int index = signature.getMemberIndex();
         return index >= 0
                 && index < keySet.getMembersCount()
-                && HeaderSignatures.isValid(
-                        keySet.getMembers(index).getPublicKey(), headerBytes, signature.getSignature());
+                && Signatures.isValid(
+                        keySet.getMembers(index).getPublicKey(),
+                        Signatures.HEADER_CONTEXT.concat(headerBytes),
+                        signature.getSignature());
     }
 
     /** Returns the header without checking any signature. */

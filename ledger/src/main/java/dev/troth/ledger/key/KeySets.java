@@ -53,7 +53,7 @@ public final class KeySets {
                 throw new VerificationException(field + ".id repeats \"" + member.getId() + "\"");
             }
             // Anyone can forge a signature under a key of small order.
-            if (member.getPublicKey().size() != HeaderSignatures.PUBLIC_KEY_SIZE
+            if (member.getPublicKey().size() != Signatures.PUBLIC_KEY_SIZE
                     || !Ed25519.validatePublicKeyFull(member.getPublicKey().toByteArray(), 0)) {
                 throw new VerificationException(field + ".public_key is not a 32-byte Ed25519 key of prime order");
             }

@@ -23,7 +23,7 @@ public final class SigningKey {
     private SigningKey(Ed25519PrivateKeyParameters key) {
         pkcs8 = PKCS8_PREFIX.concat(ByteString.copyFrom(key.getEncoded())).toByteArray();
         publicKey = ByteString.copyFrom(key.generatePublicKey().getEncoded());
-        signer = HeaderSignatures.createSigner(pkcs8);
+        signer = Signatures.createSigner(pkcs8);
     }
 
     /** Outside tests, {@code random} must be a {@code SecureRandom}. */
@@ -63,6 +63,15 @@ public final class SigningKey {
     }
 
     public synchronized ByteString signHeader(ByteString headerBytes) {
-        return HeaderSignatures.sign(signer, headerBytes);
+        return Signatures.sign(signer, Signatures.HEADER_CONTEXT.concat(headerBytes));
+    }
+
+    /** Signs a serialized {@code RelayGrant}, which lets a third organization read part of an incoming stream. */
+    public synchronized ByteString signRelayGrant(ByteString grantBytes) {
+        return Signatures.sign(signer, Signatures.RELAY_GRANT_CONTEXT.concat(grantBytes));
+    }
+
+    public static boolean isValidRelayGrant(ByteString publicKey, ByteString grantBytes, ByteString signature) {
+        return Signatures.isValid(publicKey, Signatures.RELAY_GRANT_CONTEXT.concat(grantBytes), signature);
     }
 }

@@ -45,6 +45,11 @@ public final class Inbox {
         return snapshot;
     }
 
+    /** Returns the cursor and the keys of {@code peerId}, without the copy that {@link #getState} makes. */
+    public InboundStream getStream(String peerId) {
+        return streams.getOrDefault(peerId, InboundStream.getDefaultInstance());
+    }
+
     /** Adds a peer, unless an organization has its id already. */
     public void addOrganization(Organization organization) {
         if (KeySets.findInitialKeySet(federation, organization.getId()) == null) {

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.hash.Hashes;
-import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
@@ -20,28 +19,32 @@ import java.security.spec.X509EncodedKeySpec;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
- * Ed25519 over block headers. ACCP is about 15 times faster than the JDK, which takes over where ACCP's native library
+ * Ed25519 signatures. ACCP is about 15 times faster than the JDK, which takes over where ACCP's native library
  * does not load. The two accept exactly the same signatures. BouncyCastle accepts more, so verifying with it could make
  * replicas disagree.
  */
-final class HeaderSignatures {
+final class Signatures {
     static final int PUBLIC_KEY_SIZE = 32;
+
+    /** A signed message starts with its context, so that no signature is valid for another kind of message. */
+    static final ByteString HEADER_CONTEXT = ByteString.copyFromUtf8("troth.v1.BlockHeader\0");
+
+    static final ByteString RELAY_GRANT_CONTEXT = ByteString.copyFromUtf8("troth.v1.RelayGrant\0");
 
     private static final int SIGNATURE_SIZE = 64;
     private static final String ALGORITHM = "Ed25519";
-    private static final byte[] CONTEXT = "troth.v1.BlockHeader\0".getBytes(StandardCharsets.US_ASCII);
     private static final ByteString X509_PREFIX = ByteString.fromHex("302a300506032b6570032100");
     private static final Provider PROVIDER = AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null
             ? AmazonCorrettoCryptoProvider.INSTANCE
             : Security.getProvider("SunEC");
 
     /**
-     * A direct-mapped cache of the hashes of valid (key, signature, header) triples. A leader checks each peer
+     * A direct-mapped cache of the hashes of valid (key, signature, message) triples. A leader checks each peer
      * certificate when it arrives and again in the block. A hit or a miss changes no result.
      */
     private static final AtomicReferenceArray<ByteString> VERIFIED = new AtomicReferenceArray<>(1 << 13);
 
-    private HeaderSignatures() {}
+    private Signatures() {}
 
     static Signature createSigner(byte[] pkcs8) {
         try {
@@ -53,37 +56,37 @@ final class HeaderSignatures {
         }
     }
 
-    static ByteString sign(Signature signer, ByteString headerBytes) {
+    static ByteString sign(Signature signer, ByteString message) {
         try {
-            update(signer, headerBytes);
+            signer.update(message.toByteArray());
             return UnsafeByteOperations.unsafeWrap(signer.sign());
         } catch (SignatureException e) {
-            throw new InvariantViolation(PROVIDER + " failed to sign a header", e);
+            throw new InvariantViolation(PROVIDER + " failed to sign a message", e);
         }
     }
 
-    static boolean isValid(ByteString publicKey, ByteString headerBytes, ByteString signature) {
+    static boolean isValid(ByteString publicKey, ByteString message, ByteString signature) {
         if (publicKey.size() != PUBLIC_KEY_SIZE || signature.size() != SIGNATURE_SIZE) {
             return false;
         }
-        ByteString cacheKey = Hashes.sha256(publicKey.concat(signature).concat(headerBytes));
+        ByteString cacheKey = Hashes.sha256(publicKey.concat(signature).concat(message));
         int slot = Math.floorMod(cacheKey.hashCode(), VERIFIED.length());
         if (cacheKey.equals(VERIFIED.get(slot))) {
             return true;
         }
-        boolean valid = verify(publicKey, headerBytes, signature);
+        boolean valid = verify(publicKey, message, signature);
         if (valid) {
             VERIFIED.set(slot, cacheKey);
         }
         return valid;
     }
 
-    private static boolean verify(ByteString publicKey, ByteString headerBytes, ByteString signature) {
+    private static boolean verify(ByteString publicKey, ByteString message, ByteString signature) {
         try {
             Signature verifier = Signature.getInstance(ALGORITHM, PROVIDER);
             var keySpec = new X509EncodedKeySpec(X509_PREFIX.concat(publicKey).toByteArray());
             verifier.initVerify(KeyFactory.getInstance(ALGORITHM).generatePublic(keySpec));
-            update(verifier, headerBytes);
+            verifier.update(message.toByteArray());
             return verifier.verify(signature.toByteArray());
         } catch (InvalidKeySpecException | InvalidKeyException | SignatureException e) {
             // The JDK throws on an encoding that is not a curve point, where ACCP returns false.
@@ -91,10 +94,5 @@ final class HeaderSignatures {
         } catch (NoSuchAlgorithmException e) {
             throw new InvariantViolation(PROVIDER + " has no Ed25519", e);
         }
-    }
-
-    private static void update(Signature signature, ByteString headerBytes) throws SignatureException {
-        signature.update(CONTEXT);
-        signature.update(headerBytes.toByteArray());
     }
 }

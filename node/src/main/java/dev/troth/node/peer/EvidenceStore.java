@@ -1,0 +1,86 @@
+package dev.troth.node.peer;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.DiskFile;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.proto.ConflictEvidence;
+import dev.troth.proto.PeerStatus;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps conflicting certificates on disk, one {@code PeerStatus} file per conflict. Thread-safe. */
+final class EvidenceStore {
+    /** One conflict is proof. The limit keeps a faulty peer from filling the disk. */
+    private static final int MAX_CONFLICTS_PER_PEER = 8;
+
+    private static final String FILE_SUFFIX = ".conflict";
+    private static final String TEMPORARY_FILE = "conflict.tmp";
+    private static final Logger LOGGER = LoggerFactory.getLogger(EvidenceStore.class);
+
+    private final Disk disk;
+    private final Executor diskExecutor;
+    private final Map<String, List<ConflictEvidence>> conflictsByPeer = new HashMap<>();
+
+    EvidenceStore(Disk disk, Executor diskExecutor) {
+        this.disk = disk;
+        this.diskExecutor = diskExecutor;
+        disk.listFiles().stream().filter(name -> name.endsWith(FILE_SUFFIX)).forEach(this::loadFile);
+    }
+
+    /** Ignores a conflict that is already known. The file is written by a task on the disk executor. */
+    void add(String peerId, ConflictEvidence conflict) {
+        if (addInMemory(peerId, conflict)) {
+            LOGGER.error("Conflicting certificates on the link with {}: {}", peerId, conflict.getDescription());
+            diskExecutor.execute(() -> writeFile(peerId, conflict));
+        }
+    }
+
+    synchronized List<ConflictEvidence> getConflicts(String peerId) {
+        return List.copyOf(conflictsByPeer.getOrDefault(peerId, List.of()));
+    }
+
+    private synchronized boolean addInMemory(String peerId, ConflictEvidence conflict) {
+        List<ConflictEvidence> conflicts = conflictsByPeer.computeIfAbsent(peerId, _ -> new ArrayList<>());
+        // Replicas hold different signature sets for one header, so only the headers identify a conflict.
+        return conflicts.size() < MAX_CONFLICTS_PER_PEER
+                && conflicts.stream().noneMatch(known -> joinHeaders(known).equals(joinHeaders(conflict)))
+                && conflicts.add(conflict);
+    }
+
+    private static ByteString joinHeaders(ConflictEvidence conflict) {
+        return conflict.getFirst().getHeader().concat(conflict.getSecond().getHeader());
+    }
+
+    private void writeFile(String peerId, ConflictEvidence conflict) {
+        PeerStatus content = PeerStatus.newBuilder()
+                .setOrganizationId(peerId)
+                .addConflicts(conflict)
+                .build();
+        try (DiskFile file = disk.open(TEMPORARY_FILE)) {
+            file.truncate(0);
+            file.write(0, ByteBuffer.wrap(content.toByteArray()));
+            file.sync();
+        }
+        disk.rename(TEMPORARY_FILE, Hashes.toHex(Hashes.sha256(content.toByteString())) + FILE_SUFFIX);
+        disk.syncDirectory();
+    }
+
+    private void loadFile(String name) {
+        try (DiskFile file = disk.open(name)) {
+            ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+            file.read(0, bytes);
+            PeerStatus content = PeerStatus.parseFrom(bytes.flip());
+            content.getConflictsList().forEach(conflict -> addInMemory(content.getOrganizationId(), conflict));
+        } catch (InvalidProtocolBufferException exception) {
+            LOGGER.error("Skipping the damaged evidence file {}", name, exception);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.troth.node.peer;
+
+import dev.troth.core.block.ChainState;
+import dev.troth.ledger.key.KeySets;
+import dev.troth.ledger.stream.InboxState;
+import dev.troth.node.runtime.Environment;
+import dev.troth.proto.Federation;
+import dev.troth.proto.KeySet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What the sending and the receiving side both know: this replica's identity and its latest certified state. */
+final class PeerContext {
+    private final Environment environment;
+    private final String organizationId;
+    private final String replicaId;
+    private final InboxState initialInboxState;
+    private final KeySet initialKeySet;
+    private volatile @Nullable ChainState chainState;
+
+    PeerContext(Environment environment, String organizationId, String replicaId, Federation federation) {
+        this.environment = environment;
+        this.organizationId = organizationId;
+        this.replicaId = replicaId;
+        this.initialInboxState = InboxState.create(federation, organizationId);
+        this.initialKeySet = Objects.requireNonNull(
+                KeySets.findInitialKeySet(federation, organizationId), "the federation lacks " + organizationId);
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    String getOrganizationId() {
+        return organizationId;
+    }
+
+    String getReplicaId() {
+        return replicaId;
+    }
+
+    /** Returns null before the first block is certified. */
+    @Nullable
+    ChainState getChainState() {
+        return chainState;
+    }
+
+    void setChainState(@Nullable ChainState state) {
+        chainState = state;
+    }
+
+    InboxState getInboxState() {
+        ChainState state = chainState;
+        return state == null ? initialInboxState : state.getInboxState();
+    }
+
+    Federation getFederation() {
+        return getInboxState().getFederation();
+    }
+
+    KeySet getKeySet() {
+        ChainState state = chainState;
+        return state == null ? initialKeySet : state.getKeySet();
+    }
+
+    long getHeight() {
+        ChainState state = chainState;
+        return state == null ? 0 : state.getHeight();
+    }
+
+    long getSentCount(String receiver) {
+        ChainState state = chainState;
+        return state == null ? 0 : state.getSentCount(receiver);
+    }
+
+    LinkSettings getSettings() {
+        return new LinkSettings(getFederation().getOrganizationsCount());
+    }
+}

@@ -1,0 +1,196 @@
+package dev.troth.node.peer;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.block.ChainState;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.ledger.stream.InboxState;
+import dev.troth.ledger.stream.StreamHeads;
+import dev.troth.node.group.GroupChannel;
+import dev.troth.node.group.GroupLinks;
+import dev.troth.node.replica.BlockHistory;
+import dev.troth.node.replica.CertifiedBlock;
+import dev.troth.node.replica.Projection;
+import dev.troth.node.runtime.Connection;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.Federation;
+import dev.troth.proto.GroupReport;
+import dev.troth.proto.OutgoingBatch;
+import dev.troth.proto.PeerStatus;
+import dev.troth.proto.Slice;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's links to other organizations. Thread-safe. It uses three executors: one sends, one receives and verifies,
+ * and one reads the disk, so that neither a backlog nor a flooding peer delays heartbeats.
+ */
+public final class PeerStreams implements Projection {
+    private final PeerContext context;
+    private final GroupLinks links;
+    private final BlockHistory history;
+    private final SerialExecutor sendExecutor;
+    private final SerialExecutor receiveExecutor;
+    private final StreamIndex index;
+    private final EvidenceStore evidence;
+    private final RelayGrants grants;
+    private final GroupMonitor group;
+    private final PeerStatusTable statuses;
+    private final StreamServer server;
+    private final AtomicReference<@Nullable StreamReceiver> receiver = new AtomicReference<>();
+
+    /** Registers with {@code links}, so call it before they start. {@code signingKeys} sign relay grants. */
+    public PeerStreams(
+            Environment environment,
+            String organizationId,
+            String replicaId,
+            Federation federation,
+            GroupLinks links,
+            BlockHistory history,
+            StateReader store,
+            Supplier<List<SigningKey>> signingKeys) {
+        this.links = links;
+        this.history = history;
+        context = new PeerContext(environment, organizationId, replicaId, federation);
+        sendExecutor = environment.createExecutor("peer-send");
+        receiveExecutor = environment.createExecutor("peer-receive");
+        SerialExecutor diskExecutor = environment.createExecutor("peer-disk");
+        index = new StreamIndex(store);
+        evidence = new EvidenceStore(environment.openDisk("evidence"), diskExecutor);
+        grants = new RelayGrants(context, history, signingKeys, diskExecutor);
+        group = new GroupMonitor(context);
+        statuses = new PeerStatusTable(context, evidence);
+        server = new StreamServer(
+                context,
+                sendExecutor,
+                group,
+                new BacklogReader(context, index, history, diskExecutor),
+                grants,
+                new RollbackDetector(context, history, evidence, diskExecutor));
+        links.register(
+                GroupChannel.PEER_STATUS,
+                (senderId, message) -> sendExecutor.execute(() -> onGroupReport(senderId, message)));
+    }
+
+    /** Call it before the first {@link #onCertified}. */
+    public void start() {
+        ChainState state = history.getChainState();
+        context.setChainState(state);
+        sendExecutor.execute(() -> {
+            server.setState(state);
+            onTick();
+        });
+    }
+
+    /** Takes a connection from another organization. */
+    public Connection.Listener accept(Connection connection) {
+        return server.accept(connection);
+    }
+
+    /**
+     * Subscribes to every peer at the cursors of {@code state}, and discards the slices of any earlier call.
+     *
+     * @param state the inbox after every block in this leader's log
+     * @param onSlicesReady called on the receiving executor after each slice is queued; it must not block
+     */
+    public void startReceiving(InboxState state, Runnable onSlicesReady) {
+        var next = new StreamReceiver(context, receiveExecutor, grants, evidence, this::publishStatuses, onSlicesReady);
+        receiveExecutor.execute(() -> next.start(state));
+        replaceReceiver(next);
+    }
+
+    public void stopReceiving() {
+        replaceReceiver(null);
+    }
+
+    /**
+     * Takes verified slices of at most {@code maxBytes} in total, or one larger slice, with an equal share of bytes for
+     * each peer. The caller must append them to the log in this order, or else call {@link #startReceiving} again.
+     */
+    public List<Slice> takeSlices(long maxBytes) {
+        StreamReceiver current = receiver.get();
+        return current == null ? List.of() : current.getSlices().take(maxBytes);
+    }
+
+    public boolean hasSlices() {
+        StreamReceiver current = receiver.get();
+        return current != null && !current.getSlices().isEmpty();
+    }
+
+    /** Returns false only if the leader has had no working route from that organization for some seconds. */
+    public boolean isReachable(String organizationId) {
+        return statuses.isReachable(organizationId);
+    }
+
+    public List<PeerStatus> getPeerStatuses() {
+        return statuses.getStatuses();
+    }
+
+    @Override
+    public void onCertified(CertifiedBlock block) {
+        // The task captures only these three, so a queue of tasks keeps no block's inputs or events alive.
+        ChainState state = block.sealed().getChainState();
+        StreamHeads heads = block.sealed().getStreamHeads();
+        Certificate certificate = block.certificate();
+        context.setChainState(state);
+        for (OutgoingBatch batch : heads.getBatches()) {
+            if (!batch.getReceiver().equals(context.getOrganizationId())) {
+                index.add(state.getHeight(), batch);
+            }
+        }
+        sendExecutor.execute(() -> server.onCertified(state, heads, certificate));
+    }
+
+    @Override
+    public RowSource captureChanges() {
+        return index.captureChanges(context.getHeight(), context.getInboxState());
+    }
+
+    @Override
+    public void onStored(long height) {
+        index.onStored(height);
+    }
+
+    private void replaceReceiver(@Nullable StreamReceiver next) {
+        StreamReceiver previous = receiver.getAndSet(next);
+        if (previous != null) {
+            previous.stop();
+        }
+    }
+
+    private void onTick() {
+        long intervalMillis = context.getSettings().getHeartbeatIntervalMillis();
+        broadcastReport(List.of());
+        group.onTick();
+        server.onTick(intervalMillis);
+        sendExecutor.schedule(Duration.ofMillis(intervalMillis), this::onTick);
+    }
+
+    private void publishStatuses(List<PeerStatus> peerStatuses) {
+        statuses.update(peerStatuses);
+        broadcastReport(peerStatuses);
+    }
+
+    private void broadcastReport(List<PeerStatus> peerStatuses) {
+        GroupReport report = GroupReport.newBuilder()
+                .setCertifiedHeight(context.getHeight())
+                .addAllPeers(peerStatuses)
+                .build();
+        links.broadcast(GroupChannel.PEER_STATUS, report.toByteString());
+    }
+
+    private void onGroupReport(String senderId, ByteString message) {
+        GroupReport report = Protobufs.parseTrusted(GroupReport.parser(), message, "report of " + senderId);
+        group.onReport(senderId, report.getCertifiedHeight());
+        if (report.getPeersCount() > 0 && receiver.get() == null) {
+            statuses.update(report.getPeersList());
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package dev.troth.node.peer;
+
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.stream.Inbox;
+import dev.troth.ledger.stream.InboxState;
+import dev.troth.ledger.stream.SliceVerdict;
+import dev.troth.node.runtime.Environment;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.ConflictEvidence;
+import dev.troth.proto.InboundStream;
+import dev.troth.proto.PeerStatus;
+import dev.troth.proto.Slice;
+import dev.troth.proto.SliceFragment;
+import dev.troth.proto.StreamHeartbeat;
+import dev.troth.proto.StreamRequest;
+import dev.troth.proto.StreamResponse;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The stream from one peer: verification, flow control and link measurements. Its inbox is speculative. It runs ahead of
+ * the replicated one by the slices that are queued or proposed, and is discarded when this replica stops leading. Runs on
+ * the receiving executor.
+ */
+final class ReceivedStream {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReceivedStream.class);
+
+    private final StreamReceiver receiver;
+    private final PeerContext context;
+    private final String sender;
+    private final Inbox inbox;
+    private final RouteSelector routes;
+    private InboundStream cursor;
+    private long roundTripMillis;
+    private long clockSkewMillis;
+
+    ReceivedStream(StreamReceiver receiver, InboxState state, String sender) {
+        this.receiver = receiver;
+        this.context = receiver.getContext();
+        this.sender = sender;
+        inbox = new Inbox(state);
+        cursor = inbox.getStream(sender);
+        routes = new RouteSelector(receiver, this, sender);
+        routes.setMembers(cursor.getKeySet().getMembersList());
+    }
+
+    RouteSelector getRoutes() {
+        return routes;
+    }
+
+    long getRoundTripMillis() {
+        return roundTripMillis;
+    }
+
+    PeerStatus.Builder createStatus() {
+        Subscription active = routes.getActive();
+        return PeerStatus.newBuilder()
+                .setOrganizationId(sender)
+                .setReachable(routes.isReachable())
+                .setRelayId(
+                        active != null && active.relayed && routes.isReachable() ? active.link.getOrganizationId() : "")
+                .setRoundTripMillis(roundTripMillis)
+                .setClockSkewMillis(clockSkewMillis);
+    }
+
+    void onResponse(ReplicaLink link, StreamResponse response) {
+        Subscription subscription = routes.findSubscription(link, response.getSubscriptionId());
+        if (subscription == null) {
+            return;
+        }
+        subscription.silentMillis = 0;
+        if (response.hasHeartbeat()) {
+            onHeartbeat(subscription, response.getHeartbeat());
+            return;
+        }
+        try {
+            onFragment(subscription, response.getFragment());
+        } catch (VerificationException exception) {
+            LOGGER.warn(
+                    "Rejected data of {}'s stream from {}: {}",
+                    sender,
+                    link.getOrganizationId(),
+                    exception.getMessage());
+            routes.reject(subscription);
+        }
+    }
+
+    /** Extends each subscription's window once a quarter of it is free, so that most slices need no answer. */
+    void extendWindows() {
+        for (Subscription subscription : routes.getSubscriptions()) {
+            long limitBytes = subscription.receivedBytes + getFreeBytes(subscription);
+            if (limitBytes - subscription.limitBytes >= context.getSettings().getWindowBytes() / 4) {
+                sendRequest(subscription);
+            }
+        }
+    }
+
+    void sendRequest(Subscription subscription) {
+        sendRequest(subscription, createRequest(subscription));
+    }
+
+    void sendCancellation(Subscription subscription) {
+        subscription.link.send(createRequest(subscription).setCancel(true).build());
+    }
+
+    private void onHeartbeat(Subscription subscription, StreamHeartbeat heartbeat) {
+        subscription.heartbeat = heartbeat;
+        // The first answer may have waited for a TLS handshake.
+        if (subscription.heartbeatCount++ > 0 && heartbeat.hasRequestNanos()) {
+            Environment environment = context.getEnvironment();
+            roundTripMillis = Math.max(
+                    0, TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - heartbeat.getRequestNanos()));
+            clockSkewMillis = heartbeat.getWallMillis() + roundTripMillis / 2 - environment.getWallMillis();
+        }
+        // Each request is answered by a heartbeat, so only the periodic ones may cause another.
+        if (heartbeat.getCurrent()
+                && heartbeat.getSentCount() < cursor.getReceivedCount()
+                && !heartbeat.hasRequestNanos()) {
+            sendDispute(subscription);
+        }
+        routes.onHeartbeat(subscription);
+    }
+
+    private void onFragment(Subscription subscription, SliceFragment fragment) throws VerificationException {
+        // After a change of route, a correct sender can have two windows in flight. One slice that is larger than that
+        // may be followed by a window of fragments; rejecting those only makes the sender repeat them.
+        long maxQueuedBytes = 3 * context.getSettings().getWindowBytes();
+        if (receiver.getQueuedBytes(sender) > maxQueuedBytes) {
+            throw new VerificationException("more than " + maxQueuedBytes + " bytes already wait for a block");
+        }
+        Slice slice = subscription.appendFragment(fragment);
+        if (slice != null) {
+            acceptSlice(subscription, slice);
+        }
+        extendWindows();
+    }
+
+    private void acceptSlice(Subscription subscription, Slice slice) throws VerificationException {
+        if (!slice.getSender().equals(sender)) {
+            throw new VerificationException("a slice names another sender");
+        }
+        switch (inbox.accept(slice)) {
+            case SliceVerdict.Accepted _ -> onAccepted(subscription, slice);
+            case SliceVerdict.Stale _ -> {}
+            case SliceVerdict.Gap _ ->
+                throw new VerificationException("a slice starts at sequence " + slice.getFirstSequence()
+                        + ", after the cursor " + cursor.getReceivedCount());
+            case SliceVerdict.Invalid(String reason) -> throw new VerificationException(reason);
+            case SliceVerdict.Conflict(ConflictEvidence evidence) -> {
+                receiver.reportConflict(sender, evidence);
+                sendDispute(subscription);
+                throw new VerificationException(evidence.getDescription());
+            }
+        }
+    }
+
+    private void onAccepted(Subscription subscription, Slice slice) {
+        long previousEpoch = cursor.getKeySet().getEpoch();
+        cursor = inbox.getStream(sender);
+        receiver.enqueueSlice(slice);
+        subscription.unproductiveMillis = 0;
+        if (subscription.relayed) {
+            // The grant must move with the cursor.
+            sendRequest(subscription);
+        }
+        if (cursor.getKeySet().getEpoch() != previousEpoch) {
+            routes.setMembers(cursor.getKeySet().getMembersList());
+        }
+    }
+
+    /** Shows the sender its latest certificate that it can verify, so that it can tell whether it lost blocks. */
+    private void sendDispute(Subscription subscription) {
+        long epoch = subscription.heartbeat.getKeyEpoch();
+        Certificate certificate = epoch >= 0 && epoch < cursor.getKeyHistoryCount()
+                ? cursor.getKeyHistory((int) epoch)
+                : cursor.getLastCertificate();
+        sendRequest(subscription, createRequest(subscription).setDisputedCertificate(certificate));
+    }
+
+    private void sendRequest(Subscription subscription, StreamRequest.Builder request) {
+        long freeBytes = getFreeBytes(subscription);
+        request.setCursor(cursor.getReceivedCount())
+                .setReceivedBytes(subscription.receivedBytes)
+                .setWindowBytes(freeBytes)
+                .setRequestNanos(context.getEnvironment().getMonotonicNanos());
+        if (subscription.relayed) {
+            request.setRelay(receiver.getGrants()
+                    .authorizeRelay(request, subscription.link.getOrganizationId())
+                    .setReplicaIndex(subscription.replicaIndex));
+        }
+        subscription.limitBytes = subscription.receivedBytes + freeBytes;
+        subscription.requestAgeMillis = 0;
+        subscription.link.send(request.build());
+    }
+
+    private StreamRequest.Builder createRequest(Subscription subscription) {
+        return StreamRequest.newBuilder()
+                .setSender(sender)
+                .setReceiver(context.getOrganizationId())
+                .setSubscriptionId(subscription.id);
+    }
+
+    /** Only the active subscription may assemble a slice that is larger than the window. */
+    private long getFreeBytes(Subscription subscription) {
+        long partialBytes = subscription.equals(routes.getActive()) ? 0 : subscription.getPartialBytes();
+        return Math.max(0, context.getSettings().getWindowBytes() - receiver.getQueuedBytes(sender) - partialBytes);
+    }
+}

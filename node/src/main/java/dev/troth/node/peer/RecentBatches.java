@@ -1,0 +1,103 @@
+package dev.troth.node.peer;
+
+import dev.troth.core.block.ChainState;
+import dev.troth.ledger.stream.StreamHeads;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.OutgoingBatch;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The outgoing batches of the latest blocks, kept until they are acknowledged or memory is needed. Not thread-safe. */
+final class RecentBatches {
+    private static final long MAX_BYTES = 16 << 20;
+    /** Estimates of the heap that surrounds the payload. */
+    private static final int BATCH_OVERHEAD_BYTES = 512;
+
+    private static final int MESSAGE_OVERHEAD_BYTES = 48;
+
+    private record CachedBlock(long height, StreamHeads heads, Certificate certificate, long byteCount) {}
+
+    private record CachedBatch(CachedBlock block, OutgoingBatch batch) {}
+
+    private final ArrayDeque<CachedBlock> blocks = new ArrayDeque<>();
+    /** By receiver, then by first sequence. Each stream's batches are consecutive. */
+    private final Map<String, NavigableMap<Long, CachedBatch>> streams = new HashMap<>();
+
+    private final Map<String, Long> urgentEndSequences = new HashMap<>();
+    private long byteCount;
+
+    /** Adds the block that produced {@code state}. */
+    void add(ChainState state, StreamHeads heads, Certificate certificate) {
+        long blockBytes = heads.getBatches().stream()
+                .mapToLong(RecentBatches::estimateBytes)
+                .sum();
+        var block = new CachedBlock(state.getHeight(), heads, certificate, blockBytes + BATCH_OVERHEAD_BYTES);
+        blocks.addLast(block);
+        byteCount += block.byteCount();
+        for (OutgoingBatch batch : heads.getBatches()) {
+            getStream(batch.getReceiver()).put(batch.getFirstSequence(), new CachedBatch(block, batch));
+            if (batch.getUrgent()) {
+                urgentEndSequences.put(batch.getReceiver(), getEndSequence(batch));
+            }
+        }
+        while (!blocks.isEmpty() && (byteCount > MAX_BYTES || isAcknowledged(blocks.getFirst(), state))) {
+            CachedBlock evicted = blocks.removeFirst();
+            byteCount -= evicted.byteCount();
+            evicted.heads()
+                    .getBatches()
+                    .forEach(batch -> getStream(batch.getReceiver()).remove(batch.getFirstSequence()));
+        }
+    }
+
+    /** Returns the sequence number that follows the last urgent batch for {@code receiver}. */
+    long getUrgentEndSequence(String receiver) {
+        return urgentEndSequences.getOrDefault(receiver, 0L);
+    }
+
+    /** Returns the slice that starts at {@code sequence}, or null if building it needs the archive. */
+    SliceBuilder.@Nullable EncodedSlice buildSlice(ChainState state, String receiver, long sequence) {
+        NavigableMap<Long, CachedBatch> stream = getStream(receiver);
+        CachedBatch last = stream.get(sequence);
+        boolean needsKeyHistory = sequence == 0 && !state.getEpochEndHeights().isEmpty();
+        if (last == null || needsKeyHistory) {
+            return null;
+        }
+        var slice = new SliceBuilder(state);
+        for (CachedBatch cached : stream.tailMap(sequence).values()) {
+            last = cached;
+            if (!slice.add(cached.block().height(), cached.batch())) {
+                break;
+            }
+        }
+        return slice.build(last.block().heads(), last.block().certificate(), List.of());
+    }
+
+    private NavigableMap<Long, CachedBatch> getStream(String receiver) {
+        return streams.computeIfAbsent(receiver, _ -> new TreeMap<>());
+    }
+
+    private static boolean isAcknowledged(CachedBlock block, ChainState state) {
+        for (OutgoingBatch batch : block.heads().getBatches()) {
+            if (!batch.getReceiver().equals(state.getOrganizationId())
+                    && getEndSequence(batch) > state.getInboxState().getAcknowledgedCount(batch.getReceiver())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static long getEndSequence(OutgoingBatch batch) {
+        return batch.getFirstSequence() + batch.getBatch().getMessagesCount();
+    }
+
+    private static long estimateBytes(OutgoingBatch batch) {
+        return batch.getSerializedSize()
+                + BATCH_OVERHEAD_BYTES
+                + (long) MESSAGE_OVERHEAD_BYTES * batch.getBatch().getMessagesCount();
+    }
+}

@@ -1,0 +1,121 @@
+package dev.troth.node.peer;
+
+import dev.troth.node.runtime.Connection;
+import dev.troth.proto.Member;
+import dev.troth.proto.StreamRequest;
+import dev.troth.proto.StreamResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiver's connection to one replica of a peer. It is opened on demand and stays open without a subscription, so
+ * that switching back to that replica needs no TLS handshake. Runs on the receiving executor.
+ */
+final class ReplicaLink {
+    private static final long RECONNECT_DELAY_MILLIS = 250;
+    private static final long SILENCE_TIMEOUT_MILLIS = 2_000;
+    /** Enough for the windows of all streams, in case they are all relayed over this link. */
+    private static final long MAX_PENDING_RESPONSE_BYTES = 128 << 20;
+
+    private static final long MAX_QUEUED_REQUEST_BYTES = 1 << 20;
+
+    private final StreamReceiver receiver;
+    private final String organizationId;
+    private final Member member;
+    private @Nullable OpenConnection current;
+    private long retryDelayMillis;
+
+    ReplicaLink(StreamReceiver receiver, String organizationId, Member member) {
+        this.receiver = receiver;
+        this.organizationId = organizationId;
+        this.member = member;
+    }
+
+    String getOrganizationId() {
+        return organizationId;
+    }
+
+    boolean connectsTo(Member other) {
+        return member.getId().equals(other.getId()) && member.getPeerAddress().equals(other.getPeerAddress());
+    }
+
+    /** Returns false while the link waits to be retried. */
+    boolean isAvailable() {
+        return retryDelayMillis <= 0;
+    }
+
+    /** Keeps the link from being chosen for {@code delayMillis}. */
+    void delayRetry(long delayMillis) {
+        retryDelayMillis = Math.max(retryDelayMillis, delayMillis);
+    }
+
+    /** Sends {@code request}, and connects first if that is necessary. */
+    void send(StreamRequest request) {
+        if (current == null) {
+            current = new OpenConnection();
+        }
+        if (current.connection.getQueuedBytes() < MAX_QUEUED_REQUEST_BYTES) {
+            current.connection.send(request.toByteString());
+        }
+        current.awaitingAnswer |= !request.getCancel() && request.getSender().equals(organizationId);
+    }
+
+    void onTick(long elapsedMillis) {
+        retryDelayMillis -= elapsedMillis;
+        // Until the connection is open, the network's connect timeout applies.
+        if (current != null && current.opened && current.awaitingAnswer) {
+            current.silentMillis += elapsedMillis;
+            if (current.silentMillis > SILENCE_TIMEOUT_MILLIS) {
+                close();
+            }
+        }
+    }
+
+    /** Closes the connection and ends the subscriptions that use it. */
+    void close() {
+        if (current != null) {
+            Connection connection = current.connection;
+            current = null;
+            delayRetry(RECONNECT_DELAY_MILLIS);
+            connection.close();
+            receiver.onLinkClosed(this);
+        }
+    }
+
+    /** Ignores the events that arrive after the link has replaced it. */
+    private final class OpenConnection implements FrameListener.Handler<StreamResponse> {
+        final Connection connection;
+        boolean opened;
+        boolean awaitingAnswer;
+        long silentMillis;
+
+        OpenConnection() {
+            var listener = new FrameListener<>(
+                    receiver.getExecutor(), StreamResponse.parser(), MAX_PENDING_RESPONSE_BYTES, this);
+            connection = receiver.getContext()
+                    .getEnvironment()
+                    .getNetwork()
+                    .connect(organizationId, member.getId(), member.getPeerAddress(), listener);
+        }
+
+        @Override
+        public void onOpened() {
+            opened = true;
+        }
+
+        @Override
+        public void onMessage(StreamResponse response) {
+            if (equals(current)) {
+                awaitingAnswer = false;
+                silentMillis = 0;
+                receiver.onResponse(ReplicaLink.this, response);
+            }
+        }
+
+        @Override
+        public void onClosed() {
+            if (equals(current)) {
+                close();
+            }
+        }
+    }
+}

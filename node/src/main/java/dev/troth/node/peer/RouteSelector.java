@@ -1,0 +1,228 @@
+package dev.troth.node.peer;
+
+import dev.troth.proto.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the route of one incoming stream. Runs on the receiving executor.
+ *
+ * <p>One subscription is active. While it is silent or stale, the selector also subscribes to the sender's other
+ * replicas and, after a second, through relays. The first to report a current replica becomes active and the rest are
+ * cancelled. The old subscription stays in that race, so a false suspicion costs only duplicate slices. Direct routes are
+ * probed for as long as a relay is active.
+ *
+ * <p>Durations are sums of ticks, so a pause of this replica does not count as the peer's silence.
+ */
+final class RouteSelector {
+    private static final long SILENCE_MARGIN_MILLIS = 200;
+    private static final long RELAY_DELAY_MILLIS = 1_000;
+    private static final long RELAY_PROBE_INTERVAL_MILLIS = 400;
+    /** A relay can forge heartbeats and withhold slices, so one that delivers nothing for this long is replaced. */
+    private static final long RELAY_TIMEOUT_MILLIS = 3_000;
+    /** Longer than a failover, so that losing one replica refuses no pledge. */
+    private static final long UNREACHABLE_DELAY_MILLIS = 3_000;
+
+    private static final long REJECTION_DELAY_MILLIS = 1_000;
+
+    private final StreamReceiver receiver;
+    private final ReceivedStream stream;
+    private final String sender;
+    private final List<Subscription> subscriptions = new ArrayList<>();
+    private List<ReplicaLink> links = List.of();
+    private @Nullable Subscription active;
+    private long unhealthyMillis;
+    private long relayProbeDelayMillis;
+    private int nextReplicaIndex;
+
+    RouteSelector(StreamReceiver receiver, ReceivedStream stream, String sender) {
+        this.receiver = receiver;
+        this.stream = stream;
+        this.sender = sender;
+    }
+
+    /** Keeps the links to the members that remain, and closes the others. */
+    void setMembers(List<Member> members) {
+        List<ReplicaLink> previous = links;
+        links = members.stream()
+                .map(member -> previous.stream()
+                        .filter(link -> link.connectsTo(member))
+                        .findFirst()
+                        .orElseGet(() -> new ReplicaLink(receiver, sender, member)))
+                .toList();
+        previous.stream().filter(link -> !links.contains(link)).forEach(ReplicaLink::close);
+    }
+
+    /** Subscribes to one replica. Receivers pass different values of {@code ordinal}, which spreads their load. */
+    void start(int ordinal) {
+        active = subscribe(links.get(ordinal % links.size()), false, 0);
+    }
+
+    void onTick(long elapsedMillis) {
+        links.forEach(link -> link.onTick(elapsedMillis));
+        for (Subscription subscription : List.copyOf(subscriptions)) {
+            subscription.onTick(elapsedMillis);
+            if (subscription.relayed && !subscription.equals(active) && isOverdue(subscription)) {
+                cancel(subscription);
+            } else if (subscription.requestAgeMillis >= getRenewalIntervalMillis(subscription)) {
+                stream.sendRequest(subscription);
+            }
+        }
+        unhealthyMillis = isHealthy() ? 0 : unhealthyMillis + elapsedMillis;
+        relayProbeDelayMillis -= elapsedMillis;
+        probeDirectRoutes();
+        if (unhealthyMillis >= RELAY_DELAY_MILLIS || (active != null && active.relayed && isOverdue(active))) {
+            probeRelay();
+        }
+    }
+
+    /** Call it after {@code subscription} has taken a heartbeat. */
+    void onHeartbeat(Subscription subscription) {
+        if (!subscription.heartbeat.getCurrent()) {
+            probeDirectRoutes();
+            return;
+        }
+        boolean replacesRelay = active != null && active.relayed && (!subscription.relayed || isOverdue(active));
+        if (!isHealthy() || replacesRelay) {
+            active = subscription;
+        }
+        unhealthyMillis = 0;
+        if (subscription.equals(active)
+                && subscriptions.size() > 1
+                && !(subscription.relayed && isOverdue(subscription))) {
+            subscriptions.stream()
+                    .filter(other -> !other.equals(subscription) && (other.relayed || !subscription.relayed))
+                    .toList()
+                    .forEach(this::cancel);
+        }
+    }
+
+    /** Ends a subscription that delivered unusable data. A relay's link stays, because it carries other streams. */
+    void reject(Subscription subscription) {
+        cancel(subscription);
+        if (!subscription.relayed) {
+            subscription.link.delayRetry(REJECTION_DELAY_MILLIS);
+        }
+        probeDirectRoutes();
+    }
+
+    /** The next tick replaces the subscriptions that used {@code link}. */
+    void onLinkClosed(ReplicaLink link) {
+        subscriptions.removeIf(subscription -> subscription.link.equals(link));
+        if (active != null && active.link.equals(link)) {
+            active = null;
+        }
+    }
+
+    void close() {
+        links.forEach(ReplicaLink::close);
+    }
+
+    @Nullable
+    Subscription findSubscription(ReplicaLink link, long id) {
+        for (Subscription subscription : subscriptions) {
+            if (subscription.id == id && subscription.link.equals(link)) {
+                return subscription;
+            }
+        }
+        return null;
+    }
+
+    List<Subscription> getSubscriptions() {
+        return Collections.unmodifiableList(subscriptions);
+    }
+
+    @Nullable
+    Subscription getActive() {
+        return active;
+    }
+
+    boolean isReachable() {
+        return unhealthyMillis < UNREACHABLE_DELAY_MILLIS;
+    }
+
+    /** Returns the link to a current replica of the sender, which can relay other streams, or null. */
+    @Nullable
+    ReplicaLink findDirectLink() {
+        return active != null && !active.relayed && isHealthy() ? active.link : null;
+    }
+
+    private boolean isHealthy() {
+        return active != null && active.heartbeat.getCurrent() && !isSilent(active);
+    }
+
+    private boolean isSilent(Subscription subscription) {
+        return subscription.silentMillis
+                > receiver.getContext().getSettings().getHeartbeatIntervalMillis()
+                        + SILENCE_MARGIN_MILLIS
+                        + Math.min(stream.getRoundTripMillis(), SILENCE_MARGIN_MILLIS);
+    }
+
+    private static boolean isOverdue(Subscription subscription) {
+        return subscription.unproductiveMillis > RELAY_TIMEOUT_MILLIS;
+    }
+
+    /** A request that goes unanswered makes the link replace its connection, so a silent one gets it early. */
+    private long getRenewalIntervalMillis(Subscription subscription) {
+        return LinkSettings.RENEWAL_INTERVAL_MILLIS / (isSilent(subscription) ? 4 : 1);
+    }
+
+    private void probeDirectRoutes() {
+        if (active != null && !active.relayed) {
+            boolean isConnecting = !active.hasHeartbeat() && !isSilent(active);
+            if (isConnecting || isHealthy()) {
+                return;
+            }
+        }
+        for (ReplicaLink link : links) {
+            if (link.isAvailable() && subscriptions.stream().noneMatch(existing -> existing.link.equals(link))) {
+                subscribe(link, false, 0);
+            }
+        }
+    }
+
+    private void probeRelay() {
+        if (relayProbeDelayMillis > 0) {
+            return;
+        }
+        relayProbeDelayMillis = RELAY_PROBE_INTERVAL_MILLIS;
+        List<ReplicaLink> relays = receiver.listDirectLinks();
+        // A connection carries one subscription per stream, so a second one would end the active one.
+        if (active != null && isHealthy()) {
+            relays.remove(active.link);
+        }
+        relays.removeIf(link -> link.getOrganizationId().equals(sender));
+        if (relays.isEmpty()) {
+            return;
+        }
+        RandomGenerator random = receiver.getContext().getEnvironment().getRandom();
+        ReplicaLink link = relays.get(random.nextInt(relays.size()));
+        for (Subscription existing : List.copyOf(subscriptions)) {
+            if (existing.link.equals(link)) {
+                if (existing.unproductiveMillis < RELAY_DELAY_MILLIS) {
+                    return;
+                }
+                cancel(existing);
+            }
+        }
+        subscribe(link, true, nextReplicaIndex++);
+    }
+
+    private Subscription subscribe(ReplicaLink link, boolean relayed, int replicaIndex) {
+        var subscription = new Subscription(receiver.allocateSubscriptionId(), link, relayed, replicaIndex);
+        subscriptions.add(subscription);
+        stream.sendRequest(subscription);
+        return subscription;
+    }
+
+    private void cancel(Subscription subscription) {
+        subscriptions.remove(subscription);
+        if (subscription.equals(active)) {
+            active = null;
+        }
+        stream.sendCancellation(subscription);
+    }
+}

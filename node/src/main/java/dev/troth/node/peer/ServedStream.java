@@ -1,0 +1,165 @@
+package dev.troth.node.peer;
+
+import com.google.protobuf.ByteString;
+import dev.troth.node.runtime.Connection;
+import dev.troth.proto.SliceFragment;
+import dev.troth.proto.StreamHeartbeat;
+import dev.troth.proto.StreamRequest;
+import dev.troth.proto.StreamResponse;
+import java.time.Duration;
+import java.util.SplittableRandom;
+
+/** The sender's side of one subscription. Runs on the sending executor. */
+final class ServedStream implements StreamSession {
+    private static final int MAX_FRAGMENT_BYTES = 128 << 10;
+
+    private final StreamServer server;
+    private final PeerContext context;
+    private final Connection connection;
+    private final String receiver;
+    private final long subscriptionId;
+
+    /** The first message that is in no slice yet. */
+    private long nextSequence;
+    /** Messages before this one are sent without delay, even if they are not urgent. */
+    private long dueEndSequence;
+    /** No slice starts at or after this message. Only a relay has such a limit. */
+    private long grantedEndSequence;
+
+    private long sentBytes;
+    private long limitBytes;
+    private ByteString slice = ByteString.EMPTY;
+    private int sliceOffset;
+    private boolean flushScheduled;
+    private boolean readingArchive;
+    private boolean readFailed;
+    private boolean closed;
+
+    ServedStream(StreamServer server, PeerContext context, Connection connection, StreamRequest request) {
+        this.server = server;
+        this.context = context;
+        this.connection = connection;
+        receiver = request.getReceiver();
+        subscriptionId = request.getSubscriptionId();
+        dueEndSequence = server.getSentCount(receiver);
+        // An expired subscription resumes under its old id, with the receiver's count.
+        sentBytes = request.getReceivedBytes();
+    }
+
+    @Override
+    public void onRequest(StreamRequest request) {
+        boolean relayed = !receiver.equals(connection.getRemoteOrganizationId());
+        nextSequence = Math.max(nextSequence, request.getCursor());
+        grantedEndSequence = relayed ? request.getCursor() + RelayGrants.MESSAGES_PER_GRANT : Long.MAX_VALUE;
+        limitBytes = request.getReceivedBytes() + request.getWindowBytes();
+        sendHeartbeat(StreamHeartbeat.newBuilder()
+                .setRequestNanos(request.getRequestNanos())
+                .setWallMillis(context.getEnvironment().getWallMillis()));
+        if (!readFailed) {
+            sendSlices();
+        }
+    }
+
+    @Override
+    public void onTick() {
+        sendHeartbeat(StreamHeartbeat.newBuilder());
+        sendSlices();
+    }
+
+    @Override
+    public void onBatchCertified() {
+        if (!readFailed) {
+            sendSlices();
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private void sendSlices() {
+        while (!closed && sentBytes < limitBytes && hasQueueSpace() && (!slice.isEmpty() || prepareSlice())) {
+            int end = Math.min(slice.size(), sliceOffset + MAX_FRAGMENT_BYTES);
+            boolean last = end == slice.size();
+            sendResponse(StreamResponse.newBuilder()
+                    .setFragment(SliceFragment.newBuilder()
+                            .setOffset(sliceOffset)
+                            .setData(slice.substring(sliceOffset, end))
+                            .setLast(last)));
+            sentBytes += end - sliceOffset;
+            sliceOffset = last ? 0 : end;
+            slice = last ? ByteString.EMPTY : slice;
+        }
+    }
+
+    /** Returns true if a slice is ready now. Otherwise a later event calls {@link #sendSlices} again. */
+    private boolean prepareSlice() {
+        if (readingArchive || nextSequence >= Math.min(server.getSentCount(receiver), grantedEndSequence)) {
+            return false;
+        }
+        if (nextSequence >= Math.max(dueEndSequence, server.getUrgentEndSequence(receiver))) {
+            scheduleFlush();
+            return false;
+        }
+        SliceBuilder.EncodedSlice recent = server.buildRecentSlice(receiver, nextSequence);
+        if (recent != null) {
+            startSlice(recent);
+            return true;
+        }
+        readingArchive = true;
+        server.readArchivedSlice(receiver, nextSequence, archived -> {
+            readingArchive = false;
+            readFailed = archived.isEmpty();
+            if (archived.isPresent()) {
+                startSlice(archived.get());
+                sendSlices();
+            }
+        });
+        return false;
+    }
+
+    private void startSlice(SliceBuilder.EncodedSlice encoded) {
+        slice = encoded.bytes();
+        nextSequence = Math.max(nextSequence, encoded.endSequence());
+        readFailed = false;
+    }
+
+    /**
+     * Every sender flushes to one receiver at the same phase of the wall clock, so the receiver needs a few blocks per
+     * interval for these slices, not one per sender. Receivers have different phases. A wrong clock only loses that gain.
+     */
+    private void scheduleFlush() {
+        if (flushScheduled) {
+            return;
+        }
+        flushScheduled = true;
+        long intervalMillis = context.getSettings().getBatchingIntervalMillis();
+        long phaseMillis = new SplittableRandom(receiver.hashCode()).nextLong(intervalMillis);
+        long elapsedMillis = Math.floorMod(context.getEnvironment().getWallMillis() - phaseMillis, intervalMillis);
+        server.getExecutor().schedule(Duration.ofMillis(intervalMillis - elapsedMillis), () -> {
+            flushScheduled = false;
+            dueEndSequence = server.getSentCount(receiver);
+            sendSlices();
+        });
+    }
+
+    private void sendHeartbeat(StreamHeartbeat.Builder heartbeat) {
+        if (hasQueueSpace()) {
+            sendResponse(StreamResponse.newBuilder()
+                    .setHeartbeat(heartbeat
+                            .setCurrent(server.isCurrent() && !readFailed)
+                            .setSentCount(server.getSentCount(receiver))
+                            .setKeyEpoch(context.getKeySet().getEpoch())));
+        }
+    }
+
+    /** The receiver chooses its window, so the sender bounds its own queue separately. */
+    private boolean hasQueueSpace() {
+        return connection.getQueuedBytes() < 2 * context.getSettings().getWindowBytes();
+    }
+
+    private void sendResponse(StreamResponse.Builder response) {
+        connection.send(response.setSubscriptionId(subscriptionId).build().toByteString());
+    }
+}

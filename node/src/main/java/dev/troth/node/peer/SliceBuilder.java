@@ -1,0 +1,54 @@
+package dev.troth.node.peer;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.block.ChainState;
+import dev.troth.ledger.stream.Slices;
+import dev.troth.ledger.stream.StreamHeads;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.OutgoingBatch;
+import dev.troth.proto.Slice;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Collects consecutive batches of one stream until they fill a slice. */
+final class SliceBuilder {
+    /** A receipt lists every batch from its own to the end of its slice, so this limit bounds a receipt's size. */
+    static final int MAX_BATCH_COUNT = 128;
+
+    /** A slice is the unit of fair sharing in the receiver's blocks. One batch may be larger: it cannot be split. */
+    private static final int TARGET_BYTES = 256 << 10;
+
+    /** A serialized slice, and the sequence number that follows its last message. */
+    record EncodedSlice(ByteString bytes, long endSequence) {}
+
+    private final ChainState state;
+    private final List<OutgoingBatch> batches = new ArrayList<>();
+    private long byteCount;
+
+    /** {@code state} must be at least as recent as every batch that is added. */
+    SliceBuilder(ChainState state) {
+        this.state = state;
+    }
+
+    /** Adds the batch of the block at {@code height}, and returns whether the slice can take another. */
+    boolean add(long height, OutgoingBatch batch) {
+        batches.add(batch);
+        byteCount += batch.getSerializedSize();
+        return byteCount < TARGET_BYTES
+                && batches.size() < MAX_BATCH_COUNT
+                && Collections.binarySearch(state.getEpochEndHeights(), height) < 0;
+    }
+
+    /** Takes the heads and the certificate of the last batch's block. */
+    EncodedSlice build(StreamHeads heads, Certificate certificate, List<Certificate> keyHistory) {
+        Slice slice = Slices.build(
+                state.getOrganizationId(),
+                batches.subList(0, batches.size() - 1),
+                batches.getLast().getReceiver(),
+                heads,
+                certificate,
+                keyHistory);
+        return new EncodedSlice(slice.toByteString(), Slices.getEndSequence(slice));
+    }
+}

@@ -1,0 +1,198 @@
+package dev.troth.node.peer;
+
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.stream.InboxState;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ConflictEvidence;
+import dev.troth.proto.Organization;
+import dev.troth.proto.PeerStatus;
+import dev.troth.proto.RelayedResponse;
+import dev.troth.proto.Slice;
+import dev.troth.proto.StreamResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Receives all incoming streams during one term of leadership. {@link #getSlices} and {@link #stop} may be called on any
+ * thread; everything else runs on the receiving executor.
+ */
+final class StreamReceiver {
+    private static final long TICK_MILLIS = 50;
+    private static final long REPORT_INTERVAL_MILLIS = 1_000;
+    private static final Logger LOGGER = LoggerFactory.getLogger(StreamReceiver.class);
+
+    private final PeerContext context;
+    private final SerialExecutor executor;
+    private final RelayGrants grants;
+    private final EvidenceStore evidence;
+    private final Consumer<List<PeerStatus>> statusListener;
+    private final Runnable onSlicesReady;
+    private final SliceQueue slices;
+    private final SortedMap<String, ReceivedStream> streams = new TreeMap<>();
+    private List<Boolean> reportedReachability = List.of();
+    private long reportAgeMillis;
+    private long lastSubscriptionId;
+    private volatile boolean stopped;
+
+    StreamReceiver(
+            PeerContext context,
+            SerialExecutor executor,
+            RelayGrants grants,
+            EvidenceStore evidence,
+            Consumer<List<PeerStatus>> statusListener,
+            Runnable onSlicesReady) {
+        this.context = context;
+        this.executor = executor;
+        this.grants = grants;
+        this.evidence = evidence;
+        this.statusListener = statusListener;
+        this.onSlicesReady = onSlicesReady;
+        // Smaller than the step by which a window is extended, so that freed space is never overlooked for long.
+        long reportThresholdBytes = context.getSettings().getWindowBytes() / 8;
+        slices = new SliceQueue(reportThresholdBytes, sender -> executor.execute(() -> extendWindows(sender)));
+    }
+
+    void start(InboxState state) {
+        addStreams(state);
+        executor.schedule(Duration.ofMillis(TICK_MILLIS), this::onTick);
+    }
+
+    void stop() {
+        stopped = true;
+        executor.execute(
+                () -> streams.values().forEach(stream -> stream.getRoutes().close()));
+    }
+
+    SliceQueue getSlices() {
+        return slices;
+    }
+
+    PeerContext getContext() {
+        return context;
+    }
+
+    SerialExecutor getExecutor() {
+        return executor;
+    }
+
+    RelayGrants getGrants() {
+        return grants;
+    }
+
+    long allocateSubscriptionId() {
+        return ++lastSubscriptionId;
+    }
+
+    long getQueuedBytes(String sender) {
+        return slices.getQueuedBytes(sender);
+    }
+
+    void enqueueSlice(Slice slice) {
+        slices.add(slice);
+        onSlicesReady.run();
+    }
+
+    void reportConflict(String sender, ConflictEvidence conflict) {
+        evidence.add(sender, conflict);
+        reportStatuses();
+    }
+
+    /** Returns a new list with the link of each peer whose stream arrives directly. */
+    List<ReplicaLink> listDirectLinks() {
+        return streams.values().stream()
+                .map(stream -> stream.getRoutes().findDirectLink())
+                .filter(Objects::nonNull)
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    void onResponse(ReplicaLink link, StreamResponse response) {
+        if (!response.hasRelayed()) {
+            dispatchResponse(link.getOrganizationId(), link, response);
+            return;
+        }
+        RelayedResponse relayed = response.getRelayed();
+        try {
+            dispatchResponse(
+                    relayed.getSender(),
+                    link,
+                    Protobufs.parse(StreamResponse.parser(), relayed.getResponse(), "a relayed response"));
+        } catch (VerificationException exception) {
+            // The sender or the relay is faulty. The link stays, and the subscription times out if this continues.
+            LOGGER.debug("Ignoring a frame from {}: {}", link.getOrganizationId(), exception.getMessage());
+        }
+    }
+
+    void onLinkClosed(ReplicaLink link) {
+        streams.values().forEach(stream -> stream.getRoutes().onLinkClosed(link));
+    }
+
+    private void dispatchResponse(String sender, ReplicaLink link, StreamResponse response) {
+        ReceivedStream stream = streams.get(sender);
+        if (stream != null && !stopped) {
+            stream.onResponse(link, response);
+        }
+    }
+
+    private void extendWindows(String sender) {
+        ReceivedStream stream = streams.get(sender);
+        if (stream != null && !stopped) {
+            stream.extendWindows();
+        }
+    }
+
+    private void onTick() {
+        if (stopped) {
+            return;
+        }
+        // A stream that is new in the certified state is empty, because only this receiver proposes slices.
+        addStreams(context.getInboxState());
+        streams.values().forEach(stream -> stream.getRoutes().onTick(TICK_MILLIS));
+        reportAgeMillis += TICK_MILLIS;
+        if (reportAgeMillis >= REPORT_INTERVAL_MILLIS || !listReachability().equals(reportedReachability)) {
+            grants.refreshCredentials();
+            reportStatuses();
+        }
+        executor.schedule(Duration.ofMillis(TICK_MILLIS), this::onTick);
+    }
+
+    private void addStreams(InboxState state) {
+        List<Organization> organizations = state.getFederation().getOrganizationsList();
+        if (streams.size() + 1 >= organizations.size()) {
+            return;
+        }
+        int ordinal = organizations.stream().map(Organization::getId).toList().indexOf(context.getOrganizationId());
+        for (Organization organization : organizations) {
+            String sender = organization.getId();
+            if (state.hasPeer(sender) && !streams.containsKey(sender)) {
+                var stream = new ReceivedStream(this, state, sender);
+                streams.put(sender, stream);
+                stream.getRoutes().start(ordinal);
+            }
+        }
+    }
+
+    private List<Boolean> listReachability() {
+        return streams.values().stream()
+                .map(stream -> stream.getRoutes().isReachable())
+                .toList();
+    }
+
+    private void reportStatuses() {
+        reportAgeMillis = 0;
+        reportedReachability = listReachability();
+        List<PeerStatus> statuses = new ArrayList<>();
+        streams.forEach((sender, stream) -> statuses.add(stream.createStatus()
+                .addAllConflicts(evidence.getConflicts(sender))
+                .build()));
+        statusListener.accept(statuses);
+    }
+}

@@ -1,0 +1,234 @@
+package dev.troth.node.peer;
+
+import dev.troth.core.block.ChainState;
+import dev.troth.ledger.stream.InboxState;
+import dev.troth.ledger.stream.StreamHeads;
+import dev.troth.node.runtime.Connection;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.Member;
+import dev.troth.proto.OutgoingBatch;
+import dev.troth.proto.StreamRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves this organization's outgoing streams, and relays those of others. Runs on the sending executor. */
+final class StreamServer {
+    private static final long SESSION_TIMEOUT_MILLIS = 3 * LinkSettings.RENEWAL_INTERVAL_MILLIS;
+    private static final long MAX_PENDING_REQUEST_BYTES = 4 << 20;
+    /** Beyond one connection per organization that it relays for. */
+    private static final int SPARE_CONNECTIONS_PER_ORGANIZATION = 16;
+
+    private final PeerContext context;
+    private final SerialExecutor executor;
+    private final GroupMonitor group;
+    private final BacklogReader backlog;
+    private final RelayGrants grants;
+    private final RollbackDetector rollbackDetector;
+    private final RecentBatches recent = new RecentBatches();
+    /** By remote organization, least recently used first. */
+    private final Map<String, SequencedSet<Client>> clients = new HashMap<>();
+
+    private final SortedMap<String, List<Session>> sessionsByReceiver = new TreeMap<>();
+    /** The state after the last block in {@link #recent}, which the context's may be ahead of. */
+    private @Nullable ChainState state;
+
+    StreamServer(
+            PeerContext context,
+            SerialExecutor executor,
+            GroupMonitor group,
+            BacklogReader backlog,
+            RelayGrants grants,
+            RollbackDetector rollbackDetector) {
+        this.context = context;
+        this.executor = executor;
+        this.group = group;
+        this.backlog = backlog;
+        this.grants = grants;
+        this.rollbackDetector = rollbackDetector;
+    }
+
+    /** May be called on any thread. */
+    Connection.Listener accept(Connection connection) {
+        var client = new Client(connection);
+        executor.execute(client::register);
+        return new FrameListener<>(executor, StreamRequest.parser(), MAX_PENDING_REQUEST_BYTES, client);
+    }
+
+    void setState(@Nullable ChainState state) {
+        this.state = state;
+    }
+
+    void onCertified(ChainState state, StreamHeads heads, Certificate certificate) {
+        this.state = state;
+        recent.add(state, heads, certificate);
+        for (OutgoingBatch batch : heads.getBatches()) {
+            for (Session session : sessionsByReceiver.getOrDefault(batch.getReceiver(), List.of())) {
+                session.stream.onBatchCertified();
+            }
+        }
+    }
+
+    void onTick(long intervalMillis) {
+        for (List<Session> sessions : sessionsByReceiver.values()) {
+            for (Session session : List.copyOf(sessions)) {
+                session.idleMillis += intervalMillis;
+                if (session.idleMillis > SESSION_TIMEOUT_MILLIS) {
+                    session.close();
+                } else {
+                    session.stream.onTick();
+                }
+            }
+        }
+    }
+
+    SerialExecutor getExecutor() {
+        return executor;
+    }
+
+    boolean isCurrent() {
+        return group.isCurrent();
+    }
+
+    long getSentCount(String receiver) {
+        return state == null ? 0 : state.getSentCount(receiver);
+    }
+
+    long getUrgentEndSequence(String receiver) {
+        return recent.getUrgentEndSequence(receiver);
+    }
+
+    SliceBuilder.@Nullable EncodedSlice buildRecentSlice(String receiver, long sequence) {
+        return state == null ? null : recent.buildSlice(state, receiver, sequence);
+    }
+
+    /** Calls {@code callback} on the sending executor. */
+    void readArchivedSlice(String receiver, long sequence, Consumer<Optional<SliceBuilder.EncodedSlice>> callback) {
+        backlog.readSlice(receiver, sequence, slice -> executor.execute(() -> callback.accept(slice)));
+    }
+
+    private record StreamId(String sender, String receiver) {}
+
+    private final class Session {
+        final Client client;
+        final StreamId streamId;
+        final long subscriptionId;
+        final StreamSession stream;
+        long idleMillis;
+
+        Session(Client client, StreamId streamId, long subscriptionId, StreamSession stream) {
+            this.client = client;
+            this.streamId = streamId;
+            this.subscriptionId = subscriptionId;
+            this.stream = stream;
+        }
+
+        void open() {
+            client.sessions.put(streamId, this);
+            getReceiverSessions().add(this);
+        }
+
+        void close() {
+            client.sessions.remove(streamId);
+            getReceiverSessions().remove(this);
+            stream.close();
+        }
+
+        private List<Session> getReceiverSessions() {
+            return sessionsByReceiver.computeIfAbsent(streamId.receiver(), _ -> new ArrayList<>());
+        }
+    }
+
+    /** One inbound connection. */
+    private final class Client implements FrameListener.Handler<StreamRequest> {
+        final Connection connection;
+        final String remoteId;
+        final Map<StreamId, Session> sessions = new LinkedHashMap<>();
+
+        Client(Connection connection) {
+            this.connection = connection;
+            this.remoteId = connection.getRemoteOrganizationId();
+        }
+
+        /** A broken connection may never close by itself, so the least recently used one makes room. */
+        void register() {
+            SequencedSet<Client> siblings = getSiblings();
+            siblings.addLast(this);
+            if (siblings.size() > context.getSettings().organizationCount() + SPARE_CONNECTIONS_PER_ORGANIZATION) {
+                siblings.removeFirst().connection.close();
+            }
+        }
+
+        @Override
+        public void onMessage(StreamRequest request) {
+            if (!getSiblings().contains(this) || !isAllowed(request)) {
+                return;
+            }
+            getSiblings().addLast(this);
+            boolean isOwnStream = request.getSender().equals(context.getOrganizationId());
+            if (isOwnStream && request.hasDisputedCertificate()) {
+                rollbackDetector.submitCertificate(request.getReceiver(), request.getDisputedCertificate());
+            }
+            var streamId = new StreamId(request.getSender(), request.getReceiver());
+            Session session = sessions.get(streamId);
+            if (session != null && (request.getCancel() || session.subscriptionId != request.getSubscriptionId())) {
+                session.close();
+                session = null;
+            }
+            if (request.getCancel()) {
+                return;
+            }
+            if (session == null) {
+                StreamSession stream = isOwnStream
+                        ? new ServedStream(StreamServer.this, context, connection, request)
+                        : createRelay(request);
+                session = new Session(this, streamId, request.getSubscriptionId(), stream);
+                session.open();
+            }
+            session.idleMillis = 0;
+            session.stream.onRequest(request);
+        }
+
+        @Override
+        public void onClosed() {
+            getSiblings().remove(this);
+            List.copyOf(sessions.values()).forEach(Session::close);
+        }
+
+        /** A stream is served to its receiver or to a relay that the receiver authorized, and relayed for one hop. */
+        private boolean isAllowed(StreamRequest request) {
+            InboxState peers = context.getInboxState();
+            if (!peers.hasPeer(request.getReceiver()) || request.getCursor() < 0) {
+                return false;
+            }
+            boolean isFromReceiver = request.getReceiver().equals(remoteId);
+            if (request.getSender().equals(context.getOrganizationId())) {
+                return isFromReceiver || grants.isAuthorized(request, remoteId);
+            }
+            return isFromReceiver
+                    && peers.hasPeer(request.getSender())
+                    && !request.getSender().equals(remoteId);
+        }
+
+        private StreamSession createRelay(StreamRequest request) {
+            List<Member> members =
+                    context.getInboxState().getKeySet(request.getSender()).getMembersList();
+            Member replica = members.get(Math.floorMod(request.getRelay().getReplicaIndex(), members.size()));
+            return new RelayedStream(context.getEnvironment().getNetwork(), connection, request.getSender(), replica);
+        }
+
+        private SequencedSet<Client> getSiblings() {
+            return clients.computeIfAbsent(remoteId, _ -> new LinkedHashSet<>());
+        }
+    }
+}

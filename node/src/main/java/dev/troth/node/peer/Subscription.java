@@ -1,0 +1,82 @@
+package dev.troth.node.peer;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.VerificationException;
+import dev.troth.node.runtime.Network;
+import dev.troth.proto.Slice;
+import dev.troth.proto.SliceFragment;
+import dev.troth.proto.StreamHeartbeat;
+import org.jspecify.annotations.Nullable;
+
+/** The receiver's side of one subscription: its liveness, its byte counts and the slice that is being assembled. */
+final class Subscription {
+    /** Leaves room for the rest of a block in a frame between replicas. */
+    private static final int MAX_SLICE_BYTES = Network.MAX_FRAME_BYTES - (8 << 20);
+
+    /** Bytes outside the schema are not signed, so a relay could use them to pad the receiver's log. */
+    private static final Parser<Slice> SLICE_PARSER = DiscardUnknownFieldsParser.wrap(Slice.parser());
+
+    final long id;
+    final ReplicaLink link;
+    final boolean relayed;
+    /** Selects the sender's replica at the relay. */
+    final int replicaIndex;
+
+    /** The last heartbeat, or an instance that is not current before the first. */
+    StreamHeartbeat heartbeat = StreamHeartbeat.getDefaultInstance();
+
+    long heartbeatCount;
+    long silentMillis;
+    /** The time since the subscription started or last delivered new messages. */
+    long unproductiveMillis;
+
+    long requestAgeMillis;
+    long receivedBytes;
+    /** The value of {@link #receivedBytes} up to which the last request let the sender send. */
+    long limitBytes;
+
+    private ByteString partialSlice = ByteString.EMPTY;
+
+    Subscription(long id, ReplicaLink link, boolean relayed, int replicaIndex) {
+        this.id = id;
+        this.link = link;
+        this.relayed = relayed;
+        this.replicaIndex = replicaIndex;
+    }
+
+    void onTick(long elapsedMillis) {
+        silentMillis += elapsedMillis;
+        unproductiveMillis += elapsedMillis;
+        requestAgeMillis += elapsedMillis;
+    }
+
+    boolean hasHeartbeat() {
+        return heartbeatCount > 0;
+    }
+
+    int getPartialBytes() {
+        return partialSlice.size();
+    }
+
+    /** Returns the unverified slice that {@code fragment} completes, or null if more fragments follow. */
+    @Nullable
+    Slice appendFragment(SliceFragment fragment) throws VerificationException {
+        receivedBytes += fragment.getData().size();
+        if (fragment.getOffset() == 0) {
+            partialSlice = ByteString.EMPTY;
+        }
+        if (fragment.getOffset() != partialSlice.size()) {
+            throw new VerificationException(
+                    "a fragment has offset " + fragment.getOffset() + ", expected " + partialSlice.size());
+        }
+        ByteString bytes = partialSlice.concat(fragment.getData());
+        if (bytes.size() > MAX_SLICE_BYTES) {
+            throw new VerificationException("a slice is larger than " + MAX_SLICE_BYTES + " bytes");
+        }
+        partialSlice = fragment.getLast() ? ByteString.EMPTY : bytes;
+        return fragment.getLast() ? Protobufs.parse(SLICE_PARSER, bytes, "a slice") : null;
+    }
+}

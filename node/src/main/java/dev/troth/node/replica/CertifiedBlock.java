@@ -1,0 +1,18 @@
+package dev.troth.node.replica;
+
+import dev.troth.core.block.BlockOutput;
+import dev.troth.core.block.SealedBlock;
+import dev.troth.ledger.stream.BlockProofs;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Certificate;
+
+/** A block that a majority of the organization's replicas has signed. Its results may leave the organization. */
+public record CertifiedBlock(SealedBlock sealed, Certificate certificate, ArchivedBlock archived, BlockProofs proofs) {
+    public long height() {
+        return sealed.getHeight();
+    }
+
+    public BlockOutput output() {
+        return sealed.getOutput();
+    }
+}

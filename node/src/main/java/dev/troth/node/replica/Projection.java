@@ -1,0 +1,15 @@
+package dev.troth.node.replica;
+
+import dev.troth.core.store.RowSource;
+
+/**
+ * An index derived from certified blocks. Its rows are stored atomically with each checkpoint, outside the state digest.
+ * Both methods are called on the publish executor.
+ */
+public interface Projection extends BlockListener {
+    /** Returns the changes since the previous call. Called directly after {@link #onCertified} of a checkpoint block. */
+    RowSource captureChanges();
+
+    /** The store now holds the changes that were captured at {@code height}. */
+    void onStored(long height);
+}
