@@ -1,0 +1,35 @@
+package dev.troth.node.replica;
+
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.proto.Federation;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.Organization;
+import dev.troth.proto.RegisterToken;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * What a replica needs besides its disk.
+ *
+ * @param signingKeys called again whenever the current key set names a key that the replica has not loaded
+ * @param adminToken recorded by the organization's first block, and ignored afterwards
+ */
+public record ReplicaConfig(
+        Federation federation,
+        String organizationId,
+        String replicaId,
+        Supplier<List<SigningKey>> signingKeys,
+        RegisterToken adminToken,
+        Duration minBlockInterval) {
+    public static final Duration DEFAULT_MIN_BLOCK_INTERVAL = Duration.ofMillis(5);
+
+    KeySet getInitialKeySet() {
+        return federation.getOrganizationsList().stream()
+                .filter(organization -> organization.getId().equals(organizationId))
+                .map(Organization::getKeySet)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "organization_id=" + organizationId + " is not in federation " + federation.getId()));
+    }
+}

@@ -1,0 +1,40 @@
+package dev.troth.node.replica;
+
+import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.StateQueries;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
+import dev.troth.proto.ReplicaStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * What a replica offers to the API. Any thread may call it. Every future completes, on the publish executor, which
+ * callers must not block. It fails with an {@code ApiException} whose code is {@code OVERLOADED} or {@code UNAVAILABLE}.
+ */
+public interface ReplicaService {
+    String getOrganizationId();
+
+    /**
+     * Executes validated commands at most once. The future completes when their block is certified, before the listeners
+     * see that block.
+     */
+    CompletableFuture<List<CommandResult>> submit(Caller caller, List<Command> commands);
+
+    /**
+     * Runs {@code query} on the fold thread. The future completes after the listeners have seen the last block that the
+     * query observed. Unless {@code stale} is set, the read is linearizable.
+     */
+    <T> CompletableFuture<T> read(boolean stale, Function<StateQueries, T> query);
+
+    ReplicaStatus getStatus();
+
+    /** Returns false only if {@code organizationId} is known to be unreachable. */
+    boolean isReachable(String organizationId);
+
+    /** Ends this replica's recovery wait. The future completes when the decision is in the organization's log. */
+    CompletableFuture<Void> declareDiskIntact(Caller caller, String reason);
+
+    BlockHistory getHistory();
+}
