@@ -74,7 +74,15 @@ public final class GroupMesh implements GroupLinks {
     /** Returns whether a message to {@code targetId} could be sent now. A caller uses it to skip encoding one. */
     public boolean isConnected(String targetId) {
         OutboundLink link = outboundLinks.get(targetId);
-        return link != null && link.isOpen();
+        return link != null && link.prepareToSend();
+    }
+
+    /** Returns the other replicas to which a link is open, in ascending order. */
+    public List<String> getConnectedReplicaIds() {
+        return outboundLinks.entrySet().stream()
+                .filter(link -> link.getValue().isOpen())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Takes over a connection that another replica of this organization opened. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connection on which this replica sends to one other replica. It reconnects while it is in use. Any thread may
- * call {@link #send} and {@link #isOpen}; the other methods run on the mesh's executor.
+ * call {@link #send}, {@link #prepareToSend} and {@link #isOpen}; the other methods run on the mesh's executor.
  */
 final class OutboundLink {
     /** Timeouts count heartbeats rather than time, so a pause of this process closes no connection. */
@@ -57,9 +57,13 @@ final class OutboundLink {
         }
     }
 
-    /** Also marks the link as in use, because the caller has something to send. */
-    boolean isOpen() {
+    /** Marks the link as in use, and returns whether it is open. */
+    boolean prepareToSend() {
         used = true;
+        return isOpen();
+    }
+
+    boolean isOpen() {
         return openConnection != null;
     }
 

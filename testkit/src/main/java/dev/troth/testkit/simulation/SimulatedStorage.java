@@ -127,7 +127,8 @@ public final class SimulatedStorage {
         sync.run();
     }
 
-    long getTotalSyncNanos() {
+    /** Returns the total duration of all syncs so far. */
+    public long getTotalSyncNanos() {
         return totalSyncNanos;
     }
 
