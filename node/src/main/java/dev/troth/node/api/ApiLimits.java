@@ -1,0 +1,25 @@
+package dev.troth.node.api;
+
+import java.time.Duration;
+
+/** The limits and timeouts of the API. {@code Limits} has those on the contents of a command. */
+public final class ApiLimits {
+    public static final int MAX_REQUEST_BYTES = 4 << 20;
+    public static final int MAX_PLEDGES_PER_BATCH = 10_000;
+
+    /** A page ends early at this size, but always has one item. */
+    static final int MAX_PAGE_BYTES = 8 << 20;
+
+    static final int MAX_PAGE_SIZE = 10_000;
+    static final int DEFAULT_PAGE_SIZE = 1_000;
+
+    static final Duration MAX_WAIT = Duration.ofSeconds(60);
+
+    /** After this long without the home's answer, a pledge is reported as PENDING. */
+    static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);
+
+    /** How long a request that names an unknown round waits for its announcement. */
+    static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofMillis(1_500);
+
+    private ApiLimits() {}
+}

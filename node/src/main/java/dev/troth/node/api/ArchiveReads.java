@@ -1,0 +1,50 @@
+package dev.troth.node.api;
+
+import dev.troth.node.replica.BlockHistory;
+import dev.troth.node.replica.ReplicaService;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.ListBlocksRequest;
+import dev.troth.proto.ListBlocksResponse;
+import dev.troth.protocol.json.InputErrors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Serves auditors from the block archive, on an executor of its own so that a long export delays no receipt. */
+final class ArchiveReads {
+    private final ReplicaService replica;
+    private final Executor executor;
+
+    ArchiveReads(ReplicaService replica, Executor executor) {
+        this.replica = replica;
+        this.executor = executor;
+    }
+
+    CompletableFuture<ListBlocksResponse> listBlocks(ListBlocksRequest request) {
+        int limit = Parameters.getLimit(request.getLimit(), ApiLimits.DEFAULT_PAGE_SIZE);
+        if (request.getFirstHeight() < 0) {
+            throw InputErrors.createMismatch(
+                    "first_height", "at most " + Long.MAX_VALUE, Long.toUnsignedString(request.getFirstHeight()));
+        }
+        long firstHeight = Math.max(1, request.getFirstHeight());
+        return replica.read(request.getStale(), _ -> true)
+                .thenApplyAsync(_ -> readBlocks(firstHeight, limit), executor);
+    }
+
+    private ListBlocksResponse readBlocks(long firstHeight, int limit) {
+        BlockHistory history = replica.getHistory();
+        ListBlocksResponse.Builder page =
+                ListBlocksResponse.newBuilder().setCertifiedHeight(history.getCertifiedHeight());
+        long bytes = 0;
+        for (long height = firstHeight;
+                height <= page.getCertifiedHeight() && page.getBlocksCount() < limit;
+                height++) {
+            ArchivedBlock block = history.readBlock(height);
+            bytes += block.getSerializedSize();
+            if (bytes > ApiLimits.MAX_PAGE_BYTES && page.getBlocksCount() > 0) {
+                break;
+            }
+            page.addBlocks(block);
+        }
+        return page.build();
+    }
+}

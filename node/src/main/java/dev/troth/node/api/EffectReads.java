@@ -1,0 +1,111 @@
+package dev.troth.node.api;
+
+import dev.troth.node.api.feed.EffectFeed;
+import dev.troth.node.replica.ReplicaService;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Effect;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.json.InputErrors;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Serves the effect feed: cursors, each caller's scope, and long polling. */
+final class EffectReads {
+    /** Signalled for every effect. No resource has this id. */
+    private static final String ANY_RESOURCE = "";
+
+    private final ReplicaService replica;
+    private final EffectFeed feed;
+    private final Executor queryExecutor;
+    private final WaitRegistry waiters;
+    /** A cursor names its organization, so that another organization refuses it instead of skipping effects. */
+    private final Pattern cursorPattern;
+
+    EffectReads(ReplicaService replica, EffectFeed feed, Executor queryExecutor, WaitRegistry waiters) {
+        this.replica = replica;
+        this.feed = feed;
+        this.queryExecutor = queryExecutor;
+        this.waiters = waiters;
+        this.cursorPattern = Pattern.compile(Pattern.quote(replica.getOrganizationId()) + ":([0-9]{1,18})");
+    }
+
+    /** Call it on the API executor. */
+    void onEffectIssued(Effect effect) {
+        waiters.signal(effect.getResource());
+        waiters.signal(ANY_RESOURCE);
+    }
+
+    CompletableFuture<ListEffectsResponse> listEffects(Caller caller, ListEffectsRequest request) {
+        long start = parseCursor(request.getAfter());
+        int limit = Parameters.getLimit(request.getLimit(), ApiLimits.DEFAULT_PAGE_SIZE);
+        Duration wait = Parameters.getWait(request.getWaitMillis());
+        if (!request.getResource().isEmpty()) {
+            Parameters.requireId("resource", request.getResource());
+        }
+        return readScope(caller, request, request.getStale()).thenCompose(scope -> {
+            // A stale read may reach a replica that is behind the one that issued the cursor.
+            if (!request.getStale() && start > feed.getCount()) {
+                throw createCursorError(request.getAfter());
+            }
+            CompletableFuture<ResourceScope> finalScope = wait.isZero()
+                    ? CompletableFuture.completedFuture(scope)
+                    : waitForEffect(start, scope, wait).thenCompose(_ -> readScope(caller, request, true));
+            return finalScope.thenCompose(current -> readPage(start, current, limit));
+        });
+    }
+
+    private CompletableFuture<ResourceScope> readScope(Caller caller, ListEffectsRequest request, boolean stale) {
+        String resourceId = request.getResource();
+        return replica.read(stale, queries -> ResourceScope.read(queries, caller))
+                .thenApply(scope -> {
+                    if (resourceId.isEmpty()) {
+                        return scope;
+                    }
+                    scope.require(resourceId, "resource " + resourceId);
+                    return new ResourceScope(new TreeSet<>(List.of(resourceId)));
+                });
+    }
+
+    private CompletableFuture<Boolean> waitForEffect(long start, ResourceScope scope, Duration timeout) {
+        Collection<String> keys =
+                Objects.<Collection<String>>requireNonNullElse(scope.resourceIds(), List.of(ANY_RESOURCE));
+        return waiters.waitUntil(
+                keys, timeout, () -> readPage(start, scope, 1).thenApply(page -> page.getEffectsCount() > 0));
+    }
+
+    private CompletableFuture<ListEffectsResponse> readPage(long start, ResourceScope scope, int limit) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    EffectFeed.Page page = feed.read(start, scope.resourceIds(), limit);
+                    return ListEffectsResponse.newBuilder()
+                            .addAllEffects(page.effects())
+                            .setNextCursor(replica.getOrganizationId() + ':' + page.nextSequence())
+                            .build();
+                },
+                queryExecutor);
+    }
+
+    private long parseCursor(String cursor) {
+        if (cursor.isEmpty() || cursor.equals("0")) {
+            return 0;
+        }
+        Matcher matcher = cursorPattern.matcher(cursor);
+        if (!matcher.matches()) {
+            throw createCursorError(cursor);
+        }
+        return Long.parseLong(matcher.group(1));
+    }
+
+    private ApiException createCursorError(String cursor) {
+        return InputErrors.createMismatch("after", "a next_cursor from " + replica.getOrganizationId(), cursor);
+    }
+}

@@ -1,0 +1,65 @@
+package dev.troth.node.api;
+
+import dev.troth.core.view.PledgeView;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
+import dev.troth.proto.PledgeStatus;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One submission or withdrawal that has no result yet. */
+final class PledgeCall {
+    /** Calls that arrived together. They share a caller, a sink and a timeout. */
+    static final class Group {
+        final Caller caller;
+        final PledgeSink sink;
+        final List<PledgeCall> calls = new ArrayList<>();
+        long startNanos;
+        int finishedCount;
+        boolean expired;
+
+        Group(Caller caller, PledgeSink sink) {
+            this.caller = caller;
+            this.sink = sink;
+        }
+
+        /** {@code index} is the position of the call in its stream. */
+        void add(Command command, long index) {
+            calls.add(new PledgeCall(this, command, index));
+        }
+    }
+
+    final Group group;
+    final Command command;
+    final long index;
+
+    /** The pledge's last known state, while this call waits for the home's answer. */
+    @Nullable
+    PledgeView pendingPledge;
+
+    private PledgeCall(Group group, Command command, long index) {
+        this.group = group;
+        this.command = command;
+        this.index = index;
+    }
+
+    /** Returns whether {@code pledge} still lacks the answer that this call waits for. */
+    boolean isUnanswered(PledgeView pledge) {
+        return command.hasWithdrawPledge()
+                ? pledge.isChangePending()
+                : pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING;
+    }
+
+    /** Returns the refusal of this call, as opposed to that of an earlier withdrawal of the same pledge. */
+    @Nullable
+    ApiError getRefusal(PledgeView pledge) {
+        boolean withdrawalRefused = command.hasWithdrawPledge()
+                && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED
+                && !pledge.isChangePending();
+        return withdrawalRefused || pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_REFUSED
+                ? pledge.getRefusal()
+                : null;
+    }
+}

@@ -1,0 +1,80 @@
+package dev.troth.node.api;
+
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.PledgeBatch;
+import dev.troth.proto.PledgeResultBatch;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
+import java.util.stream.LongStream;
+
+/**
+ * The receiving side of one StreamPledges call. Call it serially. The transport applies flow control: it stops reading
+ * while too many pledges lack a written result.
+ */
+public final class PledgeIntake {
+    private final Caller caller;
+    private final SerialExecutor executor;
+    private final AdmissionControl admission;
+    private final PledgeDispatcher dispatcher;
+    private final StreamingPledgeSink sink;
+    private long receivedCount;
+
+    PledgeIntake(
+            Caller caller,
+            ResponseStream<PledgeResultBatch> output,
+            SerialExecutor executor,
+            AdmissionControl admission,
+            PledgeDispatcher dispatcher) {
+        this.caller = caller;
+        this.executor = executor;
+        this.admission = admission;
+        this.dispatcher = dispatcher;
+        this.sink = new StreamingPledgeSink(output, bytes -> admission.release(caller.getTokenName(), bytes));
+    }
+
+    /** Throws TOO_LARGE, and submits nothing, if the batch has too many pledges. */
+    public void submit(PledgeBatch batch) {
+        if (batch.getPledgesCount() > ApiLimits.MAX_PLEDGES_PER_BATCH) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_TOO_LARGE,
+                    "pledges has " + batch.getPledgesCount() + " elements; the limit is "
+                            + ApiLimits.MAX_PLEDGES_PER_BATCH);
+        }
+        if (batch.getPledgesCount() == 0) {
+            return;
+        }
+        PledgeCall.Group group = new PledgeCall.Group(caller, sink);
+        long firstIndex = receivedCount;
+        long costBytes = 0;
+        for (SubmitPledgeRequest request : batch.getPledgesList()) {
+            Command command = Command.newBuilder().setSubmitPledge(request).build();
+            group.add(command, receivedCount++);
+            costBytes += StreamingPledgeSink.getCostBytes(command);
+        }
+        try {
+            admission.acquire(caller.getTokenName(), costBytes);
+        } catch (ApiException e) {
+            refuse(firstIndex, receivedCount, e.getError());
+            return;
+        }
+        dispatcher.dispatch(group);
+    }
+
+    /** Says that no batch follows. The stream ends after its last result. */
+    public void finish() {
+        long resultCount = receivedCount;
+        executor.execute(() -> sink.endAfter(resultCount));
+    }
+
+    private void refuse(long firstIndex, long endIndex, ApiError error) {
+        executor.execute(() -> {
+            LongStream.range(firstIndex, endIndex).forEach(index -> sink.addUnadmitted(index, error));
+            sink.flush();
+        });
+    }
+}

@@ -1,0 +1,73 @@
+package dev.troth.node.api;
+
+import dev.troth.core.view.PledgeView;
+import dev.troth.ledger.stream.BlockProofs;
+import dev.troth.node.replica.BlockHistory;
+import dev.troth.node.replica.ReplicaService;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.MessageLocation;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.Receipt;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds receipts from the block archive, on an executor that may block on the disk. */
+final class ReceiptReader {
+    /** The retries after a failover, and the reads after a common deadline, all ask for the same few blocks. */
+    private static final int CACHED_BLOCK_COUNT = 8;
+
+    private final ReplicaService replica;
+    private final SerialExecutor executor;
+    /** From the least to the most recently used. */
+    private final LinkedHashMap<Long, BlockProofs> proofsByHeight = new LinkedHashMap<>();
+
+    ReceiptReader(ReplicaService replica, SerialExecutor executor) {
+        this.replica = replica;
+        this.executor = executor;
+    }
+
+    /** Returns the receipts in the order of {@code locations}, and reads each block once. */
+    CompletableFuture<List<Receipt>> readAll(List<MessageLocation> locations) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Receipt[] receipts = new Receipt[locations.size()];
+                    IntStream.range(0, locations.size())
+                            .boxed()
+                            .sorted(Comparator.comparingLong(
+                                    index -> locations.get(index).getHeight()))
+                            .forEach(index -> receipts[index] = readReceipt(locations.get(index)));
+                    return List.of(receipts);
+                },
+                executor);
+    }
+
+    /** Returns {@code view} unchanged if {@code location} is null. */
+    <T> CompletableFuture<T> attach(T view, @Nullable MessageLocation location, BiFunction<T, Receipt, T> setter) {
+        return location == null
+                ? CompletableFuture.completedFuture(view)
+                : readAll(List.of(location)).thenApply(receipts -> setter.apply(view, receipts.getFirst()));
+    }
+
+    CompletableFuture<Pledge> toPledge(PledgeView view) {
+        return attach(view.toProto().toBuilder(), view.getAnswerLocation(), Pledge.Builder::setReceipt)
+                .thenApply(Pledge.Builder::build);
+    }
+
+    private Receipt readReceipt(MessageLocation location) {
+        BlockProofs proofs = proofsByHeight.get(location.getHeight());
+        if (proofs == null) {
+            BlockHistory history = replica.getHistory();
+            proofs = BlockProofs.fromArchive(history.readBlock(location.getHeight()), history::getKeyHistory);
+        }
+        proofsByHeight.putLast(location.getHeight(), proofs);
+        if (proofsByHeight.size() > CACHED_BLOCK_COUNT) {
+            proofsByHeight.pollFirstEntry();
+        }
+        return proofs.getReceipt(location);
+    }
+}

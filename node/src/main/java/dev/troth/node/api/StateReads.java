@@ -1,0 +1,190 @@
+package dev.troth.node.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.Message;
+import dev.troth.core.view.RoundView;
+import dev.troth.core.view.StateQueries;
+import dev.troth.node.replica.ReplicaService;
+import dev.troth.proto.Caller;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.ListResourcesRequest;
+import dev.troth.proto.ListResourcesResponse;
+import dev.troth.proto.ListRoundsRequest;
+import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.Resource;
+import dev.troth.proto.Round;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.Identifiers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Answers reads of resources, rounds and pledges, filtered to what the caller may see. */
+final class StateReads {
+    private record Scoped<T>(@Nullable T value, ResourceScope scope) {}
+
+    private final ReplicaService replica;
+    private final Executor queryExecutor;
+    private final ReceiptReader receipts;
+    private final WaitRegistry roundWaiters;
+
+    StateReads(ReplicaService replica, Executor queryExecutor, ReceiptReader receipts, WaitRegistry roundWaiters) {
+        this.replica = replica;
+        this.queryExecutor = queryExecutor;
+        this.receipts = receipts;
+        this.roundWaiters = roundWaiters;
+    }
+
+    static ApiException createUnknownRoundError(String organizationId, String roundId) {
+        return ApiErrors.createException(
+                ErrorCode.ERROR_CODE_UNKNOWN_ROUND, "round_id " + roundId + " is unknown to " + organizationId);
+    }
+
+    CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
+        Parameters.requireName("name", request.getName());
+        return read(
+                caller, request.getStale(), queries -> queries.getResource(request.getName()), (resource, scope) -> {
+                    String id = Identifiers.join(replica.getOrganizationId(), request.getName());
+                    if (resource == null) {
+                        throw ApiErrors.createException(
+                                ErrorCode.ERROR_CODE_NOT_FOUND, "resource " + id + " does not exist");
+                    }
+                    scope.require(id, "resource " + id);
+                    return CompletableFuture.completedFuture(resource);
+                });
+    }
+
+    CompletableFuture<ListResourcesResponse> listResources(Caller caller, ListResourcesRequest request) {
+        int limit = Parameters.getLimit(request.getLimit(), ApiLimits.DEFAULT_PAGE_SIZE);
+        return readPage(
+                limit,
+                ListResourcesResponse::getResourcesList,
+                pageSize -> read(
+                        caller,
+                        request.getStale(),
+                        queries -> queries.listResources(request.getAfter(), pageSize),
+                        (page, scope) -> {
+                            List<Resource> visible = requireNonNull(page).getResourcesList().stream()
+                                    .filter(resource -> scope.contains(resource.getId()))
+                                    .toList();
+                            return CompletableFuture.completedFuture(page.toBuilder()
+                                    .clearResources()
+                                    .addAllResources(visible)
+                                    .build());
+                        }));
+    }
+
+    CompletableFuture<ListRoundsResponse> listRounds(ListRoundsRequest request) {
+        return readPage(
+                Parameters.getLimit(request.getLimit(), ApiLimits.DEFAULT_PAGE_SIZE),
+                ListRoundsResponse::getRoundsList,
+                pageSize -> replica.read(
+                        request.getStale(),
+                        queries -> queries.listRounds(request.getDecided(), request.getAfter(), pageSize)));
+    }
+
+    CompletableFuture<Pledge> getPledge(Caller caller, GetPledgeRequest request) {
+        Parameters.requireId("round_id", request.getRoundId());
+        Parameters.requireName("name", request.getName());
+        return read(caller, request.getStale(), queries -> queries.getPledge(request.getName()), (view, scope) -> {
+            String id = Identifiers.join(replica.getOrganizationId(), request.getName());
+            if (view == null || !view.toProto().getRoundId().equals(request.getRoundId())) {
+                throw ApiErrors.createException(
+                        ErrorCode.ERROR_CODE_NOT_FOUND, "round " + request.getRoundId() + " has no pledge " + id);
+            }
+            scope.require(view.toProto().getTerms().getResource(), "the resource of pledge " + id);
+            return receipts.toPledge(view);
+        });
+    }
+
+    CompletableFuture<Round> getRound(Caller caller, GetRoundRequest request) {
+        String roundId = request.getRoundId();
+        Parameters.requireId("round_id", roundId);
+        int limit = Parameters.getLimit(request.getLimit(), ApiLimits.MAX_PAGE_SIZE);
+        Duration wait = Parameters.getWait(request.getWaitMillis());
+        // The first read sets the consistency. Later ones are local, and cannot observe an earlier state.
+        return replica.read(request.getStale(), queries -> queries.getRound(roundId, "", 1) != null)
+                .thenCompose(known -> known ? CompletableFuture.completedFuture(true) : waitForAnnouncement(roundId))
+                .thenCompose(known -> known && wait.isPositive()
+                        ? waitForRound(roundId, wait, round -> round.getOutcomeLocation() != null)
+                        : CompletableFuture.completedFuture(false))
+                .thenCompose(_ -> readPage(limit, Round::getPledgesList, size -> readRound(caller, request, size)));
+    }
+
+    /** Converts on the query executor, because a round's live total runs the solver. */
+    CompletableFuture<Round> toRound(RoundView view, ResourceScope scope) {
+        return CompletableFuture.supplyAsync(view::toProto, queryExecutor)
+                .thenCompose(round -> {
+                    List<Pledge> visible = round.getPledgesList().stream()
+                            .filter(pledge -> scope.contains(pledge.getTerms().getResource()))
+                            .toList();
+                    Round.Builder filtered = round.toBuilder().clearPledges().addAllPledges(visible);
+                    return receipts.attach(filtered, view.getOutcomeLocation(), Round.Builder::setReceipt);
+                })
+                .thenApply(Round.Builder::build);
+    }
+
+    private CompletableFuture<Round> readRound(Caller caller, GetRoundRequest request, int limit) {
+        String roundId = request.getRoundId();
+        return read(caller, true, queries -> queries.getRound(roundId, request.getAfter(), limit), (view, scope) -> {
+            if (view == null) {
+                throw createUnknownRoundError(replica.getOrganizationId(), roundId);
+            }
+            return toRound(view, scope);
+        });
+    }
+
+    private CompletableFuture<Boolean> waitForAnnouncement(String roundId) {
+        return Identifiers.getOrganizationId(roundId).equals(replica.getOrganizationId())
+                ? CompletableFuture.completedFuture(false)
+                : waitForRound(roundId, ApiLimits.ANNOUNCEMENT_TIMEOUT, _ -> true);
+    }
+
+    private CompletableFuture<Boolean> waitForRound(String roundId, Duration timeout, Predicate<RoundView> condition) {
+        return roundWaiters.waitUntil(
+                List.of(roundId),
+                timeout,
+                () -> replica.read(true, queries -> {
+                    RoundView round = queries.getRound(roundId, "", 1);
+                    return round != null && condition.test(round);
+                }));
+    }
+
+    /** Runs {@code query} on the fold thread and {@code continuation} on the query executor. */
+    private <T, R> CompletableFuture<R> read(
+            Caller caller,
+            boolean stale,
+            Function<StateQueries, @Nullable T> query,
+            BiFunction<@Nullable T, ResourceScope, CompletableFuture<R>> continuation) {
+        return replica.read(stale, queries -> new Scoped<T>(query.apply(queries), ResourceScope.read(queries, caller)))
+                .thenComposeAsync(result -> continuation.apply(result.value(), result.scope()), queryExecutor);
+    }
+
+    /** A cursor is opaque here, so a page that is too large is read again with half the limit. */
+    private <T> CompletableFuture<T> readPage(
+            int limit, Function<T, List<? extends Message>> getItems, IntFunction<CompletableFuture<T>> reader) {
+        return reader.apply(limit)
+                .thenComposeAsync(
+                        page -> {
+                            long bytes = getItems.apply(page).stream()
+                                    .mapToLong(Message::getSerializedSize)
+                                    .sum();
+                            return bytes > ApiLimits.MAX_PAGE_BYTES && limit > 1
+                                    ? readPage(limit / 2, getItems, reader)
+                                    : CompletableFuture.completedFuture(page);
+                        },
+                        queryExecutor);
+    }
+}

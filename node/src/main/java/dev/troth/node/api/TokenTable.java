@@ -1,0 +1,131 @@
+package dev.troth.node.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.core.block.LoggedEvent;
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.node.replica.CertifiedBlock;
+import dev.troth.node.replica.Projection;
+import dev.troth.proto.Caller;
+import dev.troth.proto.OrganizationEvent;
+import dev.troth.proto.RegisterToken;
+import dev.troth.proto.Token;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The organization's tokens, as of the last certified block. Any thread may read it.
+ *
+ * <p>It has its own rows, so that a replica without a quorum can still authenticate the operator who recovers it. A
+ * revoked token keeps its row: its secret can never become valid again.
+ */
+final class TokenTable implements Projection {
+    /** Key: this byte, then the secret's hash. Value: a {@code Token} without its secret. */
+    private static final byte ROW_PREFIX = 0x60;
+
+    private final Map<ByteString, Token> tokensByHash = new ConcurrentHashMap<>();
+    private final Map<String, ByteString> hashesByName = new ConcurrentHashMap<>();
+    private List<EncodedRow> changedRows = new ArrayList<>();
+
+    /** {@code configuredAdmin} is valid only until this replica has executed the first block. */
+    TokenTable(StateReader store, RegisterToken configuredAdmin) {
+        for (EncodedRow row : store.scan(new byte[] {ROW_PREFIX}, new byte[] {ROW_PREFIX + 1}, Integer.MAX_VALUE)) {
+            try {
+                index(ByteString.copyFrom(row.key()).substring(1), Token.parseFrom(row.value()));
+            } catch (InvalidProtocolBufferException e) {
+                throw new UncheckedIOException("a stored token row is corrupt", e);
+            }
+        }
+        if (tokensByHash.isEmpty()) {
+            index(configuredAdmin.getSecretHash(), toToken(configuredAdmin.getHolder()));
+        }
+    }
+
+    static ByteString hashSecret(String secret) {
+        return Hashes.sha256(ByteString.copyFromUtf8(secret));
+    }
+
+    @Nullable
+    Token find(ByteString secretHash) {
+        return tokensByHash.get(secretHash);
+    }
+
+    boolean isRevoked(String tokenName) {
+        ByteString hash = hashesByName.get(tokenName);
+        Token token = hash == null ? null : tokensByHash.get(hash);
+        return token != null && token.getRevoked();
+    }
+
+    @Override
+    public void onCertified(CertifiedBlock block) {
+        for (LoggedEvent logged : block.output().events()) {
+            if (logged.event().hasOrganization()) {
+                apply(logged.event().getOrganization());
+            }
+        }
+    }
+
+    @Override
+    public RowSource captureChanges() {
+        List<EncodedRow> rows = changedRows;
+        changedRows = new ArrayList<>();
+        return rows::forEach;
+    }
+
+    @Override
+    public void onStored(long height) {}
+
+    private void apply(OrganizationEvent event) {
+        switch (event.getKindCase()) {
+            case GENESIS -> {
+                tokensByHash.clear();
+                hashesByName.clear();
+                register(event.getGenesis().getAdminToken());
+            }
+            case TOKEN_REGISTERED -> register(event.getTokenRegistered());
+            case TOKEN_REVOKED -> revoke(event.getTokenRevoked().getName());
+            default -> {}
+        }
+    }
+
+    private void register(RegisterToken registration) {
+        if (!tokensByHash.containsKey(registration.getSecretHash())) {
+            store(registration.getSecretHash(), toToken(registration.getHolder()));
+        }
+    }
+
+    private void revoke(String tokenName) {
+        ByteString hash = hashesByName.get(tokenName);
+        if (hash != null) {
+            store(hash, requireNonNull(find(hash)).toBuilder().setRevoked(true).build());
+        }
+    }
+
+    private void store(ByteString hash, Token token) {
+        index(hash, token);
+        byte[] key = ByteString.copyFrom(new byte[] {ROW_PREFIX}).concat(hash).toByteArray();
+        changedRows.add(new EncodedRow(key, token.toByteArray()));
+    }
+
+    private void index(ByteString hash, Token token) {
+        tokensByHash.put(hash, token);
+        hashesByName.put(token.getName(), hash);
+    }
+
+    private static Token toToken(Caller holder) {
+        return Token.newBuilder()
+                .setName(holder.getTokenName())
+                .setRole(holder.getRole())
+                .setSubject(holder.getSubject())
+                .build();
+    }
+}

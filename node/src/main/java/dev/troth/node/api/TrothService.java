@@ -1,0 +1,295 @@
+package dev.troth.node.api;
+
+import static dev.troth.node.api.AdmissionControl.ARCHIVE_COST;
+import static dev.troth.node.api.AdmissionControl.PAGE_COST;
+import static dev.troth.node.api.AdmissionControl.PLEDGE_COST;
+import static dev.troth.node.api.AdmissionControl.REQUEST_COST;
+
+import dev.troth.core.block.ChainState;
+import dev.troth.core.block.LoggedEvent;
+import dev.troth.core.store.StateReader;
+import dev.troth.core.validation.Limits;
+import dev.troth.core.validation.Validation;
+import dev.troth.core.view.CommandResult;
+import dev.troth.node.api.feed.EffectFeed;
+import dev.troth.node.replica.BlockListener;
+import dev.troth.node.replica.CertifiedBlock;
+import dev.troth.node.replica.ReplicaService;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.CancelRoundRequest;
+import dev.troth.proto.Command;
+import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.Event;
+import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.ListBlocksRequest;
+import dev.troth.proto.ListBlocksResponse;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.ListResourcesRequest;
+import dev.troth.proto.ListResourcesResponse;
+import dev.troth.proto.ListRoundsRequest;
+import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.Organization;
+import dev.troth.proto.OutcomeBatch;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeResultBatch;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.RegisterToken;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.Resource;
+import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.Round;
+import dev.troth.proto.RoundOutcome;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Token;
+import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.TokenSecrets;
+import dev.troth.protocol.json.InputErrors;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * The client API of one replica, with one method for each RPC of {@code api.proto}. Any thread may call it. A future
+ * fails with {@link ApiException}, and completes on one of the replica's executors, which callers must not block.
+ */
+public final class TrothService {
+    private static final long ADMISSION_CAPACITY_BYTES = 128 << 20;
+
+    private final ReplicaService replica;
+    private final SerialExecutor executor;
+    private final AdmissionControl admission = new AdmissionControl(ADMISSION_CAPACITY_BYTES);
+    private final AccessControl access;
+    private final WaitRegistry roundWaiters;
+    private final PledgeDispatcher pledges;
+    private final StateReads stateReads;
+    private final EffectReads effectReads;
+    private final ArchiveReads archiveReads;
+    private final OutcomeSubscriptions outcomes;
+
+    /** Registers listeners, so call it before the replica starts. */
+    public TrothService(
+            Environment environment,
+            ReplicaService replica,
+            StateReader store,
+            RegisterToken configuredAdmin,
+            Consumer<BlockListener> addListener) {
+        this.replica = replica;
+        executor = environment.createExecutor("api");
+        Executor queryExecutor = environment.createExecutor("api-query");
+        TokenTable tokens = new TokenTable(store, configuredAdmin);
+        EffectFeed feed = new EffectFeed(store);
+        access = new AccessControl(replica, tokens, admission);
+        roundWaiters = new WaitRegistry(environment, executor);
+        ReceiptReader receipts = new ReceiptReader(replica, environment.createExecutor("api-receipts"));
+        pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters);
+        stateReads = new StateReads(replica, queryExecutor, receipts, roundWaiters);
+        effectReads = new EffectReads(replica, feed, queryExecutor, new WaitRegistry(environment, executor));
+        archiveReads = new ArchiveReads(replica, environment.createExecutor("api-archive"));
+        outcomes = new OutcomeSubscriptions(executor);
+        // The projections come first, so that a request that a block wakes finds them up to date.
+        addListener.accept(tokens);
+        addListener.accept(feed);
+        addListener.accept(block -> executor.execute(() -> onCertified(block)));
+    }
+
+    /** Returns the holder of a bearer token. The future is already complete if this replica knows the token. */
+    public CompletableFuture<Caller> authenticate(String secret) {
+        return access.authenticate(secret);
+    }
+
+    public boolean isReady() {
+        return replica.getStatus().getReady();
+    }
+
+    /** Returns the time of the last certified block, or 0 before the first. */
+    public long getBlockTimeMillis() {
+        ChainState chain = replica.getHistory().getChainState();
+        return chain == null ? 0 : chain.getTimeMillis();
+    }
+
+    public CompletableFuture<Resource> putResource(Caller caller, PutResourceRequest request) {
+        return execute(caller, Permission.USE_RESOURCES, Command.newBuilder().setPutResource(request))
+                .thenApply(result -> ((CommandResult.OfResource) result).resource());
+    }
+
+    public CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
+        return access.runRead(caller, Permission.READ, REQUEST_COST, () -> stateReads.getResource(caller, request));
+    }
+
+    public CompletableFuture<ListResourcesResponse> listResources(Caller caller, ListResourcesRequest request) {
+        return access.runRead(caller, Permission.READ, PAGE_COST, () -> stateReads.listResources(caller, request));
+    }
+
+    public CompletableFuture<Round> openRound(Caller caller, OpenRoundRequest request) {
+        return executeOnRound(caller, Command.newBuilder().setOpenRound(request));
+    }
+
+    public CompletableFuture<Round> cancelRound(Caller caller, CancelRoundRequest request) {
+        return executeOnRound(caller, Command.newBuilder().setCancelRound(request));
+    }
+
+    public CompletableFuture<Round> getRound(Caller caller, GetRoundRequest request) {
+        return access.runRead(caller, Permission.READ, REQUEST_COST, () -> stateReads.getRound(caller, request));
+    }
+
+    public CompletableFuture<ListRoundsResponse> listRounds(Caller caller, ListRoundsRequest request) {
+        return access.runRead(caller, Permission.READ, PAGE_COST, () -> stateReads.listRounds(request));
+    }
+
+    /** Throws {@link ApiException} if the stream is refused. */
+    public void watchOutcomes(Caller caller, ResponseStream<OutcomeBatch> output) {
+        access.openStream(caller, Permission.READ, REQUEST_COST, output);
+        // A replica that is behind would otherwise report old outcomes as new ones.
+        Futures.onCompletion(
+                replica.read(false, _ -> true), _ -> executor.execute(() -> outcomes.subscribe(output)), output::end);
+    }
+
+    /** Waits for the home's answer, or reports PENDING after a timeout. A refusal fails the future. */
+    public CompletableFuture<Pledge> submitPledge(Caller caller, SubmitPledgeRequest request) {
+        return dispatch(caller, Command.newBuilder().setSubmitPledge(request).build());
+    }
+
+    /** Throws {@link ApiException} if the stream is refused. */
+    public PledgeIntake streamPledges(Caller caller, ResponseStream<PledgeResultBatch> output) {
+        access.openStream(caller, Permission.USE_RESOURCES, REQUEST_COST, output);
+        return new PledgeIntake(caller, output, executor, admission, pledges);
+    }
+
+    /** Waits for the home's answer, or reports {@code change_pending} after a timeout. A refusal fails the future. */
+    public CompletableFuture<Pledge> withdrawPledge(Caller caller, WithdrawPledgeRequest request) {
+        return dispatch(caller, Command.newBuilder().setWithdrawPledge(request).build());
+    }
+
+    public CompletableFuture<Pledge> getPledge(Caller caller, GetPledgeRequest request) {
+        return access.runRead(caller, Permission.READ, REQUEST_COST, () -> stateReads.getPledge(caller, request));
+    }
+
+    public CompletableFuture<ListEffectsResponse> listEffects(Caller caller, ListEffectsRequest request) {
+        return access.runRead(caller, Permission.READ, REQUEST_COST, () -> effectReads.listEffects(caller, request));
+    }
+
+    public CompletableFuture<Pledge> respondToEffect(Caller caller, RespondToEffectRequest request) {
+        return execute(caller, Permission.USE_RESOURCES, Command.newBuilder().setRespondToEffect(request))
+                .thenApply(result -> ((CommandResult.OfPledge) result).pledge().toProto());
+    }
+
+    public CompletableFuture<Token> createToken(Caller caller, CreateTokenRequest request) {
+        String secret = request.getSecret().isEmpty() ? TokenSecrets.generate() : request.getSecret();
+        return access.runCommand(
+                        caller,
+                        Permission.ADMINISTER,
+                        REQUEST_COST,
+                        () -> submit(caller, TokenRegistrations.createCommand(request, secret)))
+                .thenApply(result -> ((CommandResult.OfToken) result)
+                        .token().toBuilder().setSecret(secret).build());
+    }
+
+    public CompletableFuture<Token> revokeToken(Caller caller, RevokeTokenRequest request) {
+        return execute(caller, Permission.ADMINISTER, Command.newBuilder().setRevokeToken(request))
+                .thenApply(result -> ((CommandResult.OfToken) result).token());
+    }
+
+    /** Answers even while the replica is not ready. It costs nothing, so an overloaded caller can still probe. */
+    public CompletableFuture<ReplicaStatus> getStatus(Caller caller) {
+        return Futures.call(() -> {
+            access.requireNotRevoked(caller);
+            return CompletableFuture.completedFuture(replica.getStatus());
+        });
+    }
+
+    public CompletableFuture<KeySet> changeKeySet(Caller caller, KeySet keySet) {
+        return execute(caller, Permission.ADMINISTER, Command.newBuilder().setChangeKeySet(keySet))
+                .thenApply(_ -> keySet);
+    }
+
+    public CompletableFuture<Organization> addOrganization(Caller caller, Organization organization) {
+        return execute(caller, Permission.ADMINISTER, Command.newBuilder().setAddOrganization(organization))
+                .thenApply(_ -> organization);
+    }
+
+    public CompletableFuture<ReplicaStatus> declareDiskIntact(Caller caller, DeclareDiskIntactRequest request) {
+        return access.runCommand(caller, Permission.ADMINISTER, REQUEST_COST, () -> {
+            String reason = request.getReason();
+            if (reason.isBlank() || reason.length() > Limits.MAX_TEXT_LENGTH) {
+                throw InputErrors.createMismatch("reason", "1 to " + Limits.MAX_TEXT_LENGTH + " characters", reason);
+            }
+            return replica.declareDiskIntact(caller, reason).thenApply(_ -> replica.getStatus());
+        });
+    }
+
+    public CompletableFuture<ListBlocksResponse> listBlocks(Caller caller, ListBlocksRequest request) {
+        return access.runRead(caller, Permission.READ_LOG, ARCHIVE_COST, () -> archiveReads.listBlocks(request));
+    }
+
+    private void onCertified(CertifiedBlock block) {
+        pledges.onCertified(block);
+        OutcomeBatch.Builder applied = OutcomeBatch.newBuilder();
+        for (LoggedEvent logged : block.output().events()) {
+            Event event = logged.event();
+            if (event.hasParticipation()) {
+                roundWaiters.signal(event.getActorId());
+                if (event.getParticipation().hasOutcomeApplied()) {
+                    applied.addOutcomes(RoundOutcome.newBuilder()
+                            .setRoundId(event.getActorId())
+                            .setSummary(event.getParticipation().getOutcomeApplied()));
+                }
+            } else if (event.getEscrow().hasEffectIssued()) {
+                effectReads.onEffectIssued(event.getEscrow().getEffectIssued());
+            } else if (event.getOrganization().hasTokenRevoked()) {
+                access.endRevokedStreams();
+            }
+        }
+        if (applied.getOutcomesCount() > 0) {
+            outcomes.publish(applied.build());
+        }
+    }
+
+    private CompletableFuture<Pledge> dispatch(Caller caller, Command command) {
+        return access.runCommand(
+                caller, Permission.USE_RESOURCES, 2 * PLEDGE_COST + command.getSerializedSize(), () -> {
+                    UnaryPledgeSink sink = new UnaryPledgeSink();
+                    PledgeCall.Group group = new PledgeCall.Group(caller, sink);
+                    group.add(command, 0);
+                    pledges.dispatch(group);
+                    return sink.getResult();
+                });
+    }
+
+    private CompletableFuture<Round> executeOnRound(Caller caller, Command.Builder command) {
+        return execute(caller, Permission.MANAGE_ROUNDS, command)
+                .thenCompose(result ->
+                        stateReads.toRound(((CommandResult.OfRound) result).round(), new ResourceScope(null)));
+    }
+
+    private CompletableFuture<CommandResult> execute(Caller caller, Permission permission, Command.Builder builder) {
+        Command command = builder.build();
+        return access.runCommand(
+                caller, permission, REQUEST_COST + command.getSerializedSize(), () -> submit(caller, command));
+    }
+
+    /** A refusal fails the future. */
+    private CompletableFuture<CommandResult> submit(Caller caller, Command command) {
+        ApiError invalid = Validation.validateCommand(command, replica.getOrganizationId());
+        if (invalid != null) {
+            throw new ApiException(invalid);
+        }
+        return replica.submit(caller, List.of(command)).thenApply(results -> {
+            if (results.getFirst() instanceof CommandResult.Refused(ApiError error)) {
+                throw new ApiException(error);
+            }
+            return results.getFirst();
+        });
+    }
+}

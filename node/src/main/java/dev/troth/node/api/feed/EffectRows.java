@@ -1,0 +1,158 @@
+package dev.troth.node.api.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.StateReader;
+import dev.troth.proto.Effect;
+import dev.troth.proto.ListEffectsResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The feed's rows in the state store. Sequence numbers in keys are 8 bytes, big-endian. A key ends with the <em>last
+ * </em> sequence number of its row, so one forward seek finds the row that covers a cursor.
+ *
+ * <pre>
+ * 0x61                          the number of effects
+ * 0x62, last                    up to 32 consecutive effects, as a ListEffectsResponse
+ * 0x63, resource id, 0, last    the resource's sequence numbers in one checkpoint interval, as varint deltas
+ * </pre>
+ */
+final class EffectRows {
+    private static final byte COUNT_PREFIX = 0x61;
+    private static final byte CHUNK_PREFIX = 0x62;
+    private static final byte INDEX_PREFIX = 0x63;
+    private static final int CHUNK_SIZE = 32;
+    private static final int INDEX_ROWS_PER_SCAN = 16;
+    private static final int MAX_VARINT_BYTES = 10;
+
+    /** Consecutive effects. */
+    record Chunk(long firstSequence, List<Effect> effects) {
+        @Nullable
+        Effect find(long sequence) {
+            long offset = sequence - firstSequence;
+            return offset >= 0 && offset < effects.size() ? effects.get((int) offset) : null;
+        }
+    }
+
+    private final StateReader store;
+
+    EffectRows(StateReader store) {
+        this.store = store;
+    }
+
+    static void encodeEffects(long firstSequence, List<Effect> effects, Consumer<EncodedRow> output) {
+        for (int start = 0; start < effects.size(); start += CHUNK_SIZE) {
+            int end = Math.min(start + CHUNK_SIZE, effects.size());
+            ListEffectsResponse chunk = ListEffectsResponse.newBuilder()
+                    .addAllEffects(effects.subList(start, end))
+                    .build();
+            output.accept(new EncodedRow(getChunkKey(firstSequence + end - 1), chunk.toByteArray()));
+        }
+        if (!effects.isEmpty()) {
+            byte[] count = ByteBuffer.allocate(Long.BYTES)
+                    .putLong(firstSequence + effects.size())
+                    .array();
+            output.accept(new EncodedRow(new byte[] {COUNT_PREFIX}, count));
+        }
+    }
+
+    static EncodedRow encodeIndex(String resourceId, long[] sequences) {
+        byte[] buffer = new byte[sequences.length * MAX_VARINT_BYTES];
+        CodedOutputStream output = CodedOutputStream.newInstance(buffer);
+        long previous = 0;
+        try {
+            for (long sequence : sequences) {
+                output.writeUInt64NoTag(sequence - previous);
+                previous = sequence;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new EncodedRow(getIndexKey(resourceId, previous), Arrays.copyOf(buffer, output.getTotalBytesWritten()));
+    }
+
+    long readCount() {
+        byte[] count = store.get(new byte[] {COUNT_PREFIX});
+        return count == null ? 0 : ByteBuffer.wrap(count).getLong();
+    }
+
+    /** Returns the chunk that holds the stored effect {@code sequence}. */
+    Chunk readChunk(long sequence) {
+        EncodedRow row = store.scan(getChunkKey(sequence), getChunkKey(Long.MAX_VALUE), 1)
+                .getFirst();
+        try {
+            List<Effect> effects = ListEffectsResponse.parseFrom(row.value()).getEffectsList();
+            return new Chunk(getLastSequence(row) + 1 - effects.size(), effects);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException("the stored effect " + sequence + " is corrupt", e);
+        }
+    }
+
+    /**
+     * Offers the resource's sequence numbers in [{@code start}, {@code end}), until {@code selection} declines one.
+     *
+     * @param end the feed's count at some checkpoint, so that no row straddles it
+     */
+    void select(String resourceId, long start, long end, SequenceSelection selection) {
+        long next = start;
+        while (next < end) {
+            List<EncodedRow> rows =
+                    store.scan(getIndexKey(resourceId, next), getIndexKey(resourceId, end), INDEX_ROWS_PER_SCAN);
+            for (EncodedRow row : rows) {
+                if (!selectFromRow(row, start, selection)) {
+                    return;
+                }
+            }
+            next = rows.size() < INDEX_ROWS_PER_SCAN ? end : getLastSequence(rows.getLast()) + 1;
+        }
+    }
+
+    private static boolean selectFromRow(EncodedRow row, long start, SequenceSelection selection) {
+        CodedInputStream input = CodedInputStream.newInstance(requireNonNull(row.value()));
+        long sequence = 0;
+        try {
+            while (!input.isAtEnd()) {
+                sequence += input.readUInt64();
+                if (sequence >= start && !selection.offer(sequence)) {
+                    return false;
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "the effect index row that ends at " + getLastSequence(row) + " is corrupt", e);
+        }
+        return true;
+    }
+
+    private static long getLastSequence(EncodedRow row) {
+        return ByteBuffer.wrap(row.key()).getLong(row.key().length - Long.BYTES);
+    }
+
+    private static byte[] getChunkKey(long sequence) {
+        return ByteBuffer.allocate(1 + Long.BYTES)
+                .put(CHUNK_PREFIX)
+                .putLong(sequence)
+                .array();
+    }
+
+    private static byte[] getIndexKey(String resourceId, long sequence) {
+        byte[] id = resourceId.getBytes(UTF_8);
+        return ByteBuffer.allocate(2 + id.length + Long.BYTES)
+                .put(INDEX_PREFIX)
+                .put(id)
+                .put((byte) 0)
+                .putLong(sequence)
+                .array();
+    }
+}

@@ -1,0 +1,86 @@
+package dev.troth.node.api.feed;
+
+import dev.troth.core.store.EncodedRow;
+import dev.troth.proto.Effect;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The effects of one checkpoint interval, in memory, with their index by resource. Not thread-safe. */
+final class EffectSegment {
+    /** A growable list of ascending offsets into the segment. */
+    private static final class Offsets {
+        private int[] values = new int[4];
+        private int size;
+
+        void add(int offset) {
+            if (size == values.length) {
+                values = Arrays.copyOf(values, 2 * size);
+            }
+            values[size++] = offset;
+        }
+    }
+
+    private final long firstSequence;
+    private final List<Effect> effects = new ArrayList<>();
+    private final Map<String, Offsets> offsetsByResource = new LinkedHashMap<>();
+    private long checkpointHeight = Long.MAX_VALUE;
+
+    EffectSegment(long firstSequence) {
+        this.firstSequence = firstSequence;
+    }
+
+    long getFirstSequence() {
+        return firstSequence;
+    }
+
+    long getEndSequence() {
+        return firstSequence + effects.size();
+    }
+
+    /** Returns the height of the checkpoint that stores this segment, or {@link Long#MAX_VALUE} while it grows. */
+    long getCheckpointHeight() {
+        return checkpointHeight;
+    }
+
+    void add(Effect effect) {
+        offsetsByResource
+                .computeIfAbsent(effect.getResource(), _ -> new Offsets())
+                .add(effects.size());
+        effects.add(effect);
+    }
+
+    /** After this call the segment is immutable. */
+    void close(long height) {
+        checkpointHeight = height;
+    }
+
+    Effect get(long sequence) {
+        return effects.get(Math.toIntExact(sequence - firstSequence));
+    }
+
+    /** Offers the resource's sequence numbers from {@code start} on, until {@code selection} declines one. */
+    void select(String resourceId, long start, SequenceSelection selection) {
+        Offsets offsets = offsetsByResource.get(resourceId);
+        if (offsets == null || start >= getEndSequence()) {
+            return;
+        }
+        int found = Arrays.binarySearch(offsets.values, 0, offsets.size, (int) Math.max(0, start - firstSequence));
+        int index = found < 0 ? -found - 1 : found;
+        while (index < offsets.size && selection.offer(firstSequence + offsets.values[index])) {
+            index++;
+        }
+    }
+
+    void encodeRows(Consumer<EncodedRow> output) {
+        EffectRows.encodeEffects(firstSequence, effects, output);
+        offsetsByResource.forEach((resourceId, offsets) -> output.accept(EffectRows.encodeIndex(
+                resourceId,
+                Arrays.stream(offsets.values, 0, offsets.size)
+                        .mapToLong(offset -> firstSequence + offset)
+                        .toArray())));
+    }
+}

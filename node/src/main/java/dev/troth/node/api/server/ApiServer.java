@@ -1,0 +1,105 @@
+package dev.troth.node.api.server;
+
+import dev.troth.node.api.TrothService;
+import dev.troth.node.tls.TlsIdentity;
+import dev.troth.protocol.HostPort;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.ext.web.Router;
+import io.vertx.grpc.server.GrpcServer;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/** Serves gRPC and HTTP/JSON on one TLS port. */
+public final class ApiServer implements AutoCloseable {
+    private static final int MAX_EVENT_LOOP_COUNT = 4;
+    private static final int WORKER_COUNT = 2;
+    private static final int MAX_STREAMS_PER_CONNECTION = 10_000;
+    private static final int STREAM_WINDOW_BYTES = 1 << 20;
+    private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
+    private static final int IDLE_TIMEOUT_SECONDS = 600;
+
+    private final Vertx vertx;
+
+    private ApiServer(Vertx vertx) {
+        this.vertx = vertx;
+    }
+
+    /** Returns once the port is bound. */
+    public static ApiServer start(TrothService service, TlsIdentity identity, String listenAddress) {
+        HttpServerOptions options = createOptions(identity, HostPort.parse(listenAddress));
+        int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOP_COUNT);
+        Vertx vertx = Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(eventLoopCount)
+                .setWorkerPoolSize(WORKER_COUNT)
+                .setPreferNativeTransport(true)
+                // The default copies class path resources to a temporary directory, which a killed process leaks.
+                .setFileSystemOptions(new FileSystemOptions()
+                        .setClassPathResolvingEnabled(false)
+                        .setFileCachingEnabled(false)));
+        Supplier<Deployable> listener = () -> _ -> vertx.createHttpServer(options)
+                .requestHandler(createHandler(vertx, service))
+                .listen();
+        try {
+            vertx.deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount))
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+        } catch (CompletionException e) {
+            vertx.close().await();
+            throw new IllegalStateException(
+                    "cannot serve api_listen_address=" + listenAddress + ": " + e.getCause(), e);
+        }
+        return new ApiServer(vertx);
+    }
+
+    @Override
+    public void close() {
+        vertx.close().await();
+    }
+
+    private static Handler<HttpServerRequest> createHandler(Vertx vertx, TrothService service) {
+        GrpcServer grpc = GrpcRoutes.createServer(vertx, service);
+        Router http = HttpRoutes.createRouter(vertx, service);
+        return request -> {
+            String contentType = request.getHeader(HttpHeaders.CONTENT_TYPE);
+            if (contentType != null && contentType.startsWith("application/grpc")) {
+                grpc.handle(request);
+            } else {
+                http.handle(request);
+            }
+        };
+    }
+
+    private static HttpServerOptions createOptions(TlsIdentity identity, HostPort address) {
+        return new HttpServerOptions()
+                .setHost(address.host())
+                .setPort(address.port())
+                .setSsl(true)
+                .setUseAlpn(true)
+                .setSslEngineOptions(new OpenSSLEngineOptions())
+                .setKeyCertOptions(new PemKeyCertOptions()
+                        .setCertValue(Buffer.buffer(identity.certificatePem()))
+                        .setKeyValue(Buffer.buffer(identity.privateKeyPem())))
+                .setInitialSettings(new Http2Settings()
+                        .setMaxConcurrentStreams(MAX_STREAMS_PER_CONNECTION)
+                        .setInitialWindowSize(STREAM_WINDOW_BYTES))
+                .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
+                // A client that times out cancels all of its calls at once.
+                .setHttp2RstFloodMaxRstFramePerWindow(MAX_STREAMS_PER_CONNECTION)
+                .setHandle100ContinueAutomatically(true)
+                .setTcpKeepAlive(true)
+                .setIdleTimeout(IDLE_TIMEOUT_SECONDS);
+    }
+}

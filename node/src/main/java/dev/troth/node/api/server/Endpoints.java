@@ -1,0 +1,116 @@
+package dev.troth.node.api.server;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+
+import com.google.protobuf.Message;
+import dev.troth.node.api.TrothService;
+import dev.troth.proto.CancelRoundRequest;
+import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.GetStatusRequest;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.ListBlocksRequest;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListResourcesRequest;
+import dev.troth.proto.ListRoundsRequest;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.Organization;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.WithdrawPledgeRequest;
+import io.vertx.core.http.HttpMethod;
+import java.util.List;
+
+/** The route table from which the gRPC methods, the HTTP routes and the OpenAPI document are all derived. */
+final class Endpoints {
+    private static final String RESOURCE = "/v1/resources/{name}";
+    private static final String PLEDGE = "/v1/rounds/{round_id}/pledges/{name}";
+    private static final String TOKEN = "/v1/tokens/{name}";
+
+    static final List<Endpoint<?>> UNARY = List.of(
+            create("PutResource", PUT, RESOURCE, PutResourceRequest.getDefaultInstance(), TrothService::putResource),
+            create("GetResource", GET, RESOURCE, GetResourceRequest.getDefaultInstance(), TrothService::getResource),
+            create(
+                    "ListResources",
+                    GET,
+                    "/v1/resources",
+                    ListResourcesRequest.getDefaultInstance(),
+                    TrothService::listResources),
+            create(
+                    "OpenRound",
+                    PUT,
+                    "/v1/rounds/{name}",
+                    OpenRoundRequest.getDefaultInstance(),
+                    TrothService::openRound),
+            create(
+                    "CancelRound",
+                    POST,
+                    "/v1/rounds/{round_id}/cancel",
+                    CancelRoundRequest.getDefaultInstance(),
+                    TrothService::cancelRound),
+            create(
+                    "GetRound",
+                    GET,
+                    "/v1/rounds/{round_id}",
+                    GetRoundRequest.getDefaultInstance(),
+                    TrothService::getRound),
+            create("ListRounds", GET, "/v1/rounds", ListRoundsRequest.getDefaultInstance(), TrothService::listRounds),
+            create("SubmitPledge", PUT, PLEDGE, SubmitPledgeRequest.getDefaultInstance(), TrothService::submitPledge),
+            create(
+                    "WithdrawPledge",
+                    DELETE,
+                    PLEDGE,
+                    WithdrawPledgeRequest.getDefaultInstance(),
+                    TrothService::withdrawPledge),
+            create("GetPledge", GET, PLEDGE, GetPledgeRequest.getDefaultInstance(), TrothService::getPledge),
+            create(
+                    "ListEffects",
+                    GET,
+                    "/v1/effects",
+                    ListEffectsRequest.getDefaultInstance(),
+                    TrothService::listEffects),
+            create(
+                    "RespondToEffect",
+                    PUT,
+                    "/v1/effects/{effect_id}/response",
+                    RespondToEffectRequest.getDefaultInstance(),
+                    TrothService::respondToEffect),
+            create("CreateToken", PUT, TOKEN, CreateTokenRequest.getDefaultInstance(), TrothService::createToken),
+            create("RevokeToken", DELETE, TOKEN, RevokeTokenRequest.getDefaultInstance(), TrothService::revokeToken),
+            create(
+                    "GetStatus",
+                    GET,
+                    "/v1/status",
+                    GetStatusRequest.getDefaultInstance(),
+                    (service, caller, _) -> service.getStatus(caller)),
+            create("ChangeKeySet", PUT, "/v1/key-set", KeySet.getDefaultInstance(), TrothService::changeKeySet),
+            create(
+                    "AddOrganization",
+                    PUT,
+                    "/v1/organizations/{id}",
+                    Organization.getDefaultInstance(),
+                    TrothService::addOrganization),
+            create(
+                    "DeclareDiskIntact",
+                    POST,
+                    "/v1/recovery/declare-disk-intact",
+                    DeclareDiskIntactRequest.getDefaultInstance(),
+                    TrothService::declareDiskIntact),
+            create("ListBlocks", GET, "/v1/blocks", ListBlocksRequest.getDefaultInstance(), TrothService::listBlocks));
+
+    private Endpoints() {}
+
+    private static <T extends Message> Endpoint<T> create(
+            String rpcName, HttpMethod httpMethod, String path, T requestPrototype, Endpoint.Operation<T> operation) {
+        return new Endpoint<>(
+                Endpoint.SERVICE.findMethodByName(rpcName), httpMethod, path, requestPrototype, operation);
+    }
+}

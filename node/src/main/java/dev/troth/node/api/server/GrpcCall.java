@@ -1,0 +1,198 @@
+package dev.troth.node.api.server;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import dev.troth.node.api.Futures;
+import dev.troth.node.api.ResponseStream;
+import dev.troth.node.api.TrothService;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.json.InputErrors;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.grpc.common.MessageSizeOverflowException;
+import io.vertx.grpc.server.GrpcServerRequest;
+import io.vertx.grpc.server.GrpcServerResponse;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One gRPC call. Apart from the {@link ResponseStream} methods, use it on its connection's event loop. */
+final class GrpcCall<R extends Message> implements ResponseStream<R> {
+    private static final String ERROR_TRAILER = "troth-error-bin";
+
+    /** The message is sent twice, and clients refuse more than 8 KiB of trailers. */
+    private static final int MAX_ERROR_MESSAGE_LENGTH = 1_500;
+
+    private final TrothService service;
+    private final GrpcServerRequest<Buffer, Buffer> request;
+    private final GrpcServerResponse<Buffer, Buffer> response;
+    private final Context context = Vertx.currentContext();
+    private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+    private Consumer<R> writeListener = _ -> {};
+    private boolean headersSent;
+
+    GrpcCall(TrothService service, GrpcServerRequest<Buffer, Buffer> request) {
+        this.service = service;
+        this.request = request;
+        this.response = request.response();
+        request.exceptionHandler(_ -> closed.complete(true));
+        response.exceptionHandler(_ -> closed.complete(true));
+        request.invalidMessageHandler(cause -> endNow(
+                cause instanceof MessageSizeOverflowException
+                        ? Requests.createTooLargeError()
+                        : InputErrors.create("malformed gRPC frame").getError()));
+    }
+
+    /** No message is read before its sender is authenticated. {@code continuation} may throw {@link ApiException}. */
+    void authenticate(Consumer<Caller> continuation) {
+        CompletableFuture<Caller> caller = Requests.authenticate(service, request.headers());
+        if (caller.state() == CompletableFuture.State.SUCCESS) {
+            runGuarded(() -> continuation.accept(caller.resultNow()));
+            return;
+        }
+        request.pause();
+        Requests.continueOn(
+                context,
+                caller,
+                authenticated -> {
+                    runGuarded(() -> continuation.accept(authenticated));
+                    request.resume();
+                },
+                this::endNow);
+    }
+
+    /** Passes each request message to {@code onMessage}, which may throw {@link ApiException}. */
+    <T> void readStream(Parser<T> parser, Consumer<T> onMessage, Runnable onEnd) {
+        request.handler(buffer -> runGuarded(() -> {
+            try {
+                onMessage.accept(parser.parseFrom(buffer.getBytes()));
+            } catch (InvalidProtocolBufferException e) {
+                throw InputErrors.create("malformed protobuf request: " + e.getMessage());
+            }
+        }));
+        request.endHandler(_ -> runGuarded(onEnd));
+    }
+
+    /** Passes the call's one request message to {@code onRequest}, once the client has finished sending. */
+    <T> void readSingle(Parser<T> parser, Consumer<T> onRequest) {
+        List<T> messages = new ArrayList<>(1);
+        readStream(
+                parser,
+                message -> {
+                    if (!messages.isEmpty()) {
+                        throw InputErrors.create(request.methodName() + " takes one request message, but got more");
+                    }
+                    messages.add(message);
+                },
+                () -> {
+                    if (messages.isEmpty()) {
+                        throw InputErrors.create(request.methodName() + " takes one request message, but got none");
+                    }
+                    onRequest.accept(messages.getFirst());
+                });
+    }
+
+    /** Ends the call with one message, or with the error. */
+    void reply(CompletionStage<? extends R> result) {
+        Requests.continueOn(
+                context,
+                result,
+                message -> {
+                    writeNow(message);
+                    endNow(null);
+                },
+                this::endNow);
+    }
+
+    void setReading(boolean reading) {
+        if (reading) {
+            request.resume();
+        } else {
+            request.pause();
+        }
+    }
+
+    /** {@code listener} is called with each message that has left this process. */
+    void setWriteListener(Consumer<R> listener) {
+        writeListener = listener;
+    }
+
+    @Override
+    public CompletionStage<?> write(R message) {
+        CompletableFuture<Boolean> written = new CompletableFuture<>();
+        context.runOnContext(
+                _ -> writeNow(message).onComplete(_ -> written.complete(true), written::completeExceptionally));
+        return written;
+    }
+
+    @Override
+    public void end(@Nullable ApiError error) {
+        context.runOnContext(_ -> endNow(error));
+    }
+
+    @Override
+    public CompletionStage<?> getClosed() {
+        return closed;
+    }
+
+    private Future<Void> writeNow(R message) {
+        if (closed.isDone()) {
+            return Future.failedFuture(createClosedError());
+        }
+        addHeaders();
+        return response.write(Buffer.buffer(message.toByteArray()))
+                .recover(_ -> Future.failedFuture(createClosedError()))
+                .onSuccess(_ -> writeListener.accept(message));
+    }
+
+    private void endNow(@Nullable ApiError error) {
+        if (!closed.complete(true)) {
+            return;
+        }
+        addHeaders();
+        if (error != null) {
+            String message = error.getMessage();
+            ApiError shortened = error.toBuilder()
+                    .setMessage(message.substring(0, Math.min(message.length(), MAX_ERROR_MESSAGE_LENGTH)))
+                    .build();
+            response.status(ErrorStatus.of(error.getCode()).grpc()).statusMessage(shortened.getMessage());
+            response.trailers()
+                    .set(ERROR_TRAILER, Base64.getEncoder().withoutPadding().encodeToString(shortened.toByteArray()));
+        }
+        response.end();
+        // Unread messages would keep their part of the connection's flow control window.
+        context.runOnContext(_ -> request.handler(null).resume());
+    }
+
+    private void addHeaders() {
+        if (!headersSent) {
+            headersSent = true;
+            Requests.addBlockTime(service, response.headers());
+        }
+    }
+
+    private void runGuarded(Runnable action) {
+        try {
+            if (!closed.isDone()) {
+                action.run();
+            }
+        } catch (RuntimeException e) {
+            endNow(Futures.toApiError(e));
+        }
+    }
+
+    private static ApiException createClosedError() {
+        return ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "the stream is closed");
+    }
+}

@@ -1,0 +1,152 @@
+package dev.troth.node.api.server;
+
+import com.google.protobuf.Message;
+import dev.troth.node.api.ApiLimits;
+import dev.troth.node.api.Futures;
+import dev.troth.node.api.TrothService;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.protocol.json.InputErrors;
+import dev.troth.protocol.json.Json;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One HTTP/JSON request. It runs on its connection's event loop. */
+final class HttpCall {
+    static final String JSON_TYPE = "application/json";
+
+    /** A larger response is printed on a worker thread, so that it does not delay the event loop's pledges. */
+    private static final int MAX_INLINE_RESPONSE_BYTES = 32 << 10;
+
+    private final TrothService service;
+    private final RoutingContext routing;
+    private final HttpServerRequest request;
+    private final Context context;
+
+    HttpCall(TrothService service, RoutingContext routing) {
+        this.service = service;
+        this.routing = routing;
+        this.request = routing.request();
+        this.context = routing.vertx().getOrCreateContext();
+    }
+
+    void serve(Endpoint<?> endpoint) {
+        authenticate(caller -> readBody(body -> {
+            CompletableFuture<Message> response = Futures.call(() -> endpoint.call(
+                            service, caller, parseRequest(endpoint.requestPrototype(), endpoint.hasBody(), body))
+                    .thenApply(Message.class::cast));
+            Requests.continueOn(context, response, this::sendMessage, this::sendError);
+        }));
+    }
+
+    /** No body is read before its sender is authenticated. */
+    void authenticate(Consumer<Caller> continuation) {
+        CompletableFuture<Caller> caller = Requests.authenticate(service, request.headers());
+        if (caller.state() == CompletableFuture.State.SUCCESS) {
+            continuation.accept(caller.resultNow());
+        } else {
+            request.pause();
+            Requests.continueOn(context, caller, continuation, this::sendError);
+        }
+    }
+
+    <T> void sendWhenComplete(CompletionStage<T> future, String contentType, Function<T, Buffer> encoder) {
+        Requests.continueOn(context, future, value -> send(200, contentType, encoder.apply(value)), this::sendError);
+    }
+
+    void sendError(ApiError error) {
+        sendError(ErrorStatus.of(error.getCode()).http(), error);
+    }
+
+    void sendError(int status, ApiError error) {
+        if (routing.response().ended()) {
+            return;
+        }
+        if (error.getRetryable()) {
+            routing.response().putHeader(HttpHeaders.RETRY_AFTER, "1");
+        }
+        if (error.getCode() == ErrorCode.ERROR_CODE_UNAUTHENTICATED) {
+            routing.response().putHeader("www-authenticate", "Bearer");
+        }
+        send(status, JSON_TYPE, toJson(error));
+    }
+
+    void send(int status, String contentType, Buffer body) {
+        // Discards an unread body, so that the connection can carry the next request.
+        request.handler(null).resume();
+        HttpServerResponse response = routing.response();
+        if (!response.closed()) {
+            Requests.addBlockTime(service, response.headers());
+            response.setStatusCode(status)
+                    .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
+                    .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+                    .putHeader("x-content-type-options", "nosniff")
+                    .end(body);
+        }
+    }
+
+    /** The body is JSON whatever its declared type, because {@code curl -d} declares a form. */
+    private void readBody(Consumer<Buffer> continuation) {
+        Buffer body = Buffer.buffer();
+        request.handler(chunk -> {
+            if (body.length() + chunk.length() > ApiLimits.MAX_REQUEST_BYTES) {
+                request.endHandler(null);
+                sendError(Requests.createTooLargeError());
+            } else {
+                body.appendBuffer(chunk);
+            }
+        });
+        request.endHandler(_ -> continuation.accept(body)).resume();
+    }
+
+    private Message parseRequest(Message prototype, boolean hasBody, Buffer body) {
+        Message.Builder builder = prototype.newBuilderForType();
+        if (body.length() > 0) {
+            if (!hasBody) {
+                throw InputErrors.create("a " + request.method() + " request has no body; use query parameters");
+            }
+            Json.parse(body.getBytes(), builder);
+        }
+        if (hasBody && !routing.queryParams().isEmpty()) {
+            throw InputErrors.create("a " + request.method() + " request has no query parameters; use the JSON body");
+        }
+        routing.pathParams().forEach((name, value) -> Json.setParameter(builder, name, value));
+        routing.queryParams().forEach((name, value) -> Json.setParameter(builder, name, value));
+        return builder.build();
+    }
+
+    private void sendMessage(Message message) {
+        int status = isPending(message) ? 202 : 200;
+        if (message.getSerializedSize() <= MAX_INLINE_RESPONSE_BYTES) {
+            send(status, JSON_TYPE, toJson(message));
+        } else {
+            context.executeBlocking(() -> toJson(message), false)
+                    .onSuccess(body -> send(status, JSON_TYPE, body))
+                    .onFailure(failure -> sendError(Futures.toApiError(failure)));
+        }
+    }
+
+    /** Returns whether the home has not answered the change that this request asked for. */
+    private boolean isPending(Message message) {
+        return message instanceof Pledge pledge
+                && ((request.method().equals(HttpMethod.PUT)
+                                && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING)
+                        || (request.method().equals(HttpMethod.DELETE) && pledge.getChangePending()));
+    }
+
+    private static Buffer toJson(Message message) {
+        return Buffer.buffer(Json.printUtf8(message)).appendByte((byte) '\n');
+    }
+}

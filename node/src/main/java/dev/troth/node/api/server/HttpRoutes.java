@@ -1,0 +1,50 @@
+package dev.troth.node.api.server;
+
+import dev.troth.node.api.Futures;
+import dev.troth.node.api.TrothService;
+import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.json.InputErrors;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.ext.web.Router;
+
+/** Routes the HTTP requests that are not gRPC calls. Every error, the router's own included, is an ApiError. */
+final class HttpRoutes {
+    private static final String TEXT_TYPE = "text/plain; charset=utf-8";
+
+    private HttpRoutes() {}
+
+    static Router createRouter(Vertx vertx, TrothService service) {
+        Router router = Router.router(vertx);
+        for (Endpoint<?> endpoint : Endpoints.UNARY) {
+            router.route(endpoint.httpMethod(), toRouterPath(endpoint.path()))
+                    .handler(routing -> new HttpCall(service, routing).serve(endpoint));
+        }
+        router.get("/health/live")
+                .handler(routing -> new HttpCall(service, routing).send(200, TEXT_TYPE, Buffer.buffer("live\n")));
+        router.get("/health/ready").handler(routing -> {
+            boolean ready = service.isReady();
+            new HttpCall(service, routing)
+                    .send(ready ? 200 : 503, TEXT_TYPE, Buffer.buffer(ready ? "ready\n" : "not ready\n"));
+        });
+        addErrorHandler(router, service, 400, ErrorCode.ERROR_CODE_INVALID_ARGUMENT, "the URL is malformed");
+        addErrorHandler(router, service, 404, ErrorCode.ERROR_CODE_NOT_FOUND, "no route has this path");
+        addErrorHandler(router, service, 405, ErrorCode.ERROR_CODE_INVALID_ARGUMENT, "this path has no such method");
+        router.errorHandler(
+                500, routing -> new HttpCall(service, routing).sendError(Futures.toApiError(routing.failure())));
+        return router;
+    }
+
+    private static void addErrorHandler(Router router, TrothService service, int status, ErrorCode code, String cause) {
+        router.errorHandler(status, routing -> {
+            String target = InputErrors.quote(
+                    routing.request().method() + " " + routing.request().uri());
+            new HttpCall(service, routing).sendError(status, ApiErrors.create(code, target + ": " + cause));
+        });
+    }
+
+    private static String toRouterPath(String path) {
+        return path.replace('{', ':').replace("}", "");
+    }
+}

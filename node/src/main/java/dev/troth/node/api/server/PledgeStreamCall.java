@@ -1,0 +1,43 @@
+package dev.troth.node.api.server;
+
+import dev.troth.node.api.PledgeIntake;
+import dev.troth.node.api.TrothService;
+import dev.troth.proto.PledgeBatch;
+import dev.troth.proto.PledgeResultBatch;
+
+/** Connects a StreamPledges call to the service, and stops reading while too many pledges lack a written result. */
+final class PledgeStreamCall {
+    /** At 30,000 pledges a second, half a second of work. It fits in one token's admission share. */
+    private static final int MAX_OUTSTANDING_PLEDGES = 16_384;
+
+    private final GrpcCall<PledgeResultBatch> call;
+    private long outstandingCount;
+
+    private PledgeStreamCall(GrpcCall<PledgeResultBatch> call) {
+        this.call = call;
+    }
+
+    static void serve(TrothService service, GrpcCall<PledgeResultBatch> call) {
+        call.authenticate(caller -> new PledgeStreamCall(call).start(service.streamPledges(caller, call)));
+    }
+
+    private void start(PledgeIntake intake) {
+        call.setWriteListener(results -> addOutstanding(-results.getResultsCount()));
+        call.readStream(
+                PledgeBatch.parser(),
+                batch -> {
+                    intake.submit(batch);
+                    addOutstanding(batch.getPledgesCount());
+                },
+                intake::finish);
+    }
+
+    private void addOutstanding(int count) {
+        boolean wasReading = outstandingCount < MAX_OUTSTANDING_PLEDGES;
+        outstandingCount += count;
+        boolean reading = outstandingCount < MAX_OUTSTANDING_PLEDGES;
+        if (reading != wasReading) {
+            call.setReading(reading);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package dev.troth.node.api.server;
+
+import dev.troth.node.api.ApiLimits;
+import dev.troth.node.api.Futures;
+import dev.troth.node.api.TrothService;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.json.Times;
+import io.vertx.core.Context;
+import io.vertx.core.MultiMap;
+import io.vertx.core.http.HttpHeaders;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+
+/** What both protocols do for every request. */
+final class Requests {
+    static final String BLOCK_TIME_HEADER = "troth-block-time";
+
+    private static final String BEARER_PREFIX = "Bearer ";
+
+    private Requests() {}
+
+    static CompletableFuture<Caller> authenticate(TrothService service, MultiMap headers) {
+        String value = headers.get(HttpHeaders.AUTHORIZATION);
+        if (value == null || !value.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            return CompletableFuture.failedFuture(ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_UNAUTHENTICATED, "the Authorization header must be \"Bearer TOKEN\""));
+        }
+        return service.authenticate(value.substring(BEARER_PREFIX.length()).strip());
+    }
+
+    static void addBlockTime(TrothService service, MultiMap headers) {
+        long timeMillis = service.getBlockTimeMillis();
+        if (timeMillis > 0) {
+            headers.set(BLOCK_TIME_HEADER, Times.formatTime(timeMillis));
+        }
+    }
+
+    static ApiError createTooLargeError() {
+        return ApiErrors.create(
+                ErrorCode.ERROR_CODE_TOO_LARGE,
+                "the request body exceeds the limit of " + ApiLimits.MAX_REQUEST_BYTES + " bytes");
+    }
+
+    /** Continues in a later task of the event loop {@code context}. */
+    static <T> void continueOn(
+            Context context, CompletionStage<T> future, Consumer<? super T> onSuccess, Consumer<ApiError> onFailure) {
+        Futures.onCompletion(
+                future,
+                value -> context.runOnContext(_ -> onSuccess.accept(value)),
+                error -> context.runOnContext(_ -> onFailure.accept(error)));
+    }
+}
