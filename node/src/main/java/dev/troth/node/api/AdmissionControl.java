@@ -2,7 +2,6 @@ package dev.troth.node.api;
 
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
-import dev.troth.protocol.ApiException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
