@@ -30,4 +30,7 @@ public interface StateQueries {
 
     /** Returns the tokens that are not revoked. */
     List<RegisterToken> listTokens();
+
+    /** Returns the earliest deadline of an undecided round that has a live pledge here, or {@link Long#MAX_VALUE}. */
+    long getOldestHoldDeadlineMillis();
 }

@@ -1,0 +1,66 @@
+package dev.troth.core.actor;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.troth.core.state.Table;
+import dev.troth.core.store.RowSource;
+import dev.troth.proto.LogHead;
+import java.util.List;
+
+/**
+ * An entity whose state is the fold of its own numbered, hash-chained event log. Code that decides reads an actor and
+ * returns events; only a subclass's {@code applyEvent} changes it.
+ */
+public abstract class Actor {
+    private final String id;
+
+    // Maintained by EventLog.
+    long lastSequence;
+    ByteString lastHash;
+    long lastHeight;
+
+    // Maintained by ActorTable.
+    boolean changed;
+    long capturedHeight;
+
+    // Maintained by TimerQueue.
+    long timerMillis = TimerQueue.NEVER;
+
+    protected Actor(String id, LogHead log) {
+        this.id = id;
+        this.lastSequence = log.getSequence();
+        this.lastHash = log.getHash();
+        this.lastHeight = log.getHeight();
+    }
+
+    public final String getId() {
+        return id;
+    }
+
+    public final LogHead getLogHead() {
+        return LogHead.newBuilder()
+                .setSequence(lastSequence)
+                .setHash(lastHash)
+                .setHeight(lastHeight)
+                .build();
+    }
+
+    /** Returns whether the actor may leave memory once it is stored. A retired actor never becomes live again. */
+    public boolean isRetired() {
+        return false;
+    }
+
+    /** Adds immutable captures of the rows that changed since the previous call. */
+    public abstract void captureChanges(List<RowSource> sources);
+
+    /** Captures the main row of an actor that can retire. A restart loads only {@code liveTable}. */
+    protected final RowSource captureRow(MessageLite row, Table liveTable, Table retiredTable) {
+        if (!isRetired()) {
+            return output -> output.accept(liveTable.encodeRow(row, id));
+        }
+        return output -> {
+            output.accept(liveTable.encodeDeletion(id));
+            output.accept(retiredTable.encodeRow(row, id));
+        };
+    }
+}

@@ -1,0 +1,80 @@
+package dev.troth.core.block;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.machine.StateMachine;
+import dev.troth.core.store.StateReader;
+import dev.troth.core.view.StateQueries;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.SliceVerdict;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic function from an organization's blocks to their headers, in three stages: {@link #prepare}, {@link
+ * #execute} and {@link #seal}. Call each stage serially and in height order. The stages share no mutable state, so each
+ * may run on its own thread, ahead of the next.
+ */
+public final class BlockExecutor {
+    /** Changes whenever the same blocks could give other events, messages or state digests. */
+    public static final int RULES_VERSION = 1;
+
+    private final @Nullable ChainState loadedChainState;
+    private final long loadedNextTimerMillis;
+    private final BlockVerifier verifier;
+    private final StateMachine machine;
+    private final BlockSealer sealer;
+
+    private BlockExecutor(StateReader store) {
+        loadedChainState = ChainRows.readChainState(store);
+        verifier = new BlockVerifier(RULES_VERSION, loadedChainState);
+        machine = StateMachine.load(store);
+        sealer = new BlockSealer(
+                loadedChainState, loadedChainState == null ? Hashes.ZERO : ChainRows.readStateDigest(store));
+        loadedNextTimerMillis = machine.getNextTimerMillis();
+    }
+
+    /** Continues from the checkpoint in {@code store}. An empty store is the state before genesis. */
+    public static BlockExecutor load(StateReader store) {
+        return new BlockExecutor(store);
+    }
+
+    public long getLoadedHeight() {
+        return loadedChainState == null ? 0 : loadedChainState.getHeight();
+    }
+
+    /** Returns null if the store was empty. */
+    public @Nullable ChainState getLoadedChainState() {
+        return loadedChainState;
+    }
+
+    public long getLoadedNextTimerMillis() {
+        return loadedNextTimerMillis;
+    }
+
+    /**
+     * Parses the block, verifies its slices, and prefetches what its execution reads from the store.
+     *
+     * @param storedHeight the last checkpoint in the store, read before this call
+     */
+    public PreparedBlock prepare(long height, ByteString blockBytes, long storedHeight) {
+        VerifiedBlock verified = verifier.verify(height, blockBytes);
+        List<Delivery> deliveries = verified.listAcceptedSlices().stream()
+                .map(SliceVerdict.Accepted::delivery)
+                .toList();
+        return new PreparedBlock(verified, machine.prepare(height, verified.block(), deliveries, storedHeight));
+    }
+
+    public ExecutedBlock execute(PreparedBlock block) {
+        return new ExecutedBlock(block.verified, machine.execute(block.input));
+    }
+
+    public SealedBlock seal(ExecutedBlock block) {
+        return sealer.seal(block);
+    }
+
+    /** Use the result on the thread that calls {@link #execute}. */
+    public StateQueries getQueries() {
+        return machine.getQueries();
+    }
+}

@@ -1,0 +1,292 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.LockState.LOCK_STATE_UNSPECIFIED;
+
+import dev.troth.core.actor.ActorTable;
+import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.Streams;
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.participation.Participation;
+import dev.troth.core.participation.PledgeRecords;
+import dev.troth.core.participation.PledgeSnapshot;
+import dev.troth.core.state.Table;
+import dev.troth.core.state.WriteOnceIndex;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
+import dev.troth.core.view.PledgeView;
+import dev.troth.proto.CommitmentRow;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
+import dev.troth.proto.LockState;
+import dev.troth.proto.PledgeNameRow;
+import dev.troth.proto.PledgeRecord;
+import dev.troth.proto.PledgeRecorded;
+import dev.troth.proto.ResourceHeadRow;
+import dev.troth.proto.ResourceRow;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the escrow actors of one organization: records their events, grants their locks and fires their timers. */
+public final class EscrowHost {
+    /** How long a commitment stays in memory after its window has ended. */
+    private static final long HISTORY_MILLIS = 60_000;
+
+    /** The approximate memory of a pending pledge apart from its terms. */
+    private static final long PENDING_OVERHEAD_BYTES = 200;
+
+    private final EventLog log;
+    private final ActorTable<Participation> rounds;
+    private final EscrowMessages messages;
+    private final ActorTable<ResourceActor> resources = new ActorTable<>(_ -> null);
+    private final NavigableMap<String, ResourceActor> sortedResources = new TreeMap<>();
+    private final TimerQueue<ResourceActor> timers = new TimerQueue<>();
+    private final WriteOnceIndex<PledgeNameRow> names;
+    private final Map<String, Long> pendingBytesByHome = new HashMap<>();
+
+    // Empty between blocks.
+    private final Set<ResourceActor> awaitingLockPass = new LinkedHashSet<>();
+    private List<PledgeView> answeredPledges = new ArrayList<>();
+
+    /**
+     * Loads the resources.
+     *
+     * @param liveRounds the rounds that the store holds as live, from whose pledges the holds and locks are rebuilt
+     */
+    public EscrowHost(
+            StateReader store,
+            EventLog log,
+            Streams streams,
+            ActorTable<Participation> rounds,
+            List<Participation> liveRounds) {
+        this.log = log;
+        this.rounds = rounds;
+        messages = new EscrowMessages(streams);
+        names = new WriteOnceIndex<>(Table.PLEDGE_NAME, PledgeNameRow.parser(), store);
+        Table.RESOURCE.scanRows(
+                store,
+                ResourceRow.parser(),
+                row -> addResource(new ResourceActor(
+                        row.getId(),
+                        row.getTerms(),
+                        Table.RESOURCE_HEAD.getRow(store, ResourceHeadRow.parser(), row.getId()))));
+        Table.COMMITMENT.scanRows(
+                store,
+                CommitmentRow.parser(),
+                row -> getResource(row.getResourceId()).getHoldings().restoreCommitment(row));
+        restorePledges(liveRounds);
+    }
+
+    /** Decides the lock changes of every resource whose state changed, and sends the resulting votes. */
+    public void grantLocks() {
+        for (ResourceActor resource : List.copyOf(awaitingLockPass)) {
+            new LockPass(
+                            resource,
+                            (pledge, change) ->
+                                    recordEvent(pledge, EscrowEvent.newBuilder().setLockChanged(change)))
+                    .run(log.getTimeMillis());
+            timers.schedule(resource, resource.getLockQueue().getDueMillis());
+        }
+        awaitingLockPass.clear();
+        messages.sendVotes();
+    }
+
+    /** Schedules a lock pass for due resources until their queues add up to {@code workLimit}, and returns that sum. */
+    public long fireTimers(long workLimit) {
+        long work = 0;
+        ResourceActor resource;
+        while (work < workLimit && (resource = timers.pollDue(log.getTimeMillis())) != null) {
+            awaitingLockPass.add(resource);
+            work += 1 + resource.getLockQueue().getRequestCount();
+        }
+        return work;
+    }
+
+    public long getNextTimerMillis() {
+        return timers.getNextDueMillis();
+    }
+
+    /** Returns the pledges whose offer or withdrawal the home answered in this block. */
+    public List<PledgeView> endBlock() {
+        List<PledgeView> answered = answeredPledges;
+        answeredPledges = new ArrayList<>();
+        return answered;
+    }
+
+    /** Prunes past commitments first. Checkpoints are marked in the log, so every replica prunes at the same blocks. */
+    public void captureChanges(long height, List<RowSource> sources) {
+        for (ResourceActor resource : sortedResources.values()) {
+            if (resource.getHoldings().pruneCommitments(log.getTimeMillis() - HISTORY_MILLIS)) {
+                resources.markChanged(resource);
+            }
+        }
+        resources.captureChanges(height, sources);
+        names.captureChanges(height, sources);
+    }
+
+    public void evictStored(long storedHeight) {
+        names.evictStored(storedHeight);
+    }
+
+    /** May read the store. */
+    public @Nullable PledgeView peekPledge(String name) {
+        PledgeNameRow binding = names.find(name);
+        if (binding == null) {
+            return null;
+        }
+        PledgeRecord pledge = binding.hasRefused()
+                ? binding.getRefused()
+                : Objects.requireNonNull(rounds.peek(binding.getRoundId())).getPledge(binding.getIndex());
+        return new PledgeSnapshot(binding.getRoundId(), pledge);
+    }
+
+    long getTimeMillis() {
+        return log.getTimeMillis();
+    }
+
+    EscrowMessages getMessages() {
+        return messages;
+    }
+
+    WriteOnceIndex<PledgeNameRow> getNames() {
+        return names;
+    }
+
+    NavigableMap<String, ResourceActor> getResources() {
+        return sortedResources;
+    }
+
+    @Nullable
+    ResourceActor findResource(String resourceId) {
+        return resources.peek(resourceId);
+    }
+
+    /** Requires that the resource exists. Resources are never removed. */
+    ResourceActor getResource(String resourceId) {
+        return Objects.requireNonNull(findResource(resourceId), resourceId);
+    }
+
+    long getPendingBytes(String homeId) {
+        return pendingBytesByHome.getOrDefault(homeId, 0L);
+    }
+
+    void addResource(ResourceActor resource) {
+        resources.add(resource);
+        sortedResources.put(resource.getId(), resource);
+    }
+
+    /** Records {@code resource_put}, {@code resource_put_refused} or {@code refused}, which change no recorded pledge. */
+    void recordEvent(ResourceActor resource, EscrowEvent.Builder builder) {
+        EscrowEvent event = appendEvent(resource, builder).getEscrow();
+        if (event.hasResourcePut()) {
+            resource.applyPut(event.getResourcePut());
+            requestLockPass(resource);
+        } else if (event.hasRefused()) {
+            PledgeRecord.Builder refused = PledgeRecord.newBuilder()
+                    .setName(event.getPledgeName())
+                    .setTerms(event.getRefused().getTerms())
+                    .setSubject(event.getRefused().getSubject())
+                    .setRefusal(event.getRefused().getRefusal());
+            names.put(
+                    event.getPledgeName(),
+                    PledgeNameRow.newBuilder()
+                            .setRoundId(event.getRoundId())
+                            .setRefused(refused)
+                            .build());
+        }
+    }
+
+    PledgeHandle recordNewPledge(
+            ResourceActor resource, Participation round, String name, PledgeRecorded.Builder recorded) {
+        PledgeHandle pledge = new PledgeHandle(round, round.getOfferedCount());
+        recordEvent(
+                resource,
+                pledge,
+                EscrowEvent.newBuilder().setPledgeName(name).setRecorded(recorded),
+                LOCK_STATE_UNSPECIFIED);
+        names.put(
+                name,
+                PledgeNameRow.newBuilder()
+                        .setRoundId(round.getId())
+                        .setIndex(pledge.index())
+                        .build());
+        addPendingBytes(pledge, 1);
+        return pledge;
+    }
+
+    void recordEvent(PledgeHandle pledge, EscrowEvent.Builder event) {
+        PledgeRecord before = pledge.getRecord();
+        recordEvent(
+                getResource(before.getTerms().getResource()),
+                pledge,
+                event.setPledgeName(before.getName()),
+                before.getLockState());
+        if (event.hasAnswered()) {
+            addPendingBytes(pledge, -1);
+        }
+        if (event.hasAnswered() || event.hasWithdrawAnswered()) {
+            answeredPledges.add(pledge.toView());
+        }
+    }
+
+    private void recordEvent(
+            ResourceActor resource, PledgeHandle pledge, EscrowEvent.Builder builder, LockState previousState) {
+        Event event = appendEvent(resource, builder.setRoundId(pledge.round().getId()));
+        // Also before the event, which may remove the last request: the resource's timer must then be cancelled.
+        requestLockPass(resource);
+        resource.applyEvent(event, pledge);
+        requestLockPass(resource);
+        rounds.markChanged(pledge.round());
+        messages.sendMessages(resource, pledge, event.getEscrow(), previousState);
+    }
+
+    private Event appendEvent(ResourceActor resource, EscrowEvent.Builder event) {
+        resources.markChanged(resource);
+        return log.append(resource, Event.newBuilder().setEscrow(event));
+    }
+
+    private void requestLockPass(ResourceActor resource) {
+        if (resource.getLockQueue().getRequestCount() > 0) {
+            awaitingLockPass.add(resource);
+        }
+    }
+
+    private void addPendingBytes(PledgeHandle pledge, int sign) {
+        long bytes = PENDING_OVERHEAD_BYTES + pledge.getRecord().getTerms().getSerializedSize();
+        pendingBytesByHome.merge(pledge.round().getHomeId(), sign * bytes, Long::sum);
+    }
+
+    private void restorePledges(List<Participation> liveRounds) {
+        record LivePledge(long recordedSequence, PledgeHandle handle) {}
+        Map<String, List<LivePledge>> pledgesByResource = new LinkedHashMap<>();
+        for (Participation round : liveRounds) {
+            for (int index = 0; index < round.getOfferedCount(); index++) {
+                PledgeRecord stored = round.getPledge(index);
+                PledgeHandle pledge = new PledgeHandle(round, index);
+                if (PledgeRecords.isLive(stored)) {
+                    pledgesByResource
+                            .computeIfAbsent(stored.getTerms().getResource(), _ -> new ArrayList<>())
+                            .add(new LivePledge(stored.getRecordedSequence(), pledge));
+                }
+                if (PledgeRecords.isPending(stored)) {
+                    addPendingBytes(pledge, 1);
+                }
+            }
+        }
+        pledgesByResource.forEach((resourceId, pledges) -> {
+            ResourceActor resource = getResource(resourceId);
+            pledges.sort(Comparator.comparingLong(LivePledge::recordedSequence));
+            pledges.forEach(pledge -> resource.restorePledge(pledge.handle()));
+            timers.schedule(resource, resource.getLockQueue().getDueMillis());
+        });
+    }
+}

@@ -1,0 +1,234 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_UNSPECIFIED;
+import static dev.troth.proto.LockState.LOCK_STATE_QUEUED;
+import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
+
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.participation.Participation;
+import dev.troth.core.participation.ParticipationHost;
+import dev.troth.core.participation.PledgeRecords;
+import dev.troth.core.validation.Limits;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Applied;
+import dev.troth.proto.Effect;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.LockChanged;
+import dev.troth.proto.Outcome;
+import dev.troth.proto.PledgeAnswer;
+import dev.troth.proto.PledgeAnswered;
+import dev.troth.proto.PledgeRecord;
+import dev.troth.proto.PledgeResolved;
+import dev.troth.proto.Prepare;
+import dev.troth.proto.ReleaseLocks;
+import dev.troth.proto.StreamMessage;
+import dev.troth.proto.WithdrawAnswer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Decides the escrow events for a message from a round's home. Each message is checked in full before its first event,
+ * so whatever a home claims, a resource never commits more than it pledged and locked.
+ */
+public final class HomeMessages {
+    private final EscrowHost escrow;
+    private final ParticipationHost participations;
+
+    public HomeMessages(EscrowHost escrow, ParticipationHost participations) {
+        this.escrow = escrow;
+        this.participations = participations;
+    }
+
+    public void handleMessage(InboundMessage inbound) throws InvalidMessageException {
+        Participation round = participations.getTable().find(inbound.roundId());
+        if (round == null) {
+            throw new InvalidMessageException("round " + inbound.roundId() + " was not announced");
+        }
+        StreamMessage message = inbound.message();
+        boolean mayFollowOutcome = message.hasPledgeAnswer() || message.hasWithdrawAnswer() || message.hasActivate();
+        if (round.isRetired() || (round.getOutcome() != null && !mayFollowOutcome)) {
+            throw new InvalidMessageException(
+                    "kind=" + message.getKindCase() + " follows the outcome of round " + round.getId());
+        }
+        switch (message.getKindCase()) {
+            case PLEDGE_ANSWER -> handlePledgeAnswer(round, message.getPledgeAnswer(), inbound.sequence());
+            case WITHDRAW_ANSWER -> handleWithdrawAnswer(round, message.getWithdrawAnswer());
+            case PREPARE -> handlePrepare(round, inbound);
+            case RELEASE_LOCKS -> handleReleaseLocks(round, message.getReleaseLocks());
+            case OUTCOME -> handleOutcome(round, inbound);
+            case ACTIVATE ->
+                findPledges(round, message.getActivate().getNumbersList(), PledgeRecords::isDeferred, "is not deferred")
+                        .forEach(this::issueEffect);
+            default ->
+                throw new InvalidMessageException("kind=" + message.getKindCase() + " is not a message from a home");
+        }
+    }
+
+    private void handlePledgeAnswer(Participation round, PledgeAnswer answer, long sequence)
+            throws InvalidMessageException {
+        PledgeHandle pledge = new PledgeHandle(round, round.getAnsweredCount());
+        if (pledge.index() == round.getOfferedCount()
+                || !pledge.getRecord().getName().equals(answer.getName())) {
+            throw new InvalidMessageException(
+                    "the answer is not for the oldest pending pledge of round " + round.getId());
+        }
+        PledgeAnswered.Builder answered = PledgeAnswered.newBuilder().setSequence(sequence);
+        if (answer.hasRefusal()) {
+            answered.setRefusal(requireValid(answer.getRefusal()));
+        } else if (round.isClosed()) {
+            throw new InvalidMessageException(
+                    "pledge name=" + answer.getName() + " is accepted after the round closed");
+        } else if (answer.getNumber() <= round.getLastNumber()
+                || !answer.getTerms().equals(pledge.getRecord().getTerms())) {
+            throw new InvalidMessageException(
+                    "pledge name=" + answer.getName() + " is accepted with other terms or a number out of order");
+        } else {
+            answered.setNumber(answer.getNumber());
+        }
+        escrow.recordEvent(pledge, EscrowEvent.newBuilder().setAnswered(answered));
+    }
+
+    private void handleWithdrawAnswer(Participation round, WithdrawAnswer answer) throws InvalidMessageException {
+        PledgeHandle pledge = findPledges(
+                        round,
+                        List.of(answer.getNumber()),
+                        PledgeRecord::getWithdrawalPending,
+                        "has no pending withdrawal")
+                .getFirst();
+        if (answer.hasRefusal()) {
+            requireValid(answer.getRefusal());
+        } else if (round.isClosed()) {
+            throw new InvalidMessageException(
+                    "pledge number=" + answer.getNumber() + " is withdrawn after the round closed");
+        }
+        escrow.recordEvent(pledge, EscrowEvent.newBuilder().setWithdrawAnswered(answer));
+    }
+
+    private void handlePrepare(Participation round, InboundMessage inbound) throws InvalidMessageException {
+        Prepare prepare = inbound.message().getPrepare();
+        if (prepare.getGraceMillis() <= 0 || prepare.getGraceMillis() > Limits.MAX_GRACE_MILLIS) {
+            throw new InvalidMessageException(
+                    "grace_millis=" + prepare.getGraceMillis() + " is not from 1 to " + Limits.MAX_GRACE_MILLIS);
+        }
+        List<PledgeHandle> pledges = findPledges(
+                round,
+                prepare.getNumbersList(),
+                pledge -> !pledge.getWithdrawn() && PledgeRecords.isIdle(pledge),
+                "is withdrawn or was already asked");
+        if (!round.isClosed()) {
+            participations.recordClosing(round, inbound);
+        }
+        for (PledgeHandle pledge : pledges) {
+            if (PledgeRecords.isShared(pledge.getRecord())) {
+                queuePledge(pledge, escrow.getTimeMillis() + prepare.getGraceMillis());
+            } else {
+                escrow.getMessages().confirmFirmPledge(round, pledge.getRecord().getNumber());
+            }
+        }
+    }
+
+    private void handleReleaseLocks(Participation round, ReleaseLocks release) throws InvalidMessageException {
+        for (PledgeHandle pledge :
+                findPledges(round, release.getNumbersList(), PledgeRecords::isLocked, "is not locked")) {
+            if (release.getRequeue()) {
+                queuePledge(pledge, pledge.getRecord().getQueuedUntilMillis());
+            } else {
+                escrow.recordEvent(
+                        pledge,
+                        EscrowEvent.newBuilder()
+                                .setLockChanged(LockChanged.newBuilder().setState(LOCK_STATE_UNLOCKED)));
+            }
+        }
+    }
+
+    private void handleOutcome(Participation round, InboundMessage inbound) throws InvalidMessageException {
+        Outcome outcome = inbound.message().getOutcome();
+        List<Integer> numbers = outcome.getDispositions().getNumbersList();
+        List<PledgeHandle> pledges = numbers.isEmpty() ? List.of() : findPledges(round, numbers, _ -> true, "");
+        List<PledgeResolved> resolutions = Resolutions.checkOutcome(round, outcome, pledges);
+        participations.recordOutcome(round, inbound);
+        if (pledges.isEmpty()) {
+            return;
+        }
+        Applied.Builder applied = Applied.newBuilder().setTimeMillis(escrow.getTimeMillis());
+        for (int position = 0; position < pledges.size(); position++) {
+            PledgeHandle pledge = pledges.get(position);
+            PledgeResolved resolution = resolutions.get(position);
+            escrow.recordEvent(pledge, EscrowEvent.newBuilder().setResolved(resolution));
+            if (resolution.getDisposition() != DISPOSITION_COMMITTED) {
+                applied.addReleased(pledge.getRecord().getNumber());
+                continue;
+            }
+            applied.addCommitted(pledge.getRecord().getNumber()).addCommittedKw(resolution.getCommittedKw());
+            if (!resolution.getDetail().getDeferred()) {
+                issueEffect(pledge);
+            }
+        }
+        escrow.getMessages().sendToHome(round, StreamMessage.newBuilder().setApplied(applied));
+    }
+
+    private void queuePledge(PledgeHandle pledge, long untilMillis) {
+        escrow.recordEvent(
+                pledge,
+                EscrowEvent.newBuilder()
+                        .setLockChanged(LockChanged.newBuilder()
+                                .setState(LOCK_STATE_QUEUED)
+                                .setQueuedUntilMillis(untilMillis)));
+    }
+
+    private void issueEffect(PledgeHandle pledge) {
+        PledgeRecord committed = pledge.getRecord();
+        String pledgeId = PledgeRecords.getId(committed);
+        escrow.recordEvent(
+                pledge,
+                EscrowEvent.newBuilder()
+                        .setEffectIssued(Effect.newBuilder()
+                                .setId(pledgeId)
+                                .setRoundId(pledge.round().getId())
+                                .setPledgeId(pledgeId)
+                                .setResource(committed.getTerms().getResource())
+                                .setKw(committed.getResolution().getCommittedKw())
+                                .setWindow(pledge.getWindow())
+                                .setLate(escrow.getTimeMillis()
+                                        > pledge.getWindow().getStartMillis())));
+    }
+
+    /** Resolves ascending pledge numbers, each of which must be an accepted pledge that meets {@code requirement}. */
+    private static List<PledgeHandle> findPledges(
+            Participation round, List<Integer> numbers, Predicate<PledgeRecord> requirement, String violation)
+            throws InvalidMessageException {
+        if (numbers.isEmpty()) {
+            throw new InvalidMessageException("numbers is empty");
+        }
+        List<PledgeHandle> pledges = new ArrayList<>(numbers.size());
+        for (int number : numbers) {
+            int index = round.findIndex(number);
+            if (index < 0 || (!pledges.isEmpty() && index <= pledges.getLast().index())) {
+                throw new InvalidMessageException(
+                        "number=" + number + " is out of order or is not a pledge of the receiver");
+            }
+            if (!requirement.test(round.getPledge(index))) {
+                throw new InvalidMessageException("pledge number=" + number + " " + violation);
+            }
+            pledges.add(new PledgeHandle(round, index));
+        }
+        return pledges;
+    }
+
+    /** A refusal is final, so it must not tell the agent to retry. */
+    private static ApiError requireValid(ApiError refusal) throws InvalidMessageException {
+        ErrorCode code = refusal.getCode();
+        if (code == ErrorCode.UNRECOGNIZED
+                || code == ERROR_CODE_UNSPECIFIED
+                || refusal.getRetryable()
+                || refusal.getMessage().length() > Limits.MAX_TEXT_LENGTH) {
+            throw new InvalidMessageException("refusal has an unknown code, is retryable, or is longer than "
+                    + Limits.MAX_TEXT_LENGTH + " characters");
+        }
+        return refusal;
+    }
+}

@@ -1,0 +1,234 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.ErrorCode.ERROR_CODE_DEADLINE_PASSED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
+
+import dev.troth.core.actor.ActorTable;
+import dev.troth.core.actor.EffectResponses;
+import dev.troth.core.actor.Refusals;
+import dev.troth.core.participation.Participation;
+import dev.troth.core.participation.PledgeRecords;
+import dev.troth.core.participation.PledgeSnapshot;
+import dev.troth.core.view.CommandResult;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.EffectResponded;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.PledgeNameRow;
+import dev.troth.proto.PledgeRecord;
+import dev.troth.proto.PledgeRecorded;
+import dev.troth.proto.PledgeRefused;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.proto.WithdrawRequested;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.Identifiers;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides an agent's commands. In each method, {@code storedNames} holds the prefetched rows of the pledge names that
+ * the command mentions.
+ */
+public final class PledgeCommands {
+    /** About 280,000 plain pledges. It bounds memory and the outbox while a home does not answer. */
+    static final long MAX_PENDING_BYTES_PER_HOME = 64L << 20;
+
+    private final EscrowHost escrow;
+    private final ActorTable<Participation> rounds;
+
+    public PledgeCommands(EscrowHost escrow, ActorTable<Participation> rounds) {
+        this.escrow = escrow;
+        this.rounds = rounds;
+    }
+
+    public CommandResult submitPledge(
+            Caller caller, SubmitPledgeRequest request, Map<String, PledgeNameRow> storedNames) {
+        PledgeTerms terms = request.getTerms();
+        ResourceActor resource = escrow.findResource(terms.getResource());
+        if (resource == null) {
+            return Refusals.refuse(ERROR_CODE_NOT_FOUND, "resource=" + terms.getResource() + " does not exist");
+        }
+        if (!resource.isOperatedBy(caller)) {
+            return Refusals.denyPermission(caller, "pledge resource " + resource.getId());
+        }
+        PledgeNameRow binding = escrow.getNames().find(request.getName(), storedNames);
+        if (binding != null) {
+            return repeatSubmission(caller, request, binding);
+        }
+        Participation round = rounds.find(request.getRoundId());
+        if (round == null) {
+            return new CommandResult.Refused(Refusals.createUnknownRoundError(request.getRoundId()));
+        }
+        if (escrow.getPendingBytes(round.getHomeId()) >= MAX_PENDING_BYTES_PER_HOME) {
+            return Refusals.refuse(
+                    ERROR_CODE_OVERLOADED,
+                    "pledges that await an answer from " + round.getHomeId() + " have reached the limit of "
+                            + MAX_PENDING_BYTES_PER_HOME + " bytes");
+        }
+        PledgeHandle replaced = terms.getReplaces().isEmpty()
+                ? null
+                : findPledge(Identifiers.getName(terms.getReplaces()), storedNames);
+        ApiError refusal = checkNewPledge(resource, round, terms, replaced);
+        if (refusal != null) {
+            escrow.recordEvent(
+                    resource,
+                    EscrowEvent.newBuilder()
+                            .setRoundId(round.getId())
+                            .setPledgeName(request.getName())
+                            .setRefused(PledgeRefused.newBuilder()
+                                    .setTerms(terms)
+                                    .setSubject(caller.getSubject())
+                                    .setRefusal(refusal)));
+            return new CommandResult.OfPledge(Objects.requireNonNull(escrow.peekPledge(request.getName())));
+        }
+        PledgeRecorded.Builder recorded = PledgeRecorded.newBuilder()
+                .setTerms(terms)
+                .setSubject(caller.getSubject())
+                .setWindow(round.getWindow())
+                .setReplacedIndex(replaced == null ? 0 : replaced.index());
+        return new CommandResult.OfPledge(escrow.recordNewPledge(resource, round, request.getName(), recorded)
+                .toView());
+    }
+
+    public CommandResult withdrawPledge(
+            Caller caller, WithdrawPledgeRequest request, Map<String, PledgeNameRow> storedNames) {
+        PledgeHandle pledge = findPledge(request.getName(), storedNames);
+        if (pledge == null || !pledge.round().getId().equals(request.getRoundId())) {
+            return Refusals.refuse(
+                    ERROR_CODE_NOT_FOUND,
+                    "no pledge with name=" + request.getName() + " was offered to round " + request.getRoundId());
+        }
+        PledgeRecord current = pledge.getRecord();
+        if (!isOperatedBy(current, caller)) {
+            return Refusals.denyPermission(caller, "withdraw pledge " + PledgeRecords.getId(current));
+        }
+        if (!current.getWithdrawn() && !current.getWithdrawalPending()) {
+            ApiError refusal = pledge.round().isClosed() ? createClosedError(pledge.round()) : checkChangeable(current);
+            if (refusal != null) {
+                return new CommandResult.Refused(refusal);
+            }
+            escrow.recordEvent(
+                    pledge,
+                    EscrowEvent.newBuilder()
+                            .setWithdrawRequested(WithdrawRequested.newBuilder().setSubject(caller.getSubject())));
+        }
+        return new CommandResult.OfPledge(pledge.toView());
+    }
+
+    public CommandResult respondToEffect(
+            Caller caller, RespondToEffectRequest request, Map<String, PledgeNameRow> storedNames) {
+        PledgeHandle pledge = findPledge(Identifiers.getName(request.getEffectId()), storedNames);
+        if (pledge == null || !pledge.getRecord().getEffectIssued()) {
+            return Refusals.refuse(ERROR_CODE_NOT_FOUND, "effect_id=" + request.getEffectId() + " was not issued");
+        }
+        if (!isOperatedBy(pledge.getRecord(), caller)) {
+            return Refusals.denyPermission(caller, "respond to effect " + request.getEffectId());
+        }
+        EffectResponse previous = pledge.getRecord().getEffectResponse();
+        if (previous != request.getResponse()) {
+            if (!EffectResponses.canFollow(previous, request.getResponse())) {
+                return Refusals.refuse(
+                        ERROR_CODE_INVALID_STATE,
+                        "effect_id=" + request.getEffectId() + " was declined, which is final");
+            }
+            escrow.recordEvent(
+                    pledge,
+                    EscrowEvent.newBuilder()
+                            .setEffectResponded(EffectResponded.newBuilder()
+                                    .setResponse(request.getResponse())
+                                    .setSubject(caller.getSubject())
+                                    .setReason(request.getReason())));
+        }
+        return new CommandResult.OfPledge(pledge.toView());
+    }
+
+    private CommandResult repeatSubmission(Caller caller, SubmitPledgeRequest request, PledgeNameRow binding) {
+        if (binding.getRoundId().equals(request.getRoundId())) {
+            PledgeRecord pledge = binding.hasRefused()
+                    ? binding.getRefused()
+                    : toHandle(binding).getRecord();
+            if (pledge.getSubject().equals(caller.getSubject())
+                    && pledge.getTerms().equals(request.getTerms())) {
+                return new CommandResult.OfPledge(new PledgeSnapshot(binding.getRoundId(), pledge));
+            }
+        }
+        return Refusals.refuse(
+                ERROR_CODE_ID_CONFLICT,
+                "name=" + request.getName() + " is bound to a pledge with another round, caller or body");
+    }
+
+    private @Nullable ApiError checkNewPledge(
+            ResourceActor resource, Participation round, PledgeTerms terms, @Nullable PledgeHandle replaced) {
+        if (round.isClosed()) {
+            return createClosedError(round);
+        }
+        if (round.getWindow().getStartMillis() < resource.getHoldings().getPrunedUntilMillis()) {
+            return ApiErrors.create(
+                    escrow.getTimeMillis() >= round.getDeadlineMillis()
+                            ? ERROR_CODE_DEADLINE_PASSED
+                            : ERROR_CODE_INVALID_STATE,
+                    "window " + Windows.format(round.getWindow())
+                            + " starts before the end of a past commitment of resource " + resource.getId());
+        }
+        ApiError refusal = terms.getReplaces().isEmpty() ? null : checkReplacement(round, terms, replaced);
+        return refusal != null
+                ? refusal
+                : Admission.checkPledge(resource, round, terms, ResourceActor.getInitialHeldKw(terms, replaced));
+    }
+
+    /** The escrow class cannot change: a pending firm hold could make the shared original TAKEN before it is refused. */
+    private static @Nullable ApiError checkReplacement(
+            Participation round, PledgeTerms terms, @Nullable PledgeHandle replaced) {
+        if (replaced == null
+                || !replaced.round().equals(round)
+                || !replaced.getRecord().getTerms().getResource().equals(terms.getResource())
+                || replaced.getRecord().getTerms().getEscrow() != terms.getEscrow()) {
+            return ApiErrors.create(
+                    ERROR_CODE_INVALID_STATE,
+                    "replaces=" + terms.getReplaces() + " must be a pledge with the same round, resource and escrow");
+        }
+        return checkChangeable(replaced.getRecord());
+    }
+
+    private static @Nullable ApiError checkChangeable(PledgeRecord pledge) {
+        String problem = switch (PledgeRecords.getStatus(pledge)) {
+            case PLEDGE_STATUS_PENDING -> "awaits the home's answer";
+            case PLEDGE_STATUS_REFUSED -> "was refused";
+            case PLEDGE_STATUS_WITHDRAWN -> "was withdrawn or replaced";
+            default -> PledgeRecords.isChangePending(pledge) ? "awaits the home's answer to another change" : null;
+        };
+        return problem == null
+                ? null
+                : ApiErrors.create(ERROR_CODE_INVALID_STATE, "pledge " + PledgeRecords.getId(pledge) + " " + problem);
+    }
+
+    private ApiError createClosedError(Participation round) {
+        OutcomeSummary outcome = round.getOutcome();
+        boolean pastDeadline = outcome == null
+                || Math.max(outcome.getDecidedAtMillis(), escrow.getTimeMillis()) >= round.getDeadlineMillis();
+        return Refusals.createRoundClosedError(round.getId(), round.getTerms(), pastDeadline);
+    }
+
+    /** Returns null for a name that is unbound, or whose pledge this organization refused and never offered. */
+    private @Nullable PledgeHandle findPledge(String name, Map<String, PledgeNameRow> storedNames) {
+        PledgeNameRow binding = escrow.getNames().find(name, storedNames);
+        return binding == null || binding.hasRefused() ? null : toHandle(binding);
+    }
+
+    private PledgeHandle toHandle(PledgeNameRow binding) {
+        return new PledgeHandle(Objects.requireNonNull(rounds.find(binding.getRoundId())), binding.getIndex());
+    }
+
+    private boolean isOperatedBy(PledgeRecord pledge, Caller caller) {
+        return escrow.getResource(pledge.getTerms().getResource()).isOperatedBy(caller);
+    }
+}

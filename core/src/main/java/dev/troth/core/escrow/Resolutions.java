@@ -1,0 +1,100 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_UNSPECIFIED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+
+import dev.troth.core.actor.Holders;
+import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.participation.Participation;
+import dev.troth.core.participation.PledgeRecords;
+import dev.troth.core.validation.Limits;
+import dev.troth.proto.AbortReason;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.Dispositions;
+import dev.troth.proto.Outcome;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.PledgeRecord;
+import dev.troth.proto.PledgeResolved;
+import dev.troth.proto.PledgeTerms;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks a home's outcome against what this organization pledged and locked. */
+final class Resolutions {
+    private Resolutions() {}
+
+    /** Returns the effect or release of each of {@code pledges}, which are those that the outcome lists. */
+    static List<PledgeResolved> checkOutcome(Participation round, Outcome outcome, List<PledgeHandle> pledges)
+            throws InvalidMessageException {
+        OutcomeSummary summary = outcome.getSummary();
+        boolean finalized = summary.getStatus() == ROUND_STATUS_FINALIZED;
+        if ((!finalized && summary.getStatus() != ROUND_STATUS_ABORTED)
+                || summary.getAbortReason() == AbortReason.UNRECOGNIZED
+                || summary.getDecidedAtMillis() < 0
+                || summary.getDecidedAtMillis() > Limits.MAX_TIME_MILLIS) {
+            throw new InvalidMessageException("summary has an invalid status, abort_reason or decided_at");
+        }
+        Dispositions dispositions = outcome.getDispositions();
+        if (pledges.size() != round.getAcceptedCount() || dispositions.getDispositionsCount() != pledges.size()) {
+            throw new InvalidMessageException(
+                    "the outcome does not list the receiver's " + round.getAcceptedCount() + " accepted pledges");
+        }
+        List<PledgeResolved> resolutions = new ArrayList<>(pledges.size());
+        int detailCount = 0;
+        for (int position = 0; position < pledges.size(); position++) {
+            PledgeRecord pledge = pledges.get(position).getRecord();
+            Disposition disposition = dispositions.getDispositions(position);
+            if (disposition == Disposition.UNRECOGNIZED || disposition == DISPOSITION_UNSPECIFIED) {
+                throw new InvalidMessageException(
+                        "pledge number=" + pledge.getNumber() + " has an unknown disposition");
+            }
+            PledgeResolved.Builder resolution = PledgeResolved.newBuilder().setDisposition(disposition);
+            if (detailCount < dispositions.getDetailsCount()
+                    && dispositions.getDetails(detailCount).getNumber() == pledge.getNumber()) {
+                resolution.setDetail(requireValid(dispositions.getDetails(detailCount++)));
+            }
+            if (disposition == DISPOSITION_COMMITTED) {
+                resolution.setCommittedKw(
+                        checkCommitment(pledge, resolution.getDetail().getCommittedKw(), finalized));
+            }
+            resolutions.add(resolution.build());
+        }
+        if (detailCount != dispositions.getDetailsCount()) {
+            throw new InvalidMessageException(
+                    "details are out of order or name a pledge that the outcome does not list");
+        }
+        return resolutions;
+    }
+
+    /** Returns the kW to commit. A {@code calledKw} of 0 means the whole pledge. */
+    private static long checkCommitment(PledgeRecord pledge, long calledKw, boolean finalized)
+            throws InvalidMessageException {
+        PledgeTerms terms = pledge.getTerms();
+        long committedKw = calledKw == 0 ? terms.getKw() : calledKw;
+        long minimumKw = terms.getMinKw() == 0 ? terms.getKw() : terms.getMinKw();
+        String problem;
+        if (!finalized) {
+            problem = "by an aborted round";
+        } else if (pledge.getWithdrawn()) {
+            problem = "after its withdrawal";
+        } else if (PledgeRecords.isShared(pledge) && !PledgeRecords.isLocked(pledge)) {
+            problem = "without a lock";
+        } else if (committedKw < minimumKw || committedKw > terms.getKw()) {
+            problem = "for kw=" + committedKw + ", which is not from " + minimumKw + " to " + terms.getKw();
+        } else {
+            return committedKw;
+        }
+        throw new InvalidMessageException("pledge number=" + pledge.getNumber() + " is committed " + problem);
+    }
+
+    private static DispositionDetail requireValid(DispositionDetail detail) throws InvalidMessageException {
+        Holders.requireValid(detail.getTakenByList());
+        if (detail.getReason().length() > Limits.MAX_TEXT_LENGTH) {
+            throw new InvalidMessageException("reason is longer than " + Limits.MAX_TEXT_LENGTH + " characters");
+        }
+        return detail;
+    }
+}

@@ -1,0 +1,75 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.Role.ROLE_ADMIN;
+
+import dev.troth.core.actor.Refusals;
+import dev.troth.core.view.CommandResult;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceHeadRow;
+import dev.troth.proto.ResourcePut;
+import dev.troth.proto.ResourcePutRefused;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.protocol.Identifiers;
+
+/** Decides the creation of a resource and changes to its terms. */
+public final class ResourceCommands {
+    private final String organizationId;
+    private final EscrowHost escrow;
+
+    public ResourceCommands(String organizationId, EscrowHost escrow) {
+        this.organizationId = organizationId;
+        this.escrow = escrow;
+    }
+
+    public CommandResult putResource(Caller caller, PutResourceRequest request) {
+        String resourceId = Identifiers.join(organizationId, request.getName());
+        ResourceTerms terms = request.getTerms();
+        ResourceActor resource = escrow.findResource(resourceId);
+        if (caller.getRole() != ROLE_ADMIN) {
+            if (resource == null || !resource.isOperatedBy(caller)) {
+                return Refusals.denyPermission(caller, "put resource " + resourceId);
+            }
+            if (!clearLimits(terms).equals(clearLimits(resource.getTerms()))) {
+                return Refusals.denyPermission(caller, "change the product, zone or agents of resource " + resourceId);
+            }
+        }
+        if (resource == null) {
+            resource = new ResourceActor(
+                    resourceId, ResourceTerms.getDefaultInstance(), ResourceHeadRow.getDefaultInstance());
+            escrow.addResource(resource);
+        }
+        // Canonical terms have a product, so they differ from those of a new actor.
+        if (!terms.equals(resource.getTerms())) {
+            ApiError refusal = Admission.checkTerms(resource, terms, escrow.getTimeMillis());
+            if (refusal != null) {
+                escrow.recordEvent(
+                        resource,
+                        EscrowEvent.newBuilder()
+                                .setResourcePutRefused(ResourcePutRefused.newBuilder()
+                                        .setTerms(terms)
+                                        .setCaller(caller)
+                                        .setRefusal(refusal)));
+                return new CommandResult.Refused(refusal);
+            }
+            escrow.recordEvent(
+                    resource,
+                    EscrowEvent.newBuilder()
+                            .setResourcePut(
+                                    ResourcePut.newBuilder().setTerms(terms).setCaller(caller)));
+        }
+        return new CommandResult.OfResource(
+                Resource.newBuilder().setId(resourceId).setTerms(terms).build());
+    }
+
+    private static ResourceTerms clearLimits(ResourceTerms terms) {
+        return terms.toBuilder()
+                .clearCapacityKw()
+                .clearSchedule()
+                .clearEnergyBudgets()
+                .build();
+    }
+}

@@ -1,0 +1,181 @@
+package dev.troth.core.escrow;
+
+import dev.troth.core.actor.Actor;
+import dev.troth.core.participation.PledgeRecords;
+import dev.troth.core.validation.Limits;
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.EscrowHolder;
+import dev.troth.proto.EscrowInterval;
+import dev.troth.proto.ListResourcesResponse;
+import dev.troth.proto.PledgeRecord;
+import dev.troth.proto.Resource;
+import dev.troth.proto.RoundCommitment;
+import dev.troth.proto.Window;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers queries about resources. */
+public final class ResourceViews {
+    /** Bounds the intervals and the holders of one view, and with them its time on the fold thread. */
+    private static final int MAX_ENTRY_COUNT = 1_000;
+
+    /** Increments of the amounts at one instant, or their running sums. */
+    private static final class Amounts {
+        long capacityKw;
+        long committedKw;
+        long firmKw;
+        long lockedKw;
+
+        void add(Amounts other) {
+            capacityKw += other.capacityKw;
+            committedKw += other.committedKw;
+            firmKw += other.firmKw;
+            lockedKw += other.lockedKw;
+        }
+    }
+
+    private ResourceViews() {}
+
+    public static @Nullable Resource describeResource(EscrowHost escrow, String resourceId, long nowMillis) {
+        ResourceActor resource = escrow.findResource(resourceId);
+        if (resource == null) {
+            return null;
+        }
+        return summarize(resource)
+                .addAllEscrow(listIntervals(resource, nowMillis))
+                .addAllHolders(listHolders(resource.getHoldings(), nowMillis))
+                .build();
+    }
+
+    /** Lists resources in id order. The cursor is the name of the last one listed. */
+    public static ListResourcesResponse listResources(EscrowHost escrow, String afterId, int limit) {
+        ListResourcesResponse.Builder page = ListResourcesResponse.newBuilder();
+        String cursor = Identifiers.getName(afterId);
+        for (ResourceActor resource :
+                escrow.getResources().tailMap(afterId, false).values()) {
+            if (page.getResourcesCount() >= limit) {
+                return page.setNextCursor(cursor).build();
+            }
+            page.addResources(summarize(resource));
+            cursor = Identifiers.getName(resource.getId());
+        }
+        return page.build();
+    }
+
+    public static List<String> listResourceIdsOfAgent(EscrowHost escrow, String subject) {
+        return escrow.getResources().values().stream()
+                .filter(resource -> resource.hasAgent(subject))
+                .map(Actor::getId)
+                .toList();
+    }
+
+    private static Resource.Builder summarize(ResourceActor resource) {
+        return Resource.newBuilder().setId(resource.getId()).setTerms(resource.getTerms());
+    }
+
+    /** Returns consecutive intervals, from the first to the last step or holding, without those that have ended. */
+    private static List<EscrowInterval> listIntervals(ResourceActor resource, long nowMillis) {
+        Holdings holdings = resource.getHoldings();
+        NavigableMap<Long, Amounts> increments = collectIncrements(resource);
+        List<EscrowInterval> intervals = new ArrayList<>();
+        Amounts amounts = new Amounts();
+        amounts.capacityKw = resource.getTerms().getCapacityKw();
+        for (Map.Entry<Long, Amounts> step : increments.entrySet()) {
+            amounts.add(step.getValue());
+            Long endMillis = increments.higherKey(step.getKey());
+            if (endMillis == null || intervals.size() == MAX_ENTRY_COUNT) {
+                break;
+            }
+            if (endMillis > nowMillis) {
+                Window window = Windows.create(step.getKey(), endMillis);
+                long sharedKw = holdings.getClaims().stream()
+                        .filter(claim -> Windows.overlap(claim.round.getWindow(), window))
+                        .mapToLong(claim -> claim.sharedKw)
+                        .findFirst()
+                        .orElse(0);
+                intervals.add(EscrowInterval.newBuilder()
+                        .setWindow(window)
+                        .setCapacityKw(amounts.capacityKw)
+                        .setCommittedKw(amounts.committedKw)
+                        .setFirmKw(amounts.firmKw)
+                        .setLockedKw(amounts.lockedKw)
+                        .setSharedKw(sharedKw)
+                        .setFreeKw(Math.max(0, Admission.getFirmLimitKw(holdings, window, Limits.MAX_CAPACITY_KW)))
+                        .build());
+            }
+        }
+        return intervals;
+    }
+
+    private static NavigableMap<Long, Amounts> collectIncrements(ResourceActor resource) {
+        NavigableMap<Long, Amounts> increments = new TreeMap<>();
+        for (CapacityStep step : resource.getTerms().getScheduleList()) {
+            long differenceKw = step.getCapacityKw() - resource.getTerms().getCapacityKw();
+            addAtBounds(increments, step.getWindow(), (amounts, sign) -> amounts.capacityKw += sign * differenceKw);
+        }
+        for (Reservation reservation : resource.getHoldings().getReservations()) {
+            addAtBounds(increments, reservation.window, (amounts, sign) -> {
+                amounts.committedKw += sign * reservation.committedKw;
+                amounts.firmKw += sign * reservation.firmKw;
+            });
+        }
+        for (SharedClaim claim : resource.getHoldings().getClaims()) {
+            addAtBounds(
+                    increments, claim.round.getWindow(), (amounts, sign) -> amounts.lockedKw += sign * claim.lockedKw);
+        }
+        return increments;
+    }
+
+    private static void addAtBounds(
+            Map<Long, Amounts> increments, Window window, BiConsumer<Amounts, Integer> addition) {
+        addition.accept(increments.computeIfAbsent(window.getStartMillis(), _ -> new Amounts()), 1);
+        addition.accept(increments.computeIfAbsent(window.getEndMillis(), _ -> new Amounts()), -1);
+    }
+
+    private static List<EscrowHolder> listHolders(Holdings holdings, long nowMillis) {
+        Stream<EscrowHolder> live = Stream.concat(
+                        holdings.getReservations().stream().flatMap(reservation -> reservation.firmPledges.stream()),
+                        holdings.getClaims().stream().flatMap(claim -> claim.pledges.stream()))
+                .map(ResourceViews::describeHolder);
+        Stream<EscrowHolder> committed = holdings.getReservations().stream()
+                .filter(reservation -> reservation.window.getEndMillis() > nowMillis)
+                .flatMap(reservation -> describeCommitments(reservation).stream());
+        return Stream.concat(live, committed).limit(MAX_ENTRY_COUNT).toList();
+    }
+
+    private static EscrowHolder describeHolder(PledgeHandle pledge) {
+        PledgeRecord held = pledge.getRecord();
+        return EscrowHolder.newBuilder()
+                .setRoundId(pledge.round().getId())
+                .setPledgeId(PledgeRecords.getId(held))
+                .setKw(held.getHeldKw())
+                .setWindow(pledge.getWindow())
+                .setEscrow(held.getTerms().getEscrow())
+                .setLocked(PledgeRecords.isLocked(held))
+                .build();
+    }
+
+    /** Returns one holder per named round, and one without a round id for all the others. */
+    private static List<EscrowHolder> describeCommitments(Reservation reservation) {
+        List<EscrowHolder> holders = new ArrayList<>();
+        EscrowHolder.Builder holder =
+                EscrowHolder.newBuilder().setWindow(reservation.window).setCommitted(true);
+        long unnamedKw = reservation.committedKw;
+        for (RoundCommitment round : reservation.namedRounds) {
+            holders.add(
+                    holder.setRoundId(round.getRoundId()).setKw(round.getKw()).build());
+            unnamedKw -= round.getKw();
+        }
+        if (unnamedKw > 0) {
+            holders.add(holder.clearRoundId().setKw(unnamedKw).build());
+        }
+        return holders;
+    }
+}

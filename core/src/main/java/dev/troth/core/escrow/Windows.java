@@ -1,0 +1,38 @@
+package dev.troth.core.escrow;
+
+import dev.troth.proto.Window;
+import java.time.Instant;
+import java.util.Comparator;
+
+/** Arithmetic on half-open intervals. */
+final class Windows {
+    /** Puts the windows that end first at the front, from where they are pruned. */
+    static final Comparator<Window> BY_END = (first, second) -> first.getEndMillis() != second.getEndMillis()
+            ? Long.compare(first.getEndMillis(), second.getEndMillis())
+            : Long.compare(first.getStartMillis(), second.getStartMillis());
+
+    private Windows() {}
+
+    static Window create(long startMillis, long endMillis) {
+        return Window.newBuilder()
+                .setStartMillis(startMillis)
+                .setEndMillis(endMillis)
+                .build();
+    }
+
+    static long getOverlapMillis(Window first, Window second) {
+        return Math.max(
+                0,
+                Math.min(first.getEndMillis(), second.getEndMillis())
+                        - Math.max(first.getStartMillis(), second.getStartMillis()));
+    }
+
+    static boolean overlap(Window first, Window second) {
+        return getOverlapMillis(first, second) > 0;
+    }
+
+    static String format(Window window) {
+        return "[" + Instant.ofEpochMilli(window.getStartMillis()) + ", " + Instant.ofEpochMilli(window.getEndMillis())
+                + ")";
+    }
+}

@@ -1,0 +1,53 @@
+package dev.troth.core.machine;
+
+import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.Streams;
+import dev.troth.core.escrow.EscrowHost;
+import dev.troth.core.organization.OrganizationHost;
+import dev.troth.core.participation.Participation;
+import dev.troth.core.participation.ParticipationHost;
+import dev.troth.core.round.RoundHost;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
+import dev.troth.proto.MachineRow;
+import dev.troth.proto.OrganizationRow;
+import java.util.ArrayList;
+import java.util.List;
+
+/** All actors of one organization, as loaded from a checkpoint and advanced by the blocks since. */
+final class Actors {
+    final String organizationId;
+    final EventLog log = new EventLog();
+    final Streams streams;
+    final OrganizationHost organization;
+    final RoundHost rounds;
+    final ParticipationHost participations;
+    final EscrowHost escrow;
+
+    Actors(OrganizationRow organizationRow, MachineRow machineRow, StateReader store) {
+        organizationId = organizationRow.getId();
+        streams = new Streams(organizationId, machineRow.getStreamsList());
+        organization = new OrganizationHost(organizationRow, store, log, streams);
+        rounds = new RoundHost(organizationId, store, log, streams);
+        List<Participation> liveRounds = new ArrayList<>();
+        participations = new ParticipationHost(store, log, machineRow.getDecidedRoundCount(), liveRounds::add);
+        escrow = new EscrowHost(store, log, streams, participations.getTable(), liveRounds);
+    }
+
+    long getNextTimerMillis() {
+        return Math.min(rounds.getNextTimerMillis(), escrow.getNextTimerMillis());
+    }
+
+    void captureChanges(long height, List<RowSource> sources) {
+        organization.captureChanges(sources);
+        rounds.getTable().captureChanges(height, sources);
+        participations.captureChanges(height, sources);
+        escrow.captureChanges(height, sources);
+    }
+
+    void evictStored(long storedHeight) {
+        rounds.getTable().evictStored(storedHeight);
+        participations.evictStored(storedHeight);
+        escrow.evictStored(storedHeight);
+    }
+}

@@ -1,0 +1,192 @@
+package dev.troth.core.machine;
+
+import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAUTHENTICATED;
+
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.actor.Refusals;
+import dev.troth.core.escrow.HomeMessages;
+import dev.troth.core.escrow.PledgeCommands;
+import dev.troth.core.escrow.ResourceCommands;
+import dev.troth.core.organization.OrganizationHost;
+import dev.troth.core.view.CommandResult;
+import dev.troth.ledger.InvariantViolation;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.StreamMessage;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Routes the messages, commands and timers of one block to the actors. */
+final class Dispatcher {
+    /**
+     * The timer work of one block, counted in pledges. Due timers beyond it wait for the next block, so thousands of
+     * simultaneous deadlines do not starve new pledges. A round's evaluation is never split.
+     */
+    static final long TIMER_WORK_LIMIT = 20_000;
+
+    private final Actors actors;
+    private final PreparedInput input;
+    private final HomeMessages homeMessages;
+    private final PledgeCommands pledgeCommands;
+
+    Dispatcher(Actors actors, PreparedInput input) {
+        this.actors = actors;
+        this.input = input;
+        homeMessages = new HomeMessages(actors.escrow, actors.participations);
+        pledgeCommands = new PledgeCommands(actors.escrow, actors.participations.getTable());
+    }
+
+    void deliverMessages() {
+        for (PreparedInput.Messages delivery : input.deliveries) {
+            actors.streams.recordReceived(
+                    delivery.delivery(), delivery.needsAcknowledgement(), actors.log.getTimeMillis());
+            for (PreparedInput.Message message : delivery.messages()) {
+                if (message.defect() == null) {
+                    deliverMessage(message.inbound());
+                } else {
+                    rejectMessage(message.inbound(), message.defect());
+                }
+            }
+        }
+    }
+
+    List<List<CommandResult>> executeCommands() {
+        List<List<CommandResult>> results = new ArrayList<>(input.batches.size());
+        for (PreparedInput.Commands batch : input.batches) {
+            List<CommandResult> batchResults = new ArrayList<>(batch.commands().size());
+            for (PreparedInput.CheckedCommand checked : batch.commands()) {
+                ApiError defect = checked.defect();
+                batchResults.add(
+                        defect == null
+                                ? executeCommand(batch.caller(), checked.command())
+                                : new CommandResult.Refused(defect));
+            }
+            results.add(batchResults);
+        }
+        return results;
+    }
+
+    /** Fires timers in waves, so that a resource sees all the requests of a wave before it grants any. */
+    void fireTimers(long discontinuityMillis) {
+        exchangeLocalMessages();
+        long remainingWork = TIMER_WORK_LIMIT;
+        while (remainingWork > 0 && actors.getNextTimerMillis() <= actors.log.getTimeMillis()) {
+            remainingWork -= actors.escrow.fireTimers(remainingWork);
+            remainingWork -= actors.rounds.fireTimers(remainingWork, discontinuityMillis);
+            exchangeLocalMessages();
+        }
+    }
+
+    /** Returns whether there was a message. */
+    boolean deliverLocalMessages() {
+        boolean delivered = false;
+        InboundMessage inbound;
+        while ((inbound = actors.streams.pollLocalMessage()) != null) {
+            deliverMessage(inbound);
+            delivered = true;
+        }
+        return delivered;
+    }
+
+    private void exchangeLocalMessages() {
+        deliverLocalMessages();
+        do {
+            actors.escrow.grantLocks();
+        } while (deliverLocalMessages());
+    }
+
+    private void deliverMessage(InboundMessage inbound) {
+        StreamMessage message = inbound.message();
+        try {
+            if (InputPreparer.isAddressedToHome(message)) {
+                actors.rounds.handleMessage(inbound);
+            } else if (message.hasAnnounce()) {
+                actors.participations.handleAnnounce(inbound, input.retiredRoundIds);
+            } else if (!message.hasControl()) {
+                homeMessages.handleMessage(inbound);
+            }
+        } catch (InvalidMessageException e) {
+            rejectMessage(inbound, e.getReason());
+        }
+    }
+
+    private void rejectMessage(InboundMessage inbound, String reason) {
+        actors.organization.recordInvalidMessage(inbound, reason);
+        if (inbound.message().hasOffer() || inbound.message().hasWithdraw()) {
+            actors.rounds.refuseInvalidRequest(inbound, reason);
+        }
+    }
+
+    private CommandResult executeCommand(Caller caller, Command command) {
+        if (actors.organization.isRevoked(caller) && !command.hasAddOrganization()) {
+            return Refusals.refuse(ERROR_CODE_UNAUTHENTICATED, "token name=" + caller.getTokenName() + " is revoked");
+        }
+        CommandResult result = routeCommand(caller, command);
+        if (result instanceof CommandResult.Refused(ApiError error) && belongsInOrganizationLog(error.getCode())) {
+            actors.organization.recordRefusal(caller, command, error);
+        }
+        deliverLocalMessages();
+        return result;
+    }
+
+    private CommandResult routeCommand(Caller caller, Command command) {
+        OrganizationHost organization = actors.organization;
+        return switch (command.getKindCase()) {
+            case SUBMIT_PLEDGE -> pledgeCommands.submitPledge(caller, command.getSubmitPledge(), input.storedNames);
+            case WITHDRAW_PLEDGE ->
+                pledgeCommands.withdrawPledge(caller, command.getWithdrawPledge(), input.storedNames);
+            case RESPOND_TO_EFFECT ->
+                pledgeCommands.respondToEffect(caller, command.getRespondToEffect(), input.storedNames);
+            case PUT_RESOURCE ->
+                new ResourceCommands(actors.organizationId, actors.escrow)
+                        .putResource(caller, command.getPutResource());
+            case OPEN_ROUND ->
+                describeRound(
+                        actors.rounds.openRound(
+                                caller,
+                                command.getOpenRound(),
+                                organization.getOrganizationIds(),
+                                input.retiredRoundIds),
+                        Identifiers.join(
+                                actors.organizationId, command.getOpenRound().getName()));
+            case CANCEL_ROUND ->
+                describeRound(
+                        actors.rounds.cancelRound(
+                                caller, command.getCancelRound().getRoundId()),
+                        command.getCancelRound().getRoundId());
+            case REGISTER_TOKEN -> organization.registerToken(caller, command.getRegisterToken());
+            case REVOKE_TOKEN -> organization.revokeToken(caller, command.getRevokeToken());
+            case CHANGE_KEY_SET -> organization.changeKeySet(caller, command.getChangeKeySet());
+            case ADD_ORGANIZATION -> organization.addOrganization(caller, command.getAddOrganization());
+            case RECORD_OPERATOR_ACTION -> organization.recordOperatorAction(caller, command.getRecordOperatorAction());
+            case KIND_NOT_SET -> throw new InvariantViolation("an empty command passed validation");
+        };
+    }
+
+    private CommandResult describeRound(@Nullable CommandResult refusal, String roundId) {
+        if (refusal != null) {
+            return refusal;
+        }
+        // The view includes the home's own participation, which learns of the change by a message.
+        deliverLocalMessages();
+        return new CommandResult.OfRound(RoundSnapshot.summarize(
+                actors, Objects.requireNonNull(actors.participations.getTable().peek(roundId))));
+    }
+
+    /** Every conflict is logged. The other conflicts are refused pledges and terms, which their resource's log holds. */
+    private static boolean belongsInOrganizationLog(ErrorCode code) {
+        return switch (code) {
+            case ERROR_CODE_ID_CONFLICT,
+                    ERROR_CODE_INVALID_STATE,
+                    ERROR_CODE_DEADLINE_PASSED,
+                    ERROR_CODE_ROUND_DECIDED -> true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,185 @@
+package dev.troth.core.machine;
+
+import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.state.Table;
+import dev.troth.core.store.StateReader;
+import dev.troth.core.validation.Defaults;
+import dev.troth.core.validation.Validation;
+import dev.troth.ledger.stream.Delivery;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Block;
+import dev.troth.proto.Command;
+import dev.troth.proto.CommandBatch;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.ParticipationRow;
+import dev.troth.proto.PledgeNameRow;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.StreamMessage;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The work on one block that needs no actor state, and therefore runs off the fold thread. */
+final class InputPreparer {
+    private static final Parser<StreamMessage> PARSER = DiscardUnknownFieldsParser.wrap(StreamMessage.parser());
+
+    private final String organizationId;
+    private final List<String> pledgeNames = new ArrayList<>();
+    private final List<String> newRoundIds = new ArrayList<>();
+
+    private InputPreparer(String organizationId) {
+        this.organizationId = organizationId;
+    }
+
+    static PreparedInput prepare(
+            String organizationId,
+            StateReader store,
+            long height,
+            Block block,
+            List<Delivery> deliveries,
+            long storedHeight) {
+        InputPreparer preparer = new InputPreparer(organizationId);
+        List<PreparedInput.Messages> messages =
+                deliveries.stream().map(preparer::prepareDelivery).toList();
+        List<PreparedInput.Commands> batches = block.getCommandBatchesList().stream()
+                .map(preparer::prepareBatch)
+                .toList();
+        return new PreparedInput(
+                height,
+                block,
+                storedHeight,
+                messages,
+                batches,
+                Table.PLEDGE_NAME.findRows(store, PledgeNameRow.parser(), preparer.pledgeNames),
+                // A home's participation retires no later than its round actor, so this table covers both.
+                Table.RETIRED_PARTICIPATION
+                        .findRows(store, ParticipationRow.parser(), preparer.newRoundIds)
+                        .keySet());
+    }
+
+    static boolean isAddressedToHome(StreamMessage message) {
+        return switch (message.getKindCase()) {
+            case OFFER, WITHDRAW, VOTES, RECALL, APPLIED, EFFECT_REPORT -> true;
+            case ANNOUNCE,
+                    PLEDGE_ANSWER,
+                    WITHDRAW_ANSWER,
+                    PREPARE,
+                    RELEASE_LOCKS,
+                    OUTCOME,
+                    ACTIVATE,
+                    CONTROL,
+                    KIND_NOT_SET -> false;
+        };
+    }
+
+    private PreparedInput.Messages prepareDelivery(Delivery delivery) {
+        List<PreparedInput.Message> messages =
+                new ArrayList<>(delivery.messages().size());
+        boolean needsAcknowledgement = false;
+        for (ByteString bytes : delivery.messages()) {
+            PreparedInput.Message message =
+                    prepareMessage(delivery.sender(), delivery.firstSequence() + messages.size(), bytes);
+            needsAcknowledgement |= message.inbound().message().getControl() != STREAM_CONTROL_ACKNOWLEDGE;
+            messages.add(message);
+        }
+        return new PreparedInput.Messages(delivery, messages, needsAcknowledgement);
+    }
+
+    private PreparedInput.Message prepareMessage(String sender, long sequence, ByteString bytes) {
+        StreamMessage message;
+        try {
+            message = PARSER.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException _) {
+            // The library's text is not part of the rules, so it stays out of the log.
+            InboundMessage empty = new InboundMessage(sender, sequence, "", StreamMessage.getDefaultInstance());
+            return new PreparedInput.Message(empty, "the bytes are not a StreamMessage");
+        }
+        String roundId = Identifiers.isValidName(message.getRoundName())
+                ? Identifiers.join(isAddressedToHome(message) ? organizationId : sender, message.getRoundName())
+                : "";
+        InboundMessage inbound = new InboundMessage(sender, sequence, roundId, message);
+        String defect = findDefect(inbound, bytes.size());
+        if (defect == null && message.hasAnnounce()) {
+            newRoundIds.add(roundId);
+        }
+        return new PreparedInput.Message(inbound, defect);
+    }
+
+    private static @Nullable String findDefect(InboundMessage inbound, int byteCount) {
+        StreamMessage message = inbound.message();
+        // Parts of a message are copied into events and rows, which must not carry content that no rule has checked.
+        if (message.getSerializedSize() != byteCount) {
+            return "the message has an unknown field or a non-minimal encoding";
+        }
+        if (inbound.roundId().isEmpty() && !message.hasControl()) {
+            return "round_name is not a valid name";
+        }
+        ApiError error = switch (message.getKindCase()) {
+            case OFFER -> Validation.validateOffer(message.getOffer(), inbound.sender());
+            case ANNOUNCE -> Validation.validateRoundTerms(message.getAnnounce().getTerms());
+            default -> null;
+        };
+        return error == null ? null : error.getMessage();
+    }
+
+    private PreparedInput.Commands prepareBatch(CommandBatch batch) {
+        List<PreparedInput.CheckedCommand> commands = new ArrayList<>(batch.getCommandsCount());
+        for (Command command : batch.getCommandsList()) {
+            ApiError defect = Validation.validateCommand(command, organizationId);
+            if (defect == null) {
+                collectKeys(command);
+            }
+            commands.add(new PreparedInput.CheckedCommand(defect == null ? canonicalize(command) : command, defect));
+        }
+        return new PreparedInput.Commands(batch.getCaller(), commands);
+    }
+
+    private void collectKeys(Command command) {
+        switch (command.getKindCase()) {
+            case SUBMIT_PLEDGE -> {
+                pledgeNames.add(command.getSubmitPledge().getName());
+                String replacedId = command.getSubmitPledge().getTerms().getReplaces();
+                if (!replacedId.isEmpty()) {
+                    pledgeNames.add(Identifiers.getName(replacedId));
+                }
+            }
+            case WITHDRAW_PLEDGE -> pledgeNames.add(command.getWithdrawPledge().getName());
+            case RESPOND_TO_EFFECT ->
+                pledgeNames.add(Identifiers.getName(command.getRespondToEffect().getEffectId()));
+            case OPEN_ROUND ->
+                newRoundIds.add(
+                        Identifiers.join(organizationId, command.getOpenRound().getName()));
+            default -> {}
+        }
+    }
+
+    private static Command canonicalize(Command command) {
+        Command.Builder canonical = Command.newBuilder();
+        switch (command.getKindCase()) {
+            case SUBMIT_PLEDGE -> {
+                SubmitPledgeRequest request = command.getSubmitPledge();
+                canonical.setSubmitPledge(request.toBuilder().setTerms(Defaults.apply(request.getTerms())));
+            }
+            case OPEN_ROUND -> {
+                OpenRoundRequest request = command.getOpenRound();
+                canonical.setOpenRound(request.toBuilder().setTerms(Defaults.apply(request.getTerms())));
+            }
+            case PUT_RESOURCE -> {
+                PutResourceRequest request = command.getPutResource();
+                canonical.setPutResource(request.toBuilder().setTerms(Defaults.apply(request.getTerms())));
+            }
+            default -> {
+                return command;
+            }
+        }
+        return canonical.build();
+    }
+}

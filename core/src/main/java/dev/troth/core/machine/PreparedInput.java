@@ -1,0 +1,54 @@
+package dev.troth.core.machine;
+
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.ledger.stream.Delivery;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Block;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
+import dev.troth.proto.PledgeNameRow;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A block's inputs, parsed, validated and in canonical form, with the stored rows that they refer to. Immutable. */
+public final class PreparedInput {
+    /** @param defect why the message is invalid whatever the state, or null */
+    record Message(InboundMessage inbound, @Nullable String defect) {}
+
+    /** @param needsAcknowledgement false if the delivery holds only acknowledgements */
+    record Messages(Delivery delivery, List<Message> messages, boolean needsAcknowledgement) {}
+
+    /** @param defect why the command is invalid whatever the state, or null */
+    record CheckedCommand(Command command, @Nullable ApiError defect) {}
+
+    record Commands(Caller caller, List<CheckedCommand> commands) {}
+
+    final long height;
+    final Block block;
+    final long storedHeight;
+    final List<Messages> deliveries;
+    final List<Commands> batches;
+    /** The stored bindings of the pledge names that the commands mention. */
+    final Map<String, PledgeNameRow> storedNames;
+    /** Those of the rounds to be opened or announced that are stored as retired. */
+    final Set<String> retiredRoundIds;
+
+    PreparedInput(
+            long height,
+            Block block,
+            long storedHeight,
+            List<Messages> deliveries,
+            List<Commands> batches,
+            Map<String, PledgeNameRow> storedNames,
+            Set<String> retiredRoundIds) {
+        this.height = height;
+        this.block = block;
+        this.storedHeight = storedHeight;
+        this.deliveries = deliveries;
+        this.batches = batches;
+        this.storedNames = storedNames;
+        this.retiredRoundIds = retiredRoundIds;
+    }
+}

@@ -1,0 +1,148 @@
+package dev.troth.core.machine;
+
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
+
+import dev.troth.core.escrow.ResourceViews;
+import dev.troth.core.participation.Participation;
+import dev.troth.core.participation.ParticipationHost;
+import dev.troth.core.participation.PledgeRecords;
+import dev.troth.core.view.PledgeView;
+import dev.troth.core.view.RoundView;
+import dev.troth.core.view.StateQueries;
+import dev.troth.proto.ListResourcesResponse;
+import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.RegisterToken;
+import dev.troth.proto.Resource;
+import dev.troth.proto.Round;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.Identifiers;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers reads from the actors. */
+final class Queries implements StateQueries {
+    private final StateMachine machine;
+
+    Queries(StateMachine machine) {
+        this.machine = machine;
+    }
+
+    @Override
+    public @Nullable Resource getResource(String name) {
+        Actors actors = machine.getActors();
+        return ResourceViews.describeResource(
+                actors.escrow, Identifiers.join(actors.organizationId, name), machine.getTimeMillis());
+    }
+
+    @Override
+    public ListResourcesResponse listResources(String after, int limit) {
+        if (!after.isEmpty() && !Identifiers.isValidName(after)) {
+            throw createCursorException();
+        }
+        Actors actors = machine.getActors();
+        return ResourceViews.listResources(actors.escrow, Identifiers.join(actors.organizationId, after), limit);
+    }
+
+    @Override
+    public List<String> listResourceIdsOfAgent(String subject) {
+        return ResourceViews.listResourceIdsOfAgent(machine.getActors().escrow, subject);
+    }
+
+    @Override
+    public @Nullable RoundView getRound(String roundId, String after, int limit) {
+        int firstIndex = after.isEmpty() ? 0 : (int) parseCursor(after, Integer.MAX_VALUE);
+        Participation participation =
+                machine.getActors().participations.getTable().peek(roundId);
+        return participation == null
+                ? null
+                : RoundSnapshot.describe(machine.getActors(), participation, firstIndex, limit);
+    }
+
+    @Override
+    public ListRoundsResponse listRounds(boolean decided, String after, int limit) {
+        return decided ? listDecidedRounds(after, limit) : listUndecidedRounds(after, limit);
+    }
+
+    @Override
+    public @Nullable PledgeView getPledge(String name) {
+        return machine.getActors().escrow.peekPledge(name);
+    }
+
+    @Override
+    public List<RegisterToken> listTokens() {
+        return machine.getActors().organization.listValidTokens();
+    }
+
+    @Override
+    public long getOldestHoldDeadlineMillis() {
+        return machine.getActors().participations.getUndecided().stream()
+                .filter(round -> IntStream.range(0, round.getOfferedCount())
+                        .mapToObj(round::getPledge)
+                        .anyMatch(PledgeRecords::isLive))
+                .mapToLong(Participation::getDeadlineMillis)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** The cursor is the position of the next round to list. */
+    private ListRoundsResponse listDecidedRounds(String after, int limit) {
+        ParticipationHost participations = machine.getActors().participations;
+        long position = Math.min(
+                participations.getDecidedCount(),
+                after.isEmpty() ? Long.MAX_VALUE : parseCursor(after, Long.MAX_VALUE));
+        ListRoundsResponse.Builder page = ListRoundsResponse.newBuilder();
+        for (; position > 0 && page.getRoundsCount() < limit; position--) {
+            page.addRounds(summarize(participations.peekDecided(position)));
+        }
+        return page.setNextCursor(position > 0 ? Long.toString(position) : "").build();
+    }
+
+    /** The cursor is the deadline and the id of the last round listed, joined by an underscore. */
+    private ListRoundsResponse listUndecidedRounds(String after, int limit) {
+        ParticipationHost participations = machine.getActors().participations;
+        Set<Participation> rounds = participations.getUndecided();
+        if (!after.isEmpty()) {
+            int separator = after.indexOf('_');
+            if (separator < 0 || !Identifiers.isValidId(after.substring(separator + 1))) {
+                throw createCursorException();
+            }
+            rounds = participations.getUndecidedAfter(
+                    parseCursor(after.substring(0, separator), Long.MAX_VALUE), after.substring(separator + 1));
+        }
+        ListRoundsResponse.Builder page = ListRoundsResponse.newBuilder();
+        String cursor = after;
+        for (Participation round : rounds) {
+            if (page.getRoundsCount() >= limit) {
+                return page.setNextCursor(cursor).build();
+            }
+            page.addRounds(summarize(round));
+            cursor = round.getDeadlineMillis() + "_" + round.getId();
+        }
+        return page.build();
+    }
+
+    private Round summarize(Participation participation) {
+        return RoundSnapshot.summarize(machine.getActors(), participation).toProto();
+    }
+
+    private static long parseCursor(String text, long maximum) {
+        long value;
+        try {
+            value = Long.parseLong(text);
+        } catch (NumberFormatException _) {
+            throw createCursorException();
+        }
+        if (value < 0 || value > maximum) {
+            throw createCursorException();
+        }
+        return value;
+    }
+
+    private static ApiException createCursorException() {
+        return ApiErrors.createException(
+                ERROR_CODE_INVALID_ARGUMENT, "after must be the next_cursor of an earlier page of this listing");
+    }
+}

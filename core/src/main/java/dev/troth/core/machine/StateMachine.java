@@ -1,0 +1,155 @@
+package dev.troth.core.machine;
+
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.block.BlockOutput;
+import dev.troth.core.state.Table;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
+import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.StateQueries;
+import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.OutgoingMessages;
+import dev.troth.proto.Block;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.MachineRow;
+import dev.troth.proto.OrganizationRow;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One organization's state as a deterministic function of its blocks. No client or peer input makes it throw.
+ *
+ * <p>{@link #prepare} and {@link #execute} are each called serially in height order, possibly on two threads. The store
+ * may receive the changed state of any executed checkpoint at any time, in height order. Outputs do not depend on when
+ * it does, or on whether the machine was loaded from one of those checkpoints.
+ */
+public final class StateMachine {
+    /** While a grace period runs, a timer causes a block at least this often. */
+    private static final long HEARTBEAT_MILLIS = 500;
+
+    /** Given the heartbeat, a longer gap between blocks means that the organization was down or its clock jumped. */
+    private static final long MAX_CONTINUOUS_GAP_MILLIS = 1_000;
+
+    private final StateReader store;
+
+    // The prepare stage's state.
+    private String organizationId;
+
+    // The fold's state.
+    private Actors actors;
+    private long timeMillis;
+    private long leaderTerm;
+    private long discontinuityMillis;
+    private long evictedHeight;
+
+    private StateMachine(StateReader store, OrganizationRow organizationRow, MachineRow machineRow) {
+        this.store = store;
+        organizationId = organizationRow.getId();
+        actors = new Actors(organizationRow, machineRow, store);
+        timeMillis = machineRow.getTimeMillis();
+        leaderTerm = machineRow.getLeaderTerm();
+        discontinuityMillis = machineRow.getDiscontinuityMillis();
+    }
+
+    /** Loads the last stored checkpoint. An empty store is the state before genesis. */
+    public static StateMachine load(StateReader store) {
+        MachineRow machineRow = Table.MACHINE.findRow(store, MachineRow.parser(), "");
+        return machineRow == null
+                ? new StateMachine(store, OrganizationRow.getDefaultInstance(), MachineRow.getDefaultInstance())
+                : new StateMachine(store, Table.ORGANIZATION.getRow(store, OrganizationRow.parser(), ""), machineRow);
+    }
+
+    /**
+     * Parses and validates a block's inputs and reads the rows that they name. May run during {@link #execute}.
+     *
+     * @param storedHeight the last checkpoint in the store, read before this call
+     */
+    public PreparedInput prepare(long height, Block block, List<Delivery> deliveries, long storedHeight) {
+        if (height == 1) {
+            if (!block.hasGenesis()) {
+                throw new InvariantViolation("the block at height=1 has no genesis");
+            }
+            organizationId = block.getGenesis().getOrganizationId();
+        }
+        return InputPreparer.prepare(organizationId, store, height, block, deliveries, storedHeight);
+    }
+
+    /** Executes a block's messages, then its commands, then the due timers. */
+    public BlockOutput execute(PreparedInput input) {
+        beginBlock(input);
+        Dispatcher dispatcher = new Dispatcher(actors, input);
+        dispatcher.deliverMessages();
+        List<List<CommandResult>> results = dispatcher.executeCommands();
+        dispatcher.fireTimers(discontinuityMillis);
+        KeySet nextKeySet = actors.organization.endBlock();
+        dispatcher.deliverLocalMessages();
+        List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);
+        return new BlockOutput(
+                timeMillis,
+                results,
+                actors.log.endBlock(),
+                outgoing,
+                actors.escrow.endBlock(),
+                getNextTimerMillis(),
+                nextKeySet,
+                input.block.getCheckpoint() ? captureChanges(input.height) : List.of());
+    }
+
+    /** Returns the block time at which the next block is needed even without input, or {@link Long#MAX_VALUE}. */
+    public long getNextTimerMillis() {
+        long heartbeatMillis = actors.rounds.isAnyGraceRunning() ? timeMillis + HEARTBEAT_MILLIS : TimerQueue.NEVER;
+        return Math.min(heartbeatMillis, Math.min(actors.getNextTimerMillis(), actors.streams.getNextTimerMillis()));
+    }
+
+    public StateQueries getQueries() {
+        return new Queries(this);
+    }
+
+    Actors getActors() {
+        return actors;
+    }
+
+    long getTimeMillis() {
+        return timeMillis;
+    }
+
+    private void beginBlock(PreparedInput input) {
+        Block block = input.block;
+        long blockTimeMillis = Math.max(timeMillis, block.getTimeMillis());
+        if (block.getLeaderTerm() != leaderTerm || blockTimeMillis - timeMillis > MAX_CONTINUOUS_GAP_MILLIS) {
+            discontinuityMillis = blockTimeMillis;
+        }
+        timeMillis = blockTimeMillis;
+        leaderTerm = block.getLeaderTerm();
+        if (input.height == 1) {
+            OrganizationRow row = OrganizationRow.newBuilder()
+                    .setId(block.getGenesis().getOrganizationId())
+                    .build();
+            actors = new Actors(row, MachineRow.getDefaultInstance(), store);
+        }
+        actors.log.beginBlock(input.height, timeMillis, block.getSaltSeed());
+        if (input.height == 1) {
+            actors.organization.recordGenesis(block.getGenesis());
+        }
+        // This input's lookups, and those of every later one, saw all rows up to its storedHeight.
+        if (input.storedHeight > evictedHeight) {
+            evictedHeight = input.storedHeight;
+            actors.evictStored(evictedHeight);
+        }
+    }
+
+    private List<RowSource> captureChanges(long height) {
+        MachineRow row = MachineRow.newBuilder()
+                .setTimeMillis(timeMillis)
+                .setLeaderTerm(leaderTerm)
+                .setDiscontinuityMillis(discontinuityMillis)
+                .setDecidedRoundCount(actors.participations.getDecidedCount())
+                .addAllStreams(actors.streams.toRows())
+                .build();
+        List<RowSource> sources = new ArrayList<>();
+        sources.add(output -> output.accept(Table.MACHINE.encodeRow(row, "")));
+        actors.captureChanges(height, sources);
+        return sources;
+    }
+}

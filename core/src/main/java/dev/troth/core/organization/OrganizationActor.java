@@ -1,0 +1,146 @@
+package dev.troth.core.organization;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.actor.Actor;
+import dev.troth.core.state.Table;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
+import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.proto.Genesis;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.KnownOrganization;
+import dev.troth.proto.Organization;
+import dev.troth.proto.OrganizationEvent;
+import dev.troth.proto.OrganizationRow;
+import dev.troth.proto.RegisterToken;
+import dev.troth.proto.TokenRow;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The state of the organization itself. Its actor id is empty. */
+final class OrganizationActor extends Actor {
+    private final NavigableMap<String, ByteString> digestByOrganizationId = new TreeMap<>();
+    private final NavigableMap<String, TokenRow> tokens = new TreeMap<>();
+    private final Set<ByteString> secretHashes = new HashSet<>();
+    private Map<String, TokenRow> changedTokens = new LinkedHashMap<>();
+    private List<String> organizationIds = List.of();
+    private String organizationId;
+    private KeySet keySet;
+
+    OrganizationActor(OrganizationRow row, StateReader store) {
+        super("", row.getLog());
+        organizationId = row.getId();
+        keySet = row.getKeySet();
+        row.getOrganizationsList().forEach(known -> addOrganization(known.getId(), known.getDigest()));
+        Table.TOKEN.scanRows(store, TokenRow.parser(), this::putToken);
+        changedTokens.clear();
+    }
+
+    void applyEvent(OrganizationEvent event) {
+        switch (event.getKindCase()) {
+            case GENESIS -> applyGenesis(event.getGenesis());
+            case TOKEN_REGISTERED ->
+                putToken(TokenRow.newBuilder()
+                        .setRegistration(event.getTokenRegistered())
+                        .build());
+            case TOKEN_REVOKED -> {
+                TokenRow token = Objects.requireNonNull(
+                        tokens.get(event.getTokenRevoked().getName()));
+                putToken(token.toBuilder().setRevoked(true).build());
+            }
+            case KEY_SET_CHANGED -> keySet = event.getKeySetChanged();
+            case ORGANIZATION_ADDED ->
+                addOrganization(event.getOrganizationAdded().getId(), getDigest(event.getOrganizationAdded()));
+            case OPERATOR_ACTION, COMMAND_REFUSED, INVALID_MESSAGE -> {}
+            case KIND_NOT_SET -> throw new InvariantViolation("organization event without a kind");
+        }
+    }
+
+    KeySet getKeySet() {
+        return keySet;
+    }
+
+    List<String> getOrganizationIds() {
+        return organizationIds;
+    }
+
+    boolean hasOrganizationId(String id) {
+        return digestByOrganizationId.containsKey(id);
+    }
+
+    boolean hasOrganization(Organization organization) {
+        return getDigest(organization).equals(digestByOrganizationId.get(organization.getId()));
+    }
+
+    @Nullable
+    TokenRow findToken(String name) {
+        return tokens.get(name);
+    }
+
+    boolean hasSecretHash(ByteString secretHash) {
+        return secretHashes.contains(secretHash);
+    }
+
+    List<RegisterToken> listValidTokens() {
+        return tokens.values().stream()
+                .filter(token -> !token.getRevoked())
+                .map(TokenRow::getRegistration)
+                .toList();
+    }
+
+    @Override
+    public void captureChanges(List<RowSource> sources) {
+        OrganizationRow.Builder builder = OrganizationRow.newBuilder()
+                .setLog(getLogHead())
+                .setId(organizationId)
+                .setKeySet(keySet);
+        digestByOrganizationId.forEach((id, digest) -> builder.addOrganizations(
+                KnownOrganization.newBuilder().setId(id).setDigest(digest)));
+        OrganizationRow row = builder.build();
+        Map<String, TokenRow> tokenRows = changedTokens;
+        changedTokens = new LinkedHashMap<>();
+        sources.add(output -> {
+            output.accept(Table.ORGANIZATION.encodeRow(row, ""));
+            tokenRows.forEach((name, token) -> output.accept(Table.TOKEN.encodeRow(token, name)));
+        });
+    }
+
+    private void applyGenesis(Genesis genesis) {
+        organizationId = genesis.getOrganizationId();
+        for (Organization organization : genesis.getFederation().getOrganizationsList()) {
+            addOrganization(organization.getId(), getDigest(organization));
+            if (organization.getId().equals(organizationId)) {
+                keySet = organization.getKeySet();
+            }
+        }
+        if (genesis.hasAdminToken()) {
+            putToken(TokenRow.newBuilder()
+                    .setRegistration(genesis.getAdminToken())
+                    .build());
+        }
+    }
+
+    private void addOrganization(String id, ByteString digest) {
+        digestByOrganizationId.put(id, digest);
+        organizationIds = List.copyOf(digestByOrganizationId.keySet());
+    }
+
+    private void putToken(TokenRow token) {
+        String name = token.getRegistration().getHolder().getTokenName();
+        tokens.put(name, token);
+        changedTokens.put(name, token);
+        secretHashes.add(token.getRegistration().getSecretHash());
+    }
+
+    private static ByteString getDigest(Organization organization) {
+        return Hashes.sha256(organization.toByteString());
+    }
+}

@@ -1,0 +1,209 @@
+package dev.troth.core.organization;
+
+import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAVAILABLE;
+import static dev.troth.proto.Role.ROLE_ADMIN;
+import static dev.troth.proto.StreamControl.STREAM_CONTROL_END_OF_EPOCH;
+
+import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.Refusals;
+import dev.troth.core.actor.Streams;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
+import dev.troth.core.view.CommandResult;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
+import dev.troth.proto.CommandRefused;
+import dev.troth.proto.Event;
+import dev.troth.proto.Genesis;
+import dev.troth.proto.InvalidMessage;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.MessageLocation;
+import dev.troth.proto.OperatorAction;
+import dev.troth.proto.Organization;
+import dev.troth.proto.OrganizationEvent;
+import dev.troth.proto.OrganizationRow;
+import dev.troth.proto.RegisterToken;
+import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.Token;
+import dev.troth.proto.TokenRow;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the organization actor: decides its commands and records its events. */
+public final class OrganizationHost {
+    private final EventLog log;
+    private final Streams streams;
+    private final OrganizationActor actor;
+    /** The members at the start of the block. The inbox also accepts a new member from the next block on. */
+    private List<String> organizationIds;
+
+    private @Nullable KeySet nextKeySet;
+
+    public OrganizationHost(OrganizationRow row, StateReader store, EventLog log, Streams streams) {
+        this.log = log;
+        this.streams = streams;
+        actor = new OrganizationActor(row, store);
+        organizationIds = actor.getOrganizationIds();
+    }
+
+    /** Returns the ids of the federation's members, ascending. */
+    public List<String> getOrganizationIds() {
+        return organizationIds;
+    }
+
+    public List<RegisterToken> listValidTokens() {
+        return actor.listValidTokens();
+    }
+
+    /** Admission authenticated the caller, but a revocation may have been logged since. */
+    public boolean isRevoked(Caller caller) {
+        TokenRow token = actor.findToken(caller.getTokenName());
+        return token != null && token.getRevoked();
+    }
+
+    public CommandResult registerToken(Caller caller, RegisterToken registration) {
+        if (caller.getRole() != ROLE_ADMIN) {
+            return Refusals.denyPermission(caller, "create a token");
+        }
+        String name = registration.getHolder().getTokenName();
+        TokenRow existing = actor.findToken(name);
+        if (existing != null) {
+            return existing.getRegistration().equals(registration)
+                    ? describeToken(name)
+                    : Refusals.refuse(
+                            ERROR_CODE_ID_CONFLICT,
+                            "token name=" + name + " exists with another role, subject or secret");
+        }
+        if (actor.hasSecretHash(registration.getSecretHash())) {
+            return Refusals.refuse(
+                    ERROR_CODE_ID_CONFLICT, "secret of token name=" + name + " was already used for another token");
+        }
+        recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setTokenRegistered(registration));
+        return describeToken(name);
+    }
+
+    public CommandResult revokeToken(Caller caller, RevokeTokenRequest request) {
+        if (caller.getRole() != ROLE_ADMIN) {
+            return Refusals.denyPermission(caller, "revoke a token");
+        }
+        String name = request.getName();
+        TokenRow token = actor.findToken(name);
+        if (token == null) {
+            return Refusals.refuse(ERROR_CODE_NOT_FOUND, "token name=" + name + " does not exist");
+        }
+        if (!token.getRevoked()) {
+            if (isAdmin(token.getRegistration())
+                    && actor.listValidTokens().stream()
+                                    .filter(OrganizationHost::isAdmin)
+                                    .count()
+                            == 1) {
+                return Refusals.refuse(
+                        ERROR_CODE_INVALID_STATE,
+                        "token name=" + name + " is the last admin token; create another first");
+            }
+            recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setTokenRevoked(request));
+        }
+        return describeToken(name);
+    }
+
+    public CommandResult changeKeySet(Caller caller, KeySet keySet) {
+        if (caller.getRole() != ROLE_ADMIN) {
+            return Refusals.denyPermission(caller, "change the key set");
+        }
+        if (keySet.equals(actor.getKeySet())) {
+            return new CommandResult.Recorded();
+        }
+        long expectedEpoch = actor.getKeySet().getEpoch() + 1;
+        if (keySet.getEpoch() != expectedEpoch) {
+            return Refusals.refuse(
+                    ERROR_CODE_INVALID_STATE,
+                    "epoch=" + Long.toUnsignedString(keySet.getEpoch()) + " must be the next epoch, " + expectedEpoch);
+        }
+        if (nextKeySet != null) {
+            return Refusals.refuse(ERROR_CODE_UNAVAILABLE, "epoch=" + nextKeySet.getEpoch() + " has not started yet");
+        }
+        recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setKeySetChanged(keySet));
+        nextKeySet = keySet;
+        return new CommandResult.Recorded();
+    }
+
+    /** Only admission authorizes this command: the inbox reads it from the block too, and has no token state. */
+    public CommandResult addOrganization(Caller caller, Organization organization) {
+        if (!actor.hasOrganizationId(organization.getId())) {
+            recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setOrganizationAdded(organization));
+        } else if (!actor.hasOrganization(organization)) {
+            return Refusals.refuse(
+                    ERROR_CODE_ID_CONFLICT,
+                    "organization id=" + organization.getId() + " exists with other keys or addresses");
+        }
+        return new CommandResult.Recorded();
+    }
+
+    public CommandResult recordOperatorAction(Caller caller, OperatorAction action) {
+        if (caller.getRole() != ROLE_ADMIN) {
+            return Refusals.denyPermission(caller, "record a recovery action");
+        }
+        recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setOperatorAction(action));
+        return new CommandResult.Recorded();
+    }
+
+    public void recordGenesis(Genesis genesis) {
+        recordEvent(OrganizationEvent.newBuilder().setGenesis(genesis));
+        organizationIds = actor.getOrganizationIds();
+    }
+
+    public void recordRefusal(Caller caller, Command command, ApiError refusal) {
+        recordEvent(OrganizationEvent.newBuilder()
+                .setCaller(caller)
+                .setCommandRefused(
+                        CommandRefused.newBuilder().setCommand(command).setRefusal(refusal)));
+    }
+
+    public void recordInvalidMessage(InboundMessage inbound, String reason) {
+        MessageLocation.Builder location = inbound.getLocation().toBuilder().setHeight(log.getHeight());
+        recordEvent(OrganizationEvent.newBuilder()
+                .setInvalidMessage(
+                        InvalidMessage.newBuilder().setLocation(location).setReason(reason)));
+    }
+
+    /** Returns the next key set if this block ends a key epoch, after putting END_OF_EPOCH on every stream. */
+    public @Nullable KeySet endBlock() {
+        organizationIds = actor.getOrganizationIds();
+        KeySet keySet = nextKeySet;
+        nextKeySet = null;
+        if (keySet != null) {
+            organizationIds.forEach(receiver -> streams.sendControl(receiver, STREAM_CONTROL_END_OF_EPOCH));
+        }
+        return keySet;
+    }
+
+    public void captureChanges(List<RowSource> sources) {
+        actor.captureChanges(sources);
+    }
+
+    private CommandResult describeToken(String name) {
+        TokenRow token = Objects.requireNonNull(actor.findToken(name));
+        Caller holder = token.getRegistration().getHolder();
+        return new CommandResult.OfToken(Token.newBuilder()
+                .setName(name)
+                .setRole(holder.getRole())
+                .setSubject(holder.getSubject())
+                .setRevoked(token.getRevoked())
+                .build());
+    }
+
+    private void recordEvent(OrganizationEvent.Builder event) {
+        actor.applyEvent(
+                log.append(actor, Event.newBuilder().setOrganization(event)).getOrganization());
+    }
+
+    private static boolean isAdmin(RegisterToken token) {
+        return token.getHolder().getRole() == ROLE_ADMIN;
+    }
+}

@@ -1,0 +1,144 @@
+package dev.troth.core.participation;
+
+import dev.troth.core.actor.ActorTable;
+import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.state.Table;
+import dev.troth.core.state.WriteOnceIndex;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
+import dev.troth.proto.ClosingObserved;
+import dev.troth.proto.DecidedRoundRow;
+import dev.troth.proto.Event;
+import dev.troth.proto.ParticipationEvent;
+import dev.troth.proto.ParticipationRow;
+import dev.troth.proto.RoundTerms;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Holds every round that was announced to this organization, and records their participation events. */
+public final class ParticipationHost {
+    private final StateReader store;
+    private final EventLog log;
+    private final ActorTable<Participation> rounds;
+    private final NavigableSet<Participation> undecided = new TreeSet<>(Participation.PRIORITY);
+    /** Keyed by the position, from 1, at which this organization applied the round's outcome. */
+    private final WriteOnceIndex<DecidedRoundRow> decided;
+
+    private long decidedCount;
+
+    /**
+     * Loads the live rounds.
+     *
+     * @param liveRoundVisitor is called with each round that the store holds as live
+     */
+    public ParticipationHost(
+            StateReader store, EventLog log, long decidedCount, Consumer<Participation> liveRoundVisitor) {
+        this.store = store;
+        this.log = log;
+        this.decidedCount = decidedCount;
+        decided = new WriteOnceIndex<>(Table.DECIDED_ROUND, DecidedRoundRow.parser(), store);
+        rounds = new ActorTable<>(roundId -> {
+            ParticipationRow row = Table.RETIRED_PARTICIPATION.findRow(store, ParticipationRow.parser(), roundId);
+            return row == null ? null : new Participation(row, store);
+        });
+        Table.LIVE_PARTICIPATION.scanRows(store, ParticipationRow.parser(), row -> {
+            Participation round = new Participation(row, store);
+            round.indexPledges();
+            rounds.add(round);
+            if (round.getOutcome() == null) {
+                undecided.add(round);
+            }
+            liveRoundVisitor.accept(round);
+        });
+    }
+
+    public ActorTable<Participation> getTable() {
+        return rounds;
+    }
+
+    /**
+     * Starts the participation in a round.
+     *
+     * @param retiredRoundIds the prefetched ids of stored rounds, which spare a store read for a new round
+     */
+    public void handleAnnounce(InboundMessage inbound, Set<String> retiredRoundIds) throws InvalidMessageException {
+        String roundId = inbound.roundId();
+        if (rounds.isResident(roundId) || retiredRoundIds.contains(roundId)) {
+            throw new InvalidMessageException("round " + roundId + " was already announced");
+        }
+        Participation round = new Participation(
+                ParticipationRow.newBuilder().setRoundId(roundId).build(), store);
+        rounds.add(round);
+        recordEvent(
+                round,
+                inbound,
+                ParticipationEvent.newBuilder()
+                        .setAnnounced(inbound.message().getAnnounce().getTerms()));
+        undecided.add(round);
+    }
+
+    public void recordClosing(Participation round, InboundMessage prepare) {
+        recordEvent(
+                round,
+                prepare,
+                ParticipationEvent.newBuilder().setClosingObserved(ClosingObserved.getDefaultInstance()));
+    }
+
+    public void recordOutcome(Participation round, InboundMessage outcome) {
+        recordEvent(
+                round,
+                outcome,
+                ParticipationEvent.newBuilder()
+                        .setOutcomeApplied(outcome.message().getOutcome().getSummary()));
+        undecided.remove(round);
+        decided.put(
+                Long.toString(++decidedCount),
+                DecidedRoundRow.newBuilder().setRoundId(round.getId()).build());
+    }
+
+    /** Returns the undecided rounds in priority order. The caller must not change the set. */
+    public NavigableSet<Participation> getUndecided() {
+        return undecided;
+    }
+
+    /** Returns the undecided rounds that follow the given position, whether or not a round is still there. */
+    public NavigableSet<Participation> getUndecidedAfter(long deadlineMillis, String roundId) {
+        ParticipationRow position = ParticipationRow.newBuilder()
+                .setRoundId(roundId)
+                .setTerms(RoundTerms.newBuilder().setDeadlineMillis(deadlineMillis))
+                .build();
+        return undecided.tailSet(new Participation(position, store), false);
+    }
+
+    public long getDecidedCount() {
+        return decidedCount;
+    }
+
+    /** Requires {@code 1 <= position <= getDecidedCount()}. */
+    public Participation peekDecided(long position) {
+        DecidedRoundRow row = Objects.requireNonNull(decided.find(Long.toString(position)));
+        return Objects.requireNonNull(rounds.peek(row.getRoundId()));
+    }
+
+    public void captureChanges(long height, List<RowSource> sources) {
+        rounds.captureChanges(height, sources);
+        decided.captureChanges(height, sources);
+    }
+
+    public void evictStored(long storedHeight) {
+        rounds.evictStored(storedHeight);
+        decided.evictStored(storedHeight);
+    }
+
+    private void recordEvent(Participation round, InboundMessage cause, ParticipationEvent.Builder event) {
+        Event logged = log.append(round, Event.newBuilder().setParticipation(event.setSequence(cause.sequence())));
+        round.applyEvent(logged.getParticipation(), log.getHeight());
+        rounds.markChanged(round);
+    }
+}

@@ -1,0 +1,204 @@
+package dev.troth.core.round;
+
+import static dev.troth.proto.AbortReason.ABORT_REASON_CANCELLED;
+import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
+import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
+import static dev.troth.proto.Disposition.DISPOSITION_ROUND_ABORTED;
+import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
+import static dev.troth.proto.Disposition.DISPOSITION_WITHDRAWN;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+
+import dev.troth.core.clearing.Explainer;
+import dev.troth.core.clearing.Selection;
+import dev.troth.core.validation.Limits;
+import dev.troth.proto.AbortReason;
+import dev.troth.proto.AcceptedPledge;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.Dispositions;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.RoundDecided;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.TakenVote;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** Computes a round's outcome: one disposition for each accepted pledge, and which effects are deferred. */
+final class Outcomes {
+    /** Bounds the size of an outcome. Later pledges with a false condition get their disposition without a reason. */
+    private static final int MAX_REASON_COUNT = 10_000;
+
+    private final RoundActor round;
+    private final Dispositions.Builder dispositions = Dispositions.newBuilder();
+    private int reasonCount;
+    /** Creating an explainer takes linear time, so each set of pledges gets one. */
+    private final IdentityHashMap<BitSet, Explainer> explainers = new IdentityHashMap<>();
+
+    private Outcomes(RoundActor round) {
+        this.round = round;
+    }
+
+    static RoundDecided finalizeRound(RoundActor round, BitSet finalSet, BitSet carrying, long nowMillis) {
+        Closing closing = round.getClosing();
+        Selection selection = closing.getSolver().select(finalSet, carrying);
+        BitSet members = selection.getMembers();
+        BitSet deferred = findDeferred(round, selection);
+        Outcomes outcome = new Outcomes(round);
+        for (int index = 0; index < round.getPledgeCount(); index++) {
+            if (members.get(index)) {
+                outcome.addCommitted(index, selection.getCalledKw(index), deferred.get(index));
+            } else if (finalSet.get(index)) {
+                outcome.add(index, DISPOSITION_SURPLUS);
+            } else if (!closing.getPossible().get(index)) {
+                outcome.addImpossible(index, DISPOSITION_CONDITION_UNMET);
+            } else if (closing.getFirm().get(index) || closing.getReady().get(index)) {
+                outcome.addUnmet(index, DISPOSITION_CONDITION_UNMET, finalSet);
+            } else {
+                outcome.add(index, DISPOSITION_UNCONFIRMED);
+            }
+        }
+        return outcome.build(
+                OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_FINALIZED).setCommittedKw(selection.getTotalKw()),
+                nowMillis);
+    }
+
+    static RoundDecided abortRound(RoundActor round, AbortReason reason, long nowMillis) {
+        Outcomes outcome = new Outcomes(round);
+        for (int index = 0; index < round.getPledgeCount(); index++) {
+            if (round.hasClosing()
+                    ? round.getClosing().getPossible().get(index)
+                    : !round.getPledge(index).getWithdrawn()) {
+                outcome.add(index, DISPOSITION_ROUND_ABORTED);
+            } else {
+                outcome.addImpossible(index, DISPOSITION_ROUND_ABORTED);
+            }
+        }
+        OutcomeSummary.Builder summary =
+                OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_ABORTED).setAbortReason(reason);
+        if (reason == ABORT_REASON_TARGET_NOT_MET) {
+            Closing closing = round.getClosing();
+            summary.setShortfallKw(
+                    round.getTerms().getTargetKw() - closing.getSolver().getTotalKw(closing.getPossible()));
+        }
+        return outcome.build(summary, nowMillis);
+    }
+
+    static RoundEvent cancelRound(RoundActor round, Caller caller, long nowMillis) {
+        RoundDecided decision = abortRound(round, ABORT_REASON_CANCELLED, nowMillis);
+        return RoundEvent.newBuilder()
+                .setDecided(decision.toBuilder().setCancelledBy(caller))
+                .build();
+    }
+
+    /** Returns the deferred pledges whose conditions hold among the confirmed pledges and the applied ones. */
+    static BitSet findActivated(RoundActor round) {
+        Closing closing = round.getClosing();
+        Set<String> appliedIds = Set.copyOf(round.listParticipantIds(/* applied= */ true));
+        if (appliedIds.isEmpty()) {
+            return new BitSet();
+        }
+        Selection selection = closing.getSolver().select(closing.solveFinal(), closing.solveCarrying());
+        BitSet supported =
+                solveWith(selection, solveConfirmed(closing, selection), closing.selectPledgesOf(appliedIds));
+        return PledgeSets.intersect(round.getDeferred(), supported);
+    }
+
+    /**
+     * Returns the members whose conditions rest on an organization that has not answered. An organization applies all
+     * of its pledges in one block, so a pledge may rest on its own organization's.
+     */
+    private static BitSet findDeferred(RoundActor round, Selection selection) {
+        Closing closing = round.getClosing();
+        BitSet confirmed = solveConfirmed(closing, selection);
+        Map<String, BitSet> conditionalByOrganization = new LinkedHashMap<>();
+        PledgeSets.subtract(selection.getMembers(), confirmed).stream().forEach(index -> {
+            AcceptedPledge pledge = round.getPledge(index);
+            if (pledge.getOffer().getTerms().hasCondition()) {
+                conditionalByOrganization
+                        .computeIfAbsent(pledge.getOrganizationId(), _ -> new BitSet())
+                        .set(index);
+            }
+        });
+        BitSet deferred = new BitSet();
+        conditionalByOrganization.forEach((organizationId, conditional) -> deferred.or(PledgeSets.subtract(
+                conditional, solveWith(selection, confirmed, closing.selectPledgesOf(Set.of(organizationId))))));
+        return deferred;
+    }
+
+    private static BitSet solveConfirmed(Closing closing, Selection selection) {
+        return selection.solve(PledgeSets.intersect(selection.getMembers(), closing.getReady()));
+    }
+
+    private static BitSet solveWith(Selection selection, BitSet confirmed, BitSet additional) {
+        return selection.solve(PledgeSets.unite(confirmed, PledgeSets.intersect(selection.getMembers(), additional)));
+    }
+
+    private void add(int index, Disposition disposition) {
+        dispositions.addNumbers(index + 1).addDispositions(disposition);
+    }
+
+    private void add(int index, Disposition disposition, DispositionDetail.Builder detail) {
+        add(index, disposition);
+        dispositions.addDetails(detail.setNumber(index + 1));
+    }
+
+    private void addCommitted(int index, long calledKw, boolean deferred) {
+        boolean partial =
+                calledKw != round.getPledge(index).getOffer().getTerms().getKw();
+        if (partial || deferred) {
+            add(
+                    index,
+                    DISPOSITION_COMMITTED,
+                    DispositionDetail.newBuilder()
+                            .setCommittedKw(partial ? calledKw : 0)
+                            .setDeferred(deferred));
+        } else {
+            add(index, DISPOSITION_COMMITTED);
+        }
+    }
+
+    /** Adds a pledge that no further vote could have committed. */
+    private void addImpossible(int index, Disposition dispositionIfUnmet) {
+        if (round.getPledge(index).getWithdrawn()) {
+            add(index, DISPOSITION_WITHDRAWN);
+            return;
+        }
+        TakenVote taken = round.getClosing().findTakenVote(index);
+        if (taken != null) {
+            add(
+                    index,
+                    DISPOSITION_CAPACITY_TAKEN,
+                    DispositionDetail.newBuilder().addAllTakenBy(taken.getTakenByList()));
+        } else {
+            addUnmet(index, dispositionIfUnmet, round.getClosing().getPossible());
+        }
+    }
+
+    private void addUnmet(int index, Disposition disposition, BitSet members) {
+        if (reasonCount++ < MAX_REASON_COUNT) {
+            String reason = explainers
+                    .computeIfAbsent(members, round.getClosing().getSolver()::createExplainer)
+                    .explainUnmet(index);
+            // A participant rejects an outcome that has a longer reason.
+            String boundedReason = reason.substring(0, Math.min(reason.length(), Limits.MAX_TEXT_LENGTH));
+            add(index, disposition, DispositionDetail.newBuilder().setReason(boundedReason));
+        } else {
+            add(index, disposition);
+        }
+    }
+
+    private RoundDecided build(OutcomeSummary.Builder summary, long nowMillis) {
+        return RoundDecided.newBuilder()
+                .setSummary(summary.setDecidedAtMillis(nowMillis))
+                .setDispositions(dispositions)
+                .build();
+    }
+}

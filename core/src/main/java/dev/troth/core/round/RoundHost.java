@@ -1,0 +1,211 @@
+package dev.troth.core.round;
+
+import static dev.troth.proto.AbortReason.ABORT_REASON_CANCELLED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_UNKNOWN_ROUND;
+import static dev.troth.proto.Role.ROLE_ADMIN;
+import static dev.troth.proto.Role.ROLE_OPERATOR;
+
+import dev.troth.core.actor.ActorTable;
+import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.actor.Refusals;
+import dev.troth.core.actor.Streams;
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.state.Table;
+import dev.troth.core.store.StateReader;
+import dev.troth.core.view.CommandResult;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Event;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.PledgeAnswer;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundOpened;
+import dev.troth.proto.RoundRow;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.StreamMessage;
+import dev.troth.proto.WithdrawAnswer;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.Identifiers;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the round actors of one organization: routes their inputs, records their events and fires their timers. */
+public final class RoundHost {
+    /** The fixed cost of evaluating a round, in the unit of the work bound: one pledge. */
+    private static final int EVALUATION_COST = 10;
+
+    private final String organizationId;
+    private final StateReader store;
+    private final EventLog log;
+    private final Streams streams;
+    private final ActorTable<RoundActor> rounds;
+    private final TimerQueue<RoundActor> timers = new TimerQueue<>();
+    private int runningGraceCount;
+
+    public RoundHost(String organizationId, StateReader store, EventLog log, Streams streams) {
+        this.organizationId = organizationId;
+        this.store = store;
+        this.log = log;
+        this.streams = streams;
+        rounds = new ActorTable<>(roundId -> {
+            RoundRow row = Table.RETIRED_ROUND.findRow(store, RoundRow.parser(), roundId);
+            return row == null ? null : new RoundActor(row, store);
+        });
+        Table.LIVE_ROUND.scanRows(store, RoundRow.parser(), row -> {
+            RoundActor round = new RoundActor(row, store);
+            rounds.add(round);
+            timers.schedule(round, round.getDueMillis());
+            runningGraceCount += round.isGraceRunning() ? 1 : 0;
+        });
+    }
+
+    public ActorTable<RoundActor> getTable() {
+        return rounds;
+    }
+
+    /**
+     * Opens a round, or does nothing if the same caller already opened it with the same terms.
+     *
+     * @param organizationIds the federation's members, ascending
+     * @param retiredRoundIds the prefetched ids of stored rounds, which spare a store read for a new name
+     * @return the refusal, or null
+     */
+    public @Nullable CommandResult openRound(
+            Caller caller, OpenRoundRequest request, List<String> organizationIds, Set<String> retiredRoundIds) {
+        if (caller.getRole() != ROLE_ADMIN && caller.getRole() != ROLE_OPERATOR) {
+            return Refusals.denyPermission(caller, "open a round");
+        }
+        String roundId = Identifiers.join(organizationId, request.getName());
+        RoundTerms terms = request.getTerms();
+        RoundActor existing =
+                rounds.isResident(roundId) || retiredRoundIds.contains(roundId) ? rounds.find(roundId) : null;
+        if (existing != null) {
+            return existing.getTerms().equals(terms)
+                            && existing.getOpenerSubject().equals(caller.getSubject())
+                    ? null
+                    : Refusals.refuse(
+                            ERROR_CODE_ID_CONFLICT, "round " + roundId + " exists with other terms or another opener");
+        }
+        if (terms.getDeadlineMillis() <= log.getTimeMillis()) {
+            return Refusals.refuse(
+                    ERROR_CODE_INVALID_ARGUMENT,
+                    "deadline=" + Instant.ofEpochMilli(terms.getDeadlineMillis()) + " must be after the current time "
+                            + Instant.ofEpochMilli(log.getTimeMillis()));
+        }
+        Set<String> audience = new TreeSet<>(terms.getAudienceCount() == 0 ? organizationIds : terms.getAudienceList());
+        for (String memberId : terms.getAudienceList()) {
+            if (Collections.binarySearch(organizationIds, memberId) < 0) {
+                return Refusals.refuse(
+                        ERROR_CODE_INVALID_ARGUMENT, "audience names the unknown organization " + memberId);
+            }
+        }
+        audience.add(organizationId);
+        RoundActor round = new RoundActor(roundId, store);
+        rounds.add(round);
+        RoundOpened.Builder opened =
+                RoundOpened.newBuilder().setTerms(terms).setOpener(caller).addAllAudience(audience);
+        recordEvent(round, RoundEvent.newBuilder().setOpened(opened).build());
+        timers.schedule(round, round.getDueMillis());
+        return null;
+    }
+
+    /** Cancels a round, or does nothing if it is already cancelled. Returns the refusal, or null. */
+    public @Nullable CommandResult cancelRound(Caller caller, String roundId) {
+        RoundActor round = rounds.find(roundId);
+        if (round == null) {
+            return new CommandResult.Refused(Refusals.createUnknownRoundError(roundId));
+        }
+        boolean isOpener =
+                caller.getRole() == ROLE_OPERATOR && caller.getSubject().equals(round.getOpenerSubject());
+        if (!isOpener && caller.getRole() != ROLE_ADMIN) {
+            return Refusals.denyPermission(caller, "cancel round " + roundId);
+        }
+        OutcomeSummary outcome = round.getOutcome();
+        if (outcome != null) {
+            return outcome.getAbortReason() == ABORT_REASON_CANCELLED
+                    ? null
+                    : Refusals.refuse(ERROR_CODE_ROUND_DECIDED, "round " + roundId + " is already decided");
+        }
+        recordEvent(round, Outcomes.cancelRound(round, caller, log.getTimeMillis()));
+        timers.schedule(round, round.getDueMillis());
+        return null;
+    }
+
+    public void handleMessage(InboundMessage inbound) throws InvalidMessageException {
+        RoundActor round = rounds.find(inbound.roundId());
+        if (round == null) {
+            throw new InvalidMessageException("round " + inbound.roundId() + " does not exist");
+        }
+        RoundEvent event = ParticipantMessages.decideEvent(round, inbound, log.getTimeMillis());
+        if (event != null) {
+            recordEvent(round, event);
+            timers.schedule(round, round.getDueMillis());
+        }
+    }
+
+    /** Answers an offer or a withdrawal that reached no round actor, so that its sender never waits in vain. */
+    public void refuseInvalidRequest(InboundMessage inbound, String reason) {
+        StreamMessage request = inbound.message();
+        StreamMessage.Builder answer = StreamMessage.newBuilder().setRoundName(request.getRoundName());
+        ApiError refusal = ApiErrors.create(
+                rounds.find(inbound.roundId()) == null ? ERROR_CODE_UNKNOWN_ROUND : ERROR_CODE_INVALID_ARGUMENT,
+                reason);
+        if (request.hasOffer()) {
+            answer.setPledgeAnswer(PledgeAnswer.newBuilder()
+                    .setName(request.getOffer().getName())
+                    .setRefusal(refusal)
+                    .setTimeMillis(log.getTimeMillis()));
+        } else {
+            answer.setWithdrawAnswer(WithdrawAnswer.newBuilder()
+                    .setNumber(request.getWithdraw().getNumber())
+                    .setRefusal(refusal));
+        }
+        streams.send(inbound.sender(), inbound.roundId(), answer.build());
+    }
+
+    /** Evaluates due rounds until their cost reaches {@code workLimit}, and returns that cost. */
+    public long fireTimers(long workLimit, long discontinuityMillis) {
+        long nowMillis = log.getTimeMillis();
+        long work = 0;
+        RoundActor round;
+        while (work < workLimit && (round = timers.pollDue(nowMillis)) != null) {
+            RoundEvent event;
+            while ((event = RoundEvaluation.decideNextEvent(round, nowMillis, discontinuityMillis)) != null) {
+                recordEvent(round, event);
+            }
+            round.completeEvaluation();
+            rounds.markChanged(round);
+            timers.schedule(round, round.getDueMillis());
+            work += EVALUATION_COST + round.getPledgeCount();
+        }
+        return work;
+    }
+
+    public long getNextTimerMillis() {
+        return timers.getNextDueMillis();
+    }
+
+    public boolean isAnyGraceRunning() {
+        return runningGraceCount > 0;
+    }
+
+    private void recordEvent(RoundActor round, RoundEvent event) {
+        log.append(round, Event.newBuilder().setRound(event));
+        runningGraceCount -= round.isGraceRunning() ? 1 : 0;
+        round.applyEvent(event, log.getTimeMillis());
+        runningGraceCount += round.isGraceRunning() ? 1 : 0;
+        rounds.markChanged(round);
+        new RoundMessages(round, (receiver, message) -> streams.send(receiver, round.getId(), message))
+                .sendMessages(event, log.getTimeMillis());
+    }
+}

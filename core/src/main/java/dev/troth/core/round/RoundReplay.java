@@ -1,0 +1,116 @@
+package dev.troth.core.round;
+
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.store.MemoryStateStore;
+import dev.troth.core.validation.Defaults;
+import dev.troth.core.validation.Validation;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Event;
+import dev.troth.proto.MessageLocation;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundOpened;
+import dev.troth.proto.StreamMessage;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Re-executes one round actor from its event log, with the rules that the home runs. */
+public final class RoundReplay {
+    /** A message that the home must have sent in its block at {@code height}. */
+    public record SentMessage(String receiver, StreamMessage message, long height) {}
+
+    private RoundReplay() {}
+
+    /**
+     * Decides each event again from the state before it and its input, and compares the result with the log. The caller
+     * verifies the log's hash chain and the certificates of the inbound messages.
+     *
+     * @param events the round actor's log from its first event
+     * @param inboundMessages returns the message at a location, or null if there is none
+     * @throws VerificationException at the first event that the rules do not produce
+     */
+    public static List<SentMessage> replay(
+            String roundId, List<Event> events, Function<MessageLocation, @Nullable StreamMessage> inboundMessages)
+            throws VerificationException {
+        if (!Identifiers.isValidId(roundId) || events.isEmpty()) {
+            throw new VerificationException("round_id=" + roundId + " is malformed or has no events");
+        }
+        RoundActor round = new RoundActor(roundId, new MemoryStateStore());
+        List<SentMessage> sent = new ArrayList<>();
+        for (int index = 0; index < events.size(); index++) {
+            Event event = events.get(index);
+            try {
+                RoundEvent expected =
+                        index == 0 ? checkOpened(roundId, event) : decideAgain(round, event, inboundMessages);
+                if (!event.getRound().equals(expected)) {
+                    throw new InvalidMessageException("the rules give "
+                            + (expected == null ? "no event" : "a different event, of kind=" + expected.getKindCase()));
+                }
+            } catch (InvalidMessageException e) {
+                throw new VerificationException("event sequence=" + event.getSequence() + " kind="
+                        + event.getRound().getKindCase() + " of round " + roundId + " does not re-execute: "
+                        + e.getReason());
+            }
+            round.applyEvent(event.getRound(), event.getTimeMillis());
+            new RoundMessages(
+                            round,
+                            (receiver, message) -> sent.add(new SentMessage(receiver, message, event.getHeight())))
+                    .sendMessages(event.getRound(), event.getTimeMillis());
+        }
+        return sent;
+    }
+
+    private static RoundEvent checkOpened(String roundId, Event event) throws InvalidMessageException {
+        RoundOpened opened = event.getRound().getOpened();
+        requireValid(Validation.validateRoundTerms(opened.getTerms()));
+        Set<String> audience = new TreeSet<>(
+                opened.getTerms().getAudienceCount() == 0
+                        ? opened.getAudienceList()
+                        : opened.getTerms().getAudienceList());
+        audience.add(Identifiers.getOrganizationId(roundId));
+        return RoundEvent.newBuilder()
+                .setOpened(opened.toBuilder()
+                        .setTerms(Defaults.apply(opened.getTerms()))
+                        .clearAudience()
+                        .addAllAudience(audience))
+                .build();
+    }
+
+    private static @Nullable RoundEvent decideAgain(
+            RoundActor round, Event event, Function<MessageLocation, @Nullable StreamMessage> inboundMessages)
+            throws InvalidMessageException {
+        RoundEvent logged = event.getRound();
+        long nowMillis = event.getTimeMillis();
+        if (logged.hasCause()) {
+            MessageLocation cause = logged.getCause();
+            StreamMessage message = inboundMessages.apply(
+                    cause.toBuilder().setHeight(event.getHeight()).build());
+            if (message == null || !message.getRoundName().equals(round.getName())) {
+                throw new InvalidMessageException("its cause is not a message to this round");
+            }
+            if (message.hasOffer()) {
+                requireValid(Validation.validateOffer(message.getOffer(), cause.getSender()));
+            }
+            InboundMessage inbound = new InboundMessage(cause.getSender(), cause.getSequence(), round.getId(), message);
+            return ParticipantMessages.decideEvent(round, inbound, nowMillis);
+        }
+        if (logged.getDecided().hasCancelledBy() && round.getOutcome() == null) {
+            return Outcomes.cancelRound(round, logged.getDecided().getCancelledBy(), nowMillis);
+        }
+        // A discontinuity is a fact about the home's blocks, so the round's own log is taken at its word.
+        long discontinuityMillis = Math.min(logged.getGraceRestarted().getStartMillis(), nowMillis);
+        return RoundEvaluation.decideNextEvent(round, nowMillis, discontinuityMillis);
+    }
+
+    private static void requireValid(@Nullable ApiError error) throws InvalidMessageException {
+        if (error != null) {
+            throw new InvalidMessageException(error.getMessage());
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.troth.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.StateReader;
+import dev.troth.ledger.InvariantViolation;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A key range of the state store. A key is the table's prefix, an id, and optionally a zero byte and integers. */
+public enum Table {
+    MACHINE(0x01),
+    ORGANIZATION(0x02),
+    TOKEN(0x03),
+    RESOURCE(0x04),
+    RESOURCE_HEAD(0x05),
+    COMMITMENT(0x06),
+    PLEDGE_NAME(0x07),
+    LIVE_PARTICIPATION(0x08),
+    RETIRED_PARTICIPATION(0x09),
+    PLEDGE_CHUNK(0x0A),
+    LIVE_ROUND(0x0B),
+    RETIRED_ROUND(0x0C),
+    ACCEPTED_PLEDGE_CHUNK(0x0D),
+    DECIDED_ROUND(0x0E);
+
+    private static final int SCAN_PAGE_SIZE = 4_096;
+
+    private final byte prefix;
+
+    Table(int prefix) {
+        this.prefix = (byte) prefix;
+    }
+
+    public byte[] getKey(String id, long... suffix) {
+        byte[] idBytes = id.getBytes(UTF_8);
+        int suffixLength = suffix.length == 0 ? 0 : 1 + suffix.length * Long.BYTES;
+        ByteBuffer key = ByteBuffer.allocate(1 + idBytes.length + suffixLength)
+                .put(prefix)
+                .put(idBytes);
+        if (suffix.length > 0) {
+            key.put((byte) 0);
+            for (long value : suffix) {
+                key.putLong(value);
+            }
+        }
+        return key.array();
+    }
+
+    public EncodedRow encodeRow(MessageLite value, String id, long... suffix) {
+        return new EncodedRow(getKey(id, suffix), value.toByteArray());
+    }
+
+    public EncodedRow encodeDeletion(String id, long... suffix) {
+        return new EncodedRow(getKey(id, suffix), null);
+    }
+
+    public <T> @Nullable T findRow(StateReader store, Parser<T> parser, String id, long... suffix) {
+        byte[] value = store.get(getKey(id, suffix));
+        return value == null ? null : parseValue(parser, value);
+    }
+
+    /** Returns a row that another row refers to, and that must therefore exist. */
+    public <T> T getRow(StateReader store, Parser<T> parser, String id, long... suffix) {
+        T row = findRow(store, parser, id, suffix);
+        if (row == null) {
+            throw new InvariantViolation(
+                    "missing row: table=" + this + " id=" + id + " suffix=" + Arrays.toString(suffix));
+        }
+        return row;
+    }
+
+    /** Returns the rows that exist for {@code ids}, by id, with one batched read. */
+    public <T> Map<String, T> findRows(StateReader store, Parser<T> parser, List<String> ids) {
+        Map<String, T> rows = new HashMap<>();
+        if (ids.isEmpty()) {
+            return rows;
+        }
+        List<byte @Nullable []> values =
+                store.getAll(ids.stream().map(this::getKey).toList());
+        for (int index = 0; index < ids.size(); index++) {
+            byte[] value = values.get(index);
+            if (value != null) {
+                rows.put(ids.get(index), parseValue(parser, value));
+            }
+        }
+        return rows;
+    }
+
+    /** Visits every row of this table in key order. */
+    public <T> void scanRows(StateReader store, Parser<T> parser, Consumer<T> visitor) {
+        byte[] start = {prefix};
+        byte[] end = {(byte) (prefix + 1)};
+        while (true) {
+            List<EncodedRow> page = store.scan(start, end, SCAN_PAGE_SIZE);
+            for (EncodedRow row : page) {
+                visitor.accept(parseValue(parser, Objects.requireNonNull(row.value())));
+            }
+            if (page.size() < SCAN_PAGE_SIZE) {
+                return;
+            }
+            byte[] lastKey = page.getLast().key();
+            start = Arrays.copyOf(lastKey, lastKey.length + 1);
+        }
+    }
+
+    private <T> T parseValue(Parser<T> parser, byte[] value) {
+        try {
+            return parser.parseFrom(value);
+        } catch (InvalidProtocolBufferException e) {
+            throw new InvariantViolation("malformed row: table=" + this, e);
+        }
+    }
+}
