@@ -1,0 +1,110 @@
+package dev.troth.cli;
+
+import dev.troth.cli.admin.TokenCommand;
+import dev.troth.cli.cluster.ClusterCommand;
+import dev.troth.cli.common.Durations;
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.cli.common.Reference;
+import dev.troth.cli.common.Text;
+import dev.troth.cli.demo.DemoCommand;
+import dev.troth.cli.resource.ResourceCommand;
+import dev.troth.cli.round.CancelCommand;
+import dev.troth.cli.round.EffectsCommand;
+import dev.troth.cli.round.OpenCommand;
+import dev.troth.cli.round.PledgeCommand;
+import dev.troth.cli.round.RespondCommand;
+import dev.troth.cli.round.RoundsCommand;
+import dev.troth.cli.round.ShowCommand;
+import dev.troth.cli.round.WatchCommand;
+import dev.troth.cli.round.WithdrawCommand;
+import dev.troth.node.deployment.DeploymentException;
+import dev.troth.protocol.ApiException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code troth} command. */
+@Command(
+        name = "troth",
+        description = "Conditional pledges between organizations that take effect together or not at all.",
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            ResourceCommand.class,
+            OpenCommand.class,
+            PledgeCommand.class,
+            WithdrawCommand.class,
+            CancelCommand.class,
+            ShowCommand.class,
+            WatchCommand.class,
+            RoundsCommand.class,
+            EffectsCommand.class,
+            RespondCommand.class,
+            TokenCommand.class,
+        })
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean helpRequested;
+
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(createCommandLine().execute(args));
+    }
+
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .registerConverter(Duration.class, Durations::parse)
+                .registerConverter(Reference.class, Reference::parse)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(110)
+                .setParameterExceptionHandler((error, _) -> reportUsageError(error))
+                .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command.getErr()));
+    }
+
+    private static int reportUsageError(ParameterException error) {
+        CommandLine command = error.getCommandLine();
+        PrintWriter err = command.getErr();
+        err.println("troth: " + error.getMessage());
+        if (command.getSubcommands().isEmpty()) {
+            UnmatchedArgumentException.printSuggestions(error, err);
+            err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+        } else {
+            command.usage(err);
+        }
+        return ExitStatus.USAGE;
+    }
+
+    /** Prints expected failures as one message. Anything else is a defect, and keeps its stack trace. */
+    private static int reportFailure(Throwable error, PrintWriter err) {
+        switch (error) {
+            case CompletionException e
+            when e.getCause() instanceof RuntimeException cause -> {
+                return reportFailure(cause, err);
+            }
+            case ApiException e -> {
+                err.println("troth: " + Text.formatError(e.getError()));
+                return e.getError().getRetryable() ? ExitStatus.UNKNOWN_RESULT : ExitStatus.FAILURE;
+            }
+            case DeploymentException _, TypeConversionException _, IllegalArgumentException _, UncheckedIOException _ ->
+                err.println("troth: " + error.getMessage());
+            case IOException _ -> err.println("troth: " + error);
+            default -> error.printStackTrace(err);
+        }
+        return ExitStatus.FAILURE;
+    }
+}

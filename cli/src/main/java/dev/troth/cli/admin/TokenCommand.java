@@ -1,0 +1,78 @@
+package dev.troth.cli.admin;
+
+import static dev.troth.client.TrothClient.await;
+
+import dev.troth.cli.common.ClientCommand;
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.cli.common.Reference;
+import dev.troth.client.TrothClient;
+import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.Role;
+import dev.troth.proto.Token;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code troth token}. */
+@Command(
+        name = "token",
+        description = "Create and revoke bearer tokens.",
+        subcommands = {TokenCommand.CreateCommand.class, TokenCommand.RevokeCommand.class})
+public final class TokenCommand {
+    enum TokenRole {
+        ADMIN,
+        OPERATOR,
+        AGENT,
+        AUDITOR
+    }
+
+    abstract static class SingleTokenCommand extends ClientCommand {
+        @Parameters(paramLabel = "TOKEN", description = "The token's name, such as org-02:battery-agent.")
+        Reference token = Reference.UNSET;
+
+        @Override
+        protected Reference getSubject() {
+            return token;
+        }
+    }
+
+    @Command(name = "create", description = "Create a token and print its secret, which is not stored anywhere.")
+    static final class CreateCommand extends SingleTokenCommand {
+        @Option(
+                names = "--role",
+                paramLabel = "ROLE",
+                required = true,
+                description = "admin, operator, agent or auditor.")
+        TokenRole role = TokenRole.AGENT;
+
+        @Option(
+                names = "--subject",
+                paramLabel = "NAME",
+                description = "Its holder, as resources list agents. Default: the token's name.")
+        String subject = "";
+
+        @Override
+        protected int execute(TrothClient client) {
+            Token created = await(client.createToken(CreateTokenRequest.newBuilder()
+                    .setName(resolveOwnName(token))
+                    .setRole(Role.valueOf("ROLE_" + role))
+                    .setSubject(subject)
+                    .build()));
+            print(created, out -> out.println(created.getSecret()));
+            return ExitStatus.SUCCESS;
+        }
+    }
+
+    @Command(name = "revoke", description = "Revoke a token.")
+    static final class RevokeCommand extends SingleTokenCommand {
+        @Override
+        protected int execute(TrothClient client) {
+            Token revoked = await(client.revokeToken(RevokeTokenRequest.newBuilder()
+                    .setName(resolveOwnName(token))
+                    .build()));
+            print(revoked, out -> out.println("Revoked " + resolveId(token)));
+            return ExitStatus.SUCCESS;
+        }
+    }
+}

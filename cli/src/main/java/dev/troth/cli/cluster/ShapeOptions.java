@@ -1,0 +1,79 @@
+package dev.troth.cli.cluster;
+
+import dev.troth.node.deployment.Cluster;
+import dev.troth.node.deployment.ClusterOrganization;
+import dev.troth.node.deployment.ClusterSpec;
+import dev.troth.node.deployment.DeploymentException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that shape a new cluster. For an existing cluster, those given must describe it. */
+final class ShapeOptions {
+    private static final int DEFAULT_ORGANIZATION_COUNT = 3;
+    private static final List<Integer> DEFAULT_REPLICA_COUNTS = List.of(3);
+
+    @Option(names = "--organizations", paramLabel = "N", description = "Default: 3.")
+    @Nullable
+    Integer organizationCount;
+
+    @Option(
+            names = "--replicas",
+            paramLabel = "R",
+            split = ",",
+            description = "Replicas per organization, 3 to 5. A list such as 3,4,5 repeats. Default: 3.")
+    @Nullable
+    List<Integer> replicaCounts;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            description = "Each replica uses two consecutive ports from here on. Default: 7400.")
+    @Nullable
+    Integer basePort;
+
+    @Option(
+            names = "--hosts",
+            paramLabel = "HOST",
+            split = ",",
+            description = "Spread the replicas over these hosts. Default: 127.0.0.1.")
+    @Nullable
+    List<String> hosts;
+
+    ClusterSpec toSpec() {
+        return new ClusterSpec(
+                Objects.requireNonNullElse(organizationCount, DEFAULT_ORGANIZATION_COUNT),
+                Objects.requireNonNullElse(replicaCounts, DEFAULT_REPLICA_COUNTS),
+                Objects.requireNonNullElse(basePort, ClusterSpec.DEFAULT_BASE_PORT),
+                Objects.requireNonNullElse(hosts, List.of(ClusterSpec.LOOPBACK_HOST)));
+    }
+
+    void requireMatch(Cluster cluster) {
+        List<ClusterOrganization> organizations = cluster.getOrganizations();
+        requireEqual("--organizations", organizationCount, organizations.size());
+        requireEqual(
+                "--base-port",
+                basePort,
+                cluster.getReplicas().getFirst().getAddress().apiPort());
+        if (hosts != null) {
+            requireEqual(
+                    "--hosts",
+                    hosts.stream().limit(cluster.getReplicas().size()).toList(),
+                    cluster.getHosts());
+        }
+        for (int index = 0; replicaCounts != null && index < organizations.size(); index++) {
+            requireEqual(
+                    "--replicas",
+                    toSpec().getReplicaCount(index),
+                    organizations.get(index).replicas().size());
+        }
+    }
+
+    private static void requireEqual(String option, @Nullable Object requested, Object actual) {
+        if (requested != null && !requested.equals(actual)) {
+            throw new DeploymentException("%s=%s, but the existing cluster has %s; omit the option or use a new --dir"
+                    .formatted(option, requested, actual));
+        }
+    }
+}

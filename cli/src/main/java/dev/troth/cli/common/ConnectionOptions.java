@@ -1,0 +1,146 @@
+package dev.troth.cli.common;
+
+import dev.troth.client.TrothClient;
+import dev.troth.client.TrothClientBuilder;
+import dev.troth.node.deployment.Cluster;
+import dev.troth.node.deployment.ClusterOrganization;
+import dev.troth.node.deployment.ConfigFiles;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Member;
+import dev.troth.proto.Organization;
+import dev.troth.protocol.json.InputErrors;
+import dev.troth.protocol.json.Json;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Says which organization a command talks to, and as whom. A token is never an argument, where others could read it. */
+public final class ConnectionOptions {
+    private static final String TOKEN_VARIABLE = "TROTH_TOKEN";
+
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            description = "A cluster directory, which supplies the federation, the URLs and an admin token."
+                    + " Default: $TROTH_DIR.")
+    @Nullable
+    Path clusterDirectory;
+
+    @Option(
+            names = "--federation",
+            paramLabel = "FILE",
+            description = "The federation file, in place of --dir. Default: $TROTH_FEDERATION.")
+    @Nullable
+    Path federationFile;
+
+    @Option(
+            names = "--organization",
+            paramLabel = "ID",
+            defaultValue = "${env:TROTH_ORGANIZATION}",
+            description = "The organization to ask. Default: $TROTH_ORGANIZATION, or the one in the command's id.")
+    @Nullable
+    String organizationId;
+
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            split = ",",
+            defaultValue = "${env:TROTH_URL}",
+            description = "Its replicas. Default: $TROTH_URL, or those in the federation file.")
+    @Nullable
+    List<String> urls;
+
+    @Option(names = "--token-file", paramLabel = "FILE", description = "Holds the token. Default: $TROTH_TOKEN.")
+    @Nullable
+    Path tokenFile;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            defaultValue = "30s",
+            description = "How long to retry a request. Default: ${DEFAULT-VALUE}.")
+    Duration timeout = Duration.ZERO;
+
+    /** Connects to --organization or, without that option, to {@code impliedOrganizationId}. */
+    public TrothClient connect(@Nullable String impliedOrganizationId) {
+        return createBuilder(impliedOrganizationId).build();
+    }
+
+    public TrothClientBuilder createBuilder(@Nullable String impliedOrganizationId) {
+        Cluster cluster = openCluster();
+        Federation federation = readFederation();
+        Organization organization = findOrganization(federation, impliedOrganizationId);
+        ClusterOrganization local = cluster == null ? null : cluster.getOrganization(organization.getId());
+        List<String> initialUrls = organization.getKeySet().getMembersList().stream()
+                .map(Member::getUrl)
+                .toList();
+        return TrothClient.newBuilder()
+                .setUrls(Objects.requireNonNullElse(urls, local == null ? initialUrls : local.getUrls()))
+                .setCaCertificate(organization.getCaCertificate())
+                .setToken(readToken(local))
+                .setFederation(federation)
+                .setTimeout(timeout);
+    }
+
+    public String getOrganizationId(@Nullable String impliedOrganizationId) {
+        return findOrganization(readFederation(), impliedOrganizationId).getId();
+    }
+
+    public Federation readFederation() {
+        Cluster cluster = openCluster();
+        if (cluster != null) {
+            return cluster.getFederation();
+        }
+        Path file = federationFile != null ? federationFile : readPathVariable("TROTH_FEDERATION");
+        if (file == null) {
+            throw InputErrors.create("give --dir or --federation, or set TROTH_DIR or TROTH_FEDERATION");
+        }
+        return Json.readFile(file, Federation.newBuilder()).build();
+    }
+
+    /** An option overrides the environment, so a leftover variable never redirects a command to another federation. */
+    private @Nullable Cluster openCluster() {
+        if (clusterDirectory != null && federationFile != null) {
+            throw InputErrors.create("give only one of --dir and --federation");
+        }
+        if (clusterDirectory != null || federationFile != null) {
+            return clusterDirectory == null ? null : Cluster.open(clusterDirectory);
+        }
+        Path directory = readPathVariable("TROTH_DIR");
+        if (directory != null && readPathVariable("TROTH_FEDERATION") != null) {
+            throw InputErrors.create("both TROTH_DIR and TROTH_FEDERATION are set; unset one");
+        }
+        return directory == null ? null : Cluster.open(directory);
+    }
+
+    private Organization findOrganization(Federation federation, @Nullable String impliedOrganizationId) {
+        String id = organizationId != null ? organizationId : impliedOrganizationId;
+        List<String> ids = federation.getOrganizationsList().stream()
+                .map(Organization::getId)
+                .toList();
+        if (id == null || !ids.contains(id)) {
+            throw InputErrors.create((id == null ? "give --organization," : "organization=" + id + " is not")
+                    + " one of " + String.join(", ", ids));
+        }
+        return federation.getOrganizations(ids.indexOf(id));
+    }
+
+    private String readToken(@Nullable ClusterOrganization local) {
+        String token = tokenFile != null ? ConfigFiles.read(tokenFile) : System.getenv(TOKEN_VARIABLE);
+        if (token != null) {
+            return token.strip();
+        }
+        if (local == null) {
+            throw InputErrors.create("give --token-file, or set " + TOKEN_VARIABLE);
+        }
+        return local.adminToken();
+    }
+
+    private static @Nullable Path readPathVariable(String name) {
+        String value = System.getenv(name);
+        return value == null || value.isEmpty() ? null : Path.of(value);
+    }
+}

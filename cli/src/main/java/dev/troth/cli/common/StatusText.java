@@ -1,0 +1,40 @@
+package dev.troth.cli.common;
+
+import static dev.troth.cli.common.Text.formatEnum;
+
+import dev.troth.proto.PeerStatus;
+import dev.troth.proto.ReplicaRole;
+import dev.troth.proto.ReplicaStatus;
+import java.io.PrintWriter;
+import java.util.List;
+
+/** Prints replica statuses for a terminal. */
+public final class StatusText {
+    private StatusText() {}
+
+    public static void print(List<ReplicaStatus> statuses, PrintWriter out) {
+        var table = new Table("REPLICA", "ROLE", "READY", "HEIGHT", "EPOCH", "PEERS", "DETAIL");
+        for (ReplicaStatus status : statuses) {
+            String replica = status.getOrganizationId() + "/" + status.getReplicaId();
+            if (status.getRole() == ReplicaRole.REPLICA_ROLE_UNSPECIFIED) {
+                table.addRow(replica, "DOWN", "no", "", "", "", status.getWaitReason());
+                continue;
+            }
+            List<String> unreachableIds = status.getPeersList().stream()
+                    .filter(peer -> !peer.getReachable())
+                    .map(PeerStatus::getOrganizationId)
+                    .toList();
+            table.addRow(
+                    replica,
+                    formatEnum(status.getRole()),
+                    status.getReady() ? "yes" : "no",
+                    status.getCertifiedHeight(),
+                    status.getKeySet().getEpoch(),
+                    (status.getPeersCount() - unreachableIds.size()) + "/" + status.getPeersCount(),
+                    status.getWaitReason().isEmpty() && !unreachableIds.isEmpty()
+                            ? "cannot reach " + String.join(", ", unreachableIds)
+                            : status.getWaitReason());
+        }
+        table.print(out);
+    }
+}

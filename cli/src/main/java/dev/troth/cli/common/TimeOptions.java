@@ -1,0 +1,87 @@
+package dev.troth.cli.common;
+
+import dev.troth.proto.Window;
+import dev.troth.protocol.json.InputErrors;
+import dev.troth.protocol.json.Times;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** Resolves time arguments to instants. The host's own time zone is never used: it may not be the grid's. */
+public final class TimeOptions {
+    private static final Pattern LOCAL_TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d[T ])?\\d\\d:\\d\\d(:\\d\\d)?");
+
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            defaultValue = "${env:TROTH_TIME_ZONE}",
+            description = "The IANA zone of local times such as 14:05. A TIME is otherwise RFC 3339, or +DURATION"
+                    + " from now.")
+    @Nullable
+    ZoneId zone;
+
+    /** One reading, so that the relative times of a command keep their exact distances. */
+    private final Instant now;
+
+    public TimeOptions() {
+        this(Instant.now(), null);
+    }
+
+    TimeOptions(Instant now, @Nullable ZoneId zone) {
+        this.now = now;
+        this.zone = zone;
+    }
+
+    public long resolveMillis(String option, String text) {
+        try {
+            if (text.startsWith("+")) {
+                return now.plus(Durations.parse(text.substring(1))).toEpochMilli();
+            }
+            return LOCAL_TIME.matcher(text).matches() ? resolveLocal(option, text) : Times.parseTime(option, text);
+        } catch (TypeConversionException | DateTimeParseException | ArithmeticException e) {
+            throw InputErrors.create(option + ": " + e.getMessage());
+        }
+    }
+
+    /** Resolves {@code START/END} or {@code START/DURATION}. */
+    public Window resolveWindow(String option, String text) {
+        String[] parts = text.split("/", -1);
+        if (parts.length != 2) {
+            throw InputErrors.createMismatch(option, "START/END or START/DURATION, such as +10m/1h", text);
+        }
+        long startMillis = resolveMillis(option, parts[0]);
+        boolean endIsTime = parts[1].startsWith("+") || parts[1].contains(":");
+        long endMillis = endIsTime
+                ? resolveMillis(option, parts[1])
+                : startMillis + resolveMillis(option, "+" + parts[1]) - now.toEpochMilli();
+        return Window.newBuilder()
+                .setStartMillis(startMillis)
+                .setEndMillis(endMillis)
+                .build();
+    }
+
+    private long resolveLocal(String option, String text) {
+        if (zone == null) {
+            throw InputErrors.create(
+                    option + "=" + text + " has no offset; add one, or give --time-zone, such as Europe/Paris");
+        }
+        LocalDateTime local = text.contains("-")
+                ? LocalDateTime.parse(text.replace(' ', 'T'))
+                : LocalDate.ofInstant(now, zone).atTime(LocalTime.parse(text));
+        List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+        if (offsets.size() != 1) {
+            throw InputErrors.create("%s=%s is %s by a clock change in %s; give the time with its offset"
+                    .formatted(option, local, offsets.isEmpty() ? "skipped" : "repeated", zone));
+        }
+        return local.toInstant(offsets.getFirst()).toEpochMilli();
+    }
+}

@@ -1,0 +1,272 @@
+package dev.troth.cli.demo;
+
+import static dev.troth.cli.common.Quantities.formatPower;
+import static dev.troth.cli.common.Text.formatEnum;
+import static dev.troth.client.TrothClient.await;
+
+import dev.troth.cli.round.RoundText;
+import dev.troth.client.EffectFeed;
+import dev.troth.client.TrothClient;
+import dev.troth.node.deployment.Cluster;
+import dev.troth.node.deployment.ClusterOrganization;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.Effect;
+import dev.troth.proto.Escrow;
+import dev.troth.proto.Federation;
+import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.Round;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Window;
+import dev.troth.protocol.Identifiers;
+import dev.troth.testkit.grid.GridData;
+import dev.troth.testkit.grid.GridResource;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Runs the demo's scenarios through the SDK, and fails if a result is not the one that the narration promises. */
+final class Demo implements AutoCloseable {
+    private static final Duration PLEDGING_PERIOD = Duration.ofSeconds(5);
+    private static final Duration WINDOW_LENGTH = Duration.ofHours(1);
+    private static final int REGISTRATION_BATCH_SIZE = 200;
+
+    private final PrintWriter out;
+    private final Federation federation;
+    private final Map<String, TrothClient> clients = new LinkedHashMap<>();
+    private final List<String> organizationIds;
+    private final GridData grid;
+    private final DemoPledges pledges;
+    private Instant nextWindowStart = Instant.now().plus(WINDOW_LENGTH);
+    /** Grows on a host that is too slow to pledge in the default period. */
+    private Duration pledgingPeriod = PLEDGING_PERIOD;
+
+    Demo(Cluster cluster, PrintWriter out) {
+        this.out = out;
+        this.federation = cluster.getFederation();
+        for (ClusterOrganization organization : cluster.getOrganizations()) {
+            clients.put(
+                    organization.id(),
+                    TrothClient.newBuilder()
+                            .setUrls(organization.getUrls())
+                            .setCaFile(cluster.getCaFile())
+                            .setToken(organization.adminToken())
+                            .setFederation(federation)
+                            .setTimeout(Duration.ofMinutes(2))
+                            .build());
+        }
+        this.organizationIds = List.copyOf(clients.keySet());
+        this.grid = GridData.load(organizationIds);
+        this.pledges = new DemoPledges(grid);
+    }
+
+    void run() {
+        registerResources();
+        runPeakRound();
+        runAbortedRound();
+        runCompetingRounds();
+    }
+
+    private void registerResources() {
+        long startNanos = System.nanoTime();
+        List<GridResource> resources = grid.getResources();
+        for (int start = 0; start < resources.size(); start += REGISTRATION_BATCH_SIZE) {
+            awaitAll(resources.stream()
+                    .skip(start)
+                    .limit(REGISTRATION_BATCH_SIZE)
+                    .map(resource -> putResource(resource, resource.capacityKw())));
+        }
+        Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+        pledgingPeriod = Collections.max(List.of(PLEDGING_PERIOD, elapsed.dividedBy(2)));
+        out.printf("Registered %d resources from a snapshot of the French transmission grid.%n", resources.size());
+    }
+
+    private void runPeakRound() {
+        printHeading("1. Shed 800 MW. Each pledge holds only if the total is reached and a neighbor also sheds.");
+        String roundId = openRound(organizationIds.getFirst(), "evening-peak", createTerms(DemoPledges.PEAK_TARGET_KW));
+        submitPledges(roundId, pledges.createPeakPledges());
+        Round round = printOutcomes(roundId);
+        for (Pledge pledge : round.getPledgesList()) {
+            if (pledge.getDisposition() != Disposition.DISPOSITION_COMMITTED) {
+                printDisposition(pledge);
+            }
+        }
+        long effectKw = sumEffectsKw(roundId, round.getCommittedKw());
+        require(round.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED, roundId + " did not finalize");
+        require(effectKw == round.getCommittedKw(), "the effect feeds hold " + formatPower(effectKw));
+        out.printf("   The three effect feeds tell agents to shed %s.%n", formatPower(effectKw));
+    }
+
+    private void runAbortedRound() {
+        printHeading("2. A round that misses its target aborts everywhere.");
+        String roundId = openRound(organizationIds.get(1), "night-reserve", createTerms(DemoPledges.PEAK_TARGET_KW));
+        submitPledges(roundId, pledges.createInsufficientPledges());
+        require(printOutcomes(roundId).getStatus() == RoundStatus.ROUND_STATUS_ABORTED, roundId + " did not abort");
+        require(sumEffectsKw(roundId, 0) == 0, "an aborted round has an effect");
+        out.println("   No effect feed has an effect for it.");
+    }
+
+    private void runCompetingRounds() {
+        GridResource battery = pledges.findSharedBattery();
+        printHeading("3. One 40 MW battery, " + battery.getId() + ", is pledged to three rounds with one deadline.");
+        await(putResource(battery, DemoPledges.SHARED_KW));
+        RoundTerms terms = createTerms(DemoPledges.SHARED_KW);
+        PledgeTerms pledge = PledgeTerms.newBuilder()
+                .setResource(battery.getId())
+                .setKw(DemoPledges.SHARED_KW)
+                .setEscrow(Escrow.ESCROW_SHARED)
+                .build();
+        List<String> roundIds = organizationIds.stream()
+                .map(home -> openRound(home, "congestion", terms))
+                .toList();
+        roundIds.forEach(roundId -> submitPledges(roundId, List.of(pledge)));
+        long committedKw = 0;
+        for (String roundId : roundIds) {
+            Round round = printOutcomes(roundId);
+            round.getPledgesList().forEach(this::printDisposition);
+            committedKw += round.getCommittedKw();
+        }
+        require(committedKw == DemoPledges.SHARED_KW, "the rounds committed " + formatPower(committedKw));
+        out.println("   The 40 MW were committed exactly once.");
+    }
+
+    private CompletableFuture<Resource> putResource(GridResource resource, long capacityKw) {
+        return getClient(resource.getId())
+                .putResource(PutResourceRequest.newBuilder()
+                        .setName(resource.name())
+                        .setTerms(ResourceTerms.newBuilder()
+                                .setCapacityKw(capacityKw)
+                                .setZone(resource.zone()))
+                        .build());
+    }
+
+    /** Each call takes a new delivery window, so that the scenarios do not compete for capacity. */
+    private RoundTerms createTerms(long targetKw) {
+        Instant start = nextWindowStart;
+        nextWindowStart = start.plus(WINDOW_LENGTH);
+        return RoundTerms.newBuilder()
+                .setTargetKw(targetKw)
+                .setDeadlineMillis(Instant.now().plus(pledgingPeriod).toEpochMilli())
+                .setWindow(Window.newBuilder()
+                        .setStartMillis(start.toEpochMilli())
+                        .setEndMillis(nextWindowStart.toEpochMilli()))
+                .build();
+    }
+
+    private String openRound(String homeId, String name, RoundTerms terms) {
+        String roundId = Identifiers.join(homeId, name);
+        await(getClient(roundId)
+                .openRound(OpenRoundRequest.newBuilder()
+                        .setName(name)
+                        .setTerms(terms)
+                        .build()));
+        return roundId;
+    }
+
+    private void submitPledges(String roundId, List<PledgeTerms> terms) {
+        String prefix = roundId.replace(':', '.') + ".";
+        List<Pledge> accepted = awaitAll(terms.stream()
+                .map(pledge -> getClient(pledge.getResource())
+                        .submitPledge(SubmitPledgeRequest.newBuilder()
+                                .setRoundId(roundId)
+                                .setName(prefix + Identifiers.getName(pledge.getResource()))
+                                .setTerms(pledge)
+                                .build())));
+        require(
+                accepted.stream().allMatch(pledge -> pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED),
+                "a pledge to " + roundId + " is still pending");
+        out.printf(
+                "   %s accepted %d pledge%s of %s, with verified receipts.%n",
+                roundId,
+                terms.size(),
+                terms.size() == 1 ? "" : "s",
+                formatPower(terms.stream().mapToLong(PledgeTerms::getKw).sum()));
+    }
+
+    /** Prints the outcome as each organization reports it, and returns the home's view. */
+    private Round printOutcomes(String roundId) {
+        Round outcome = await(getClient(roundId).awaitOutcome(roundId));
+        clients.forEach((organizationId, client) -> {
+            Round round = await(client.awaitOutcome(roundId));
+            require(
+                    round.getStatus() == outcome.getStatus() && round.getCommittedKw() == outcome.getCommittedKw(),
+                    organizationId + " reports another outcome of " + roundId);
+            out.printf(
+                    "   %s sees %s (%d signatures verified)%n",
+                    organizationId,
+                    RoundText.summarize(round.toBuilder().clearWaitingFor().build()),
+                    round.getReceipt().getBatch().getCertificate().getSignaturesCount());
+        });
+        return await(getClient(roundId)
+                .getRoundWithAllPledges(
+                        GetRoundRequest.newBuilder().setRoundId(roundId).build()));
+    }
+
+    private void printDisposition(Pledge pledge) {
+        String details = RoundText.describeDetails(pledge);
+        out.printf(
+                "      %s: %s%s%n",
+                pledge.getTerms().getResource(),
+                formatEnum(pledge.getDisposition()),
+                details.isEmpty() ? "" : " (" + details + ")");
+    }
+
+    /** Reads every feed to its end. A deferred effect arrives after the outcome, so a sum below the expected waits. */
+    private long sumEffectsKw(String roundId, long expectedKw) {
+        List<EffectFeed> feeds = clients.values().stream()
+                .map(client -> client.openEffectFeed("", ""))
+                .toList();
+        Instant timeoutAt = Instant.now().plus(pledgingPeriod);
+        long totalKw = 0;
+        List<Effect> effects;
+        do {
+            effects = feeds.stream()
+                    .flatMap(feed -> feed.poll(Duration.ZERO).stream())
+                    .toList();
+            totalKw += effects.stream()
+                    .filter(effect -> effect.getRoundId().equals(roundId))
+                    .mapToLong(Effect::getKw)
+                    .sum();
+        } while (!effects.isEmpty() || (totalKw < expectedKw && Instant.now().isBefore(timeoutAt)));
+        return totalKw;
+    }
+
+    private TrothClient getClient(String id) {
+        return Objects.requireNonNull(clients.get(Identifiers.getOrganizationId(id)));
+    }
+
+    private void printHeading(String heading) {
+        out.println();
+        out.println(heading);
+    }
+
+    private static <T> List<T> awaitAll(Stream<CompletableFuture<T>> requests) {
+        return requests.toList().stream().map(TrothClient::await).toList();
+    }
+
+    private static void require(boolean condition, String failure) {
+        if (!condition) {
+            throw new IllegalStateException("the demo failed: " + failure);
+        }
+    }
+
+    @Override
+    public void close() {
+        clients.values().forEach(TrothClient::close);
+    }
+}

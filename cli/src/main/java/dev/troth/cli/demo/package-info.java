@@ -1,0 +1,2 @@
+/** A guided run of three rounds on a temporary federation. */
+package dev.troth.cli.demo;

@@ -1,0 +1,2 @@
+/** The entry point of the {@code troth} command. */
+package dev.troth.cli;

@@ -1,0 +1,201 @@
+package dev.troth.cli.resource;
+
+import dev.troth.cli.resource.SheetHeader.Column;
+import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.json.InputErrors;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One organization's resources in a CSV file as a spreadsheet saves it. A file with any invalid row is refused whole.
+ *
+ * @param notes what was left out, for the operator to check
+ */
+record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
+    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+    private static final int MAX_REPORTED_ERROR_COUNT = 10;
+    private static final int MW_TO_KW_DIGITS = 3;
+
+    static ResourceSheet read(Path file, String organizationId, @Nullable Character decimalMark) throws IOException {
+        // Every imported value is ASCII, so bytes that are not UTF-8 can only be in ignored cells or in refused ones.
+        return parse(
+                file.toString(),
+                new String(Files.readAllBytes(file), StandardCharsets.UTF_8),
+                organizationId,
+                decimalMark);
+    }
+
+    static ResourceSheet parse(String fileName, String text, String organizationId, @Nullable Character decimalMark) {
+        List<String> lines = text.replace("\uFEFF", "").lines().toList();
+        for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
+            for (char separator : SEPARATORS) {
+                if (SheetHeader.isHeader(List.of(lines.get(lineIndex).split(Pattern.quote("" + separator), -1)))) {
+                    var parser = new RowParser(fileName, lineIndex, organizationId, decimalMark);
+                    return parser.parseTable(String.join("\n", lines.subList(lineIndex, lines.size())), separator);
+                }
+            }
+        }
+        throw InputErrors.create(fileName + " has no header row with the columns name and capacity_kw (or"
+                + " capacity_mw); save the sheet as CSV in UTF-8");
+    }
+
+    private static final class RowParser {
+        private final String fileName;
+        private final int skippedLineCount;
+        private final String organizationId;
+        private final @Nullable Character decimalMark;
+        private final Map<String, ResourceRow> rows = new LinkedHashMap<>();
+        private final List<String> errors = new ArrayList<>();
+        private final Set<String> otherOrganizationIds = new LinkedHashSet<>();
+        private int otherRowCount;
+
+        RowParser(String fileName, int skippedLineCount, String organizationId, @Nullable Character decimalMark) {
+            this.fileName = fileName;
+            this.skippedLineCount = skippedLineCount;
+            this.organizationId = organizationId;
+            this.decimalMark = decimalMark;
+        }
+
+        ResourceSheet parseTable(String table, char separator) {
+            CSVFormat format = CSVFormat.EXCEL
+                    .builder()
+                    .setDelimiter(separator)
+                    .setIgnoreSurroundingSpaces(true)
+                    .setLenientEof(false)
+                    .get();
+            List<CSVRecord> records;
+            SheetHeader header;
+            try (CSVParser parser = CSVParser.parse(table, format)) {
+                records = parser.getRecords();
+                header = new SheetHeader(trimCells(records.getFirst()));
+            } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+                throw InputErrors.create(fileName + ": " + e.getMessage());
+            }
+            for (CSVRecord record : records.subList(1, records.size())) {
+                try {
+                    parseRow(header, trimCells(record));
+                } catch (IllegalArgumentException e) {
+                    errors.add("row " + (skippedLineCount + record.getRecordNumber()) + ": " + e.getMessage());
+                }
+            }
+            if (!errors.isEmpty()) {
+                throw InputErrors.create("%s has %d invalid rows, so nothing was imported. %s"
+                        .formatted(
+                                fileName,
+                                errors.size(),
+                                errors.stream().limit(MAX_REPORTED_ERROR_COUNT).collect(Collectors.joining(". "))));
+            }
+            if (rows.isEmpty()) {
+                throw InputErrors.create(fileName + " has no row for organization=" + organizationId);
+            }
+            return new ResourceSheet(List.copyOf(rows.values()), listNotes(header));
+        }
+
+        private List<String> listNotes(SheetHeader header) {
+            List<String> notes = new ArrayList<>();
+            if (!header.listIgnoredTitles().isEmpty()) {
+                notes.add("ignored columns: " + String.join(", ", header.listIgnoredTitles()));
+            }
+            if (otherRowCount > 0) {
+                notes.add("skipped " + otherRowCount + " rows of " + String.join(", ", otherOrganizationIds));
+            }
+            return notes;
+        }
+
+        private void parseRow(SheetHeader header, List<String> cells) {
+            if (cells.stream().allMatch(String::isEmpty) || SheetHeader.isHeader(cells)) {
+                return;
+            }
+            header.requireAligned(cells);
+            String name = Objects.requireNonNull(header.findCell(cells, Column.NAME));
+            String owner = Objects.requireNonNullElse(header.findCell(cells, Column.ORGANIZATION), organizationId);
+            if (Identifiers.isValidId(name)) {
+                owner = Identifiers.getOrganizationId(name);
+                name = Identifiers.getName(name);
+            }
+            requireName("name", name);
+            if (!requireName("organization", owner).equals(organizationId)) {
+                if (owner.equalsIgnoreCase(organizationId)) {
+                    throw new IllegalArgumentException(
+                            "organization '" + owner + "' must be spelled " + organizationId);
+                }
+                otherOrganizationIds.add(owner);
+                otherRowCount++;
+                return;
+            }
+            if (name.equalsIgnoreCase("total")) {
+                throw new IllegalArgumentException("'" + name + "' is a sum, not a resource; delete the row");
+            }
+            String agents = header.findCell(cells, Column.AGENTS);
+            var row = new ResourceRow(
+                    name,
+                    parseCapacityKw(header, cells),
+                    requireOptionalName("product", header.findCell(cells, Column.PRODUCT)),
+                    requireOptionalName("zone", header.findCell(cells, Column.ZONE)),
+                    agents == null ? null : parseAgents(agents));
+            ResourceRow earlier = rows.putIfAbsent(name, row);
+            if (earlier != null && !earlier.equals(row)) {
+                throw new IllegalArgumentException("name '" + name + "' appears earlier with other values");
+            }
+        }
+
+        private long parseCapacityKw(SheetHeader header, List<String> cells) {
+            boolean inMw = header.has(Column.CAPACITY_MW);
+            String cell =
+                    Objects.requireNonNull(header.findCell(cells, inMw ? Column.CAPACITY_MW : Column.CAPACITY_KW));
+            try {
+                return SheetNumbers.parse(cell, decimalMark)
+                        .movePointRight(inMw ? MW_TO_KW_DIGITS : 0)
+                        .longValueExact();
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException("capacity " + InputErrors.quote(cell) + " " + e.getMessage(), e);
+            } catch (ArithmeticException e) {
+                throw new IllegalArgumentException(
+                        "capacity " + InputErrors.quote(cell) + " is not a whole number of kW that fits 64 bits", e);
+            }
+        }
+
+        private static List<String> parseAgents(String cell) {
+            return Pattern.compile("[,;\\s]+")
+                    .splitAsStream(cell)
+                    .filter(agent -> !agent.isEmpty())
+                    .map(agent -> requireName("agent", agent))
+                    .toList();
+        }
+
+        private static @Nullable String requireOptionalName(String column, @Nullable String cell) {
+            return cell == null || cell.isEmpty() ? cell : requireName(column, cell);
+        }
+
+        private static String requireName(String column, String cell) {
+            if (!Identifiers.isValidName(cell)) {
+                throw new IllegalArgumentException(
+                        column + " " + InputErrors.quote(cell) + " does not match [A-Za-z0-9._-]{1,64}");
+            }
+            return cell;
+        }
+
+        /** Also removes no-break spaces, which cells pasted from web pages carry. */
+        private static List<String> trimCells(CSVRecord record) {
+            return record.stream()
+                    .map(cell -> cell.replaceAll("\\h", " ").strip())
+                    .toList();
+        }
+    }
+}

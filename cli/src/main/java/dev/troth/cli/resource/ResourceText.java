@@ -1,0 +1,78 @@
+package dev.troth.cli.resource;
+
+import static dev.troth.cli.common.Quantities.formatPower;
+import static dev.troth.cli.common.Text.formatEnum;
+
+import dev.troth.cli.common.Table;
+import dev.troth.cli.common.Text;
+import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.EscrowHolder;
+import dev.troth.proto.EscrowInterval;
+import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceTerms;
+import java.io.PrintWriter;
+import java.util.List;
+
+/** Prints resources for a terminal. */
+final class ResourceText {
+    private ResourceText() {}
+
+    static void printTerms(List<Resource> resources, PrintWriter out) {
+        var table = new Table("RESOURCE", "CAPACITY", "PRODUCT", "ZONE", "AGENTS");
+        for (Resource resource : resources) {
+            ResourceTerms terms = resource.getTerms();
+            table.addRow(
+                    resource.getId(),
+                    formatPower(terms.getCapacityKw()),
+                    terms.getProduct(),
+                    terms.getZone(),
+                    String.join(",", terms.getAgentsList()));
+        }
+        table.print(out);
+    }
+
+    static void print(Resource resource, PrintWriter out) {
+        printTerms(List.of(resource), out);
+        for (EnergyBudget budget : resource.getTerms().getEnergyBudgetsList()) {
+            out.println(
+                    "energy budget " + budget.getEnergyKwh() + " kWh during " + Text.formatWindow(budget.getPeriod()));
+        }
+        if (resource.getEscrowCount() > 0) {
+            out.println();
+            printEscrow(resource.getEscrowList(), out);
+        }
+        if (resource.getHoldersCount() > 0) {
+            out.println();
+            printHolders(resource.getHoldersList(), out);
+        }
+    }
+
+    private static void printEscrow(List<EscrowInterval> intervals, PrintWriter out) {
+        var table = new Table("WINDOW", "CAPACITY", "COMMITTED", "FIRM", "LOCKED", "SHARED", "FREE");
+        for (EscrowInterval interval : intervals) {
+            table.addRow(
+                    Text.formatWindow(interval.getWindow()),
+                    formatPower(interval.getCapacityKw()),
+                    formatPower(interval.getCommittedKw()),
+                    formatPower(interval.getFirmKw()),
+                    formatPower(interval.getLockedKw()),
+                    formatPower(interval.getSharedKw()),
+                    formatPower(interval.getFreeKw()));
+        }
+        table.print(out);
+    }
+
+    private static void printHolders(List<EscrowHolder> holders, PrintWriter out) {
+        var table = new Table("ROUND", "PLEDGE", "POWER", "ESCROW", "STATE", "WINDOW");
+        for (EscrowHolder holder : holders) {
+            table.addRow(
+                    holder.getRoundId(),
+                    holder.getPledgeId(),
+                    formatPower(holder.getKw()),
+                    formatEnum(holder.getEscrow()),
+                    holder.getCommitted() ? "committed" : holder.getLocked() ? "locked" : "pledged",
+                    Text.formatWindow(holder.getWindow()));
+        }
+        table.print(out);
+    }
+}

@@ -1,0 +1,98 @@
+package dev.troth.cli.resource;
+
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Maps the header row of a resource CSV file to the columns that the import knows. */
+final class SheetHeader {
+    enum Column {
+        NAME("name", "resource", "resourceid", "resourcename"),
+        ORGANIZATION("organization", "organisation", "organizationid", "organisationid"),
+        CAPACITY_KW("capacitykw"),
+        CAPACITY_MW("capacitymw"),
+        PRODUCT("product"),
+        ZONE("zone"),
+        AGENTS("agents", "agent");
+
+        @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+        private final List<String> spellings;
+
+        Column(String... spellings) {
+            this.spellings = List.of(spellings);
+        }
+
+        /** Ignores case, spaces and punctuation, so "Capacity (kW)" is capacity_kw. */
+        static Optional<Column> find(String title) {
+            String spelling = title.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "");
+            return Arrays.stream(values())
+                    .filter(column -> column.spellings.contains(spelling))
+                    .findFirst();
+        }
+    }
+
+    private final List<String> titles;
+    private final Map<Column, Integer> indexes = new EnumMap<>(Column.class);
+
+    /** Requires {@link #isHeader}. */
+    SheetHeader(List<String> titles) {
+        this.titles = titles;
+        for (int index = 0; index < titles.size(); index++) {
+            Column column = Column.find(titles.get(index)).orElse(null);
+            if (column != null && indexes.put(column, index) != null) {
+                throw new IllegalArgumentException("column '" + titles.get(index) + "' repeats an earlier column");
+            }
+        }
+        if (has(Column.CAPACITY_KW) && has(Column.CAPACITY_MW)) {
+            throw new IllegalArgumentException("the header has both capacity_kw and capacity_mw; remove one");
+        }
+    }
+
+    static boolean isHeader(List<String> cells) {
+        List<Column> columns =
+                cells.stream().map(Column::find).flatMap(Optional::stream).toList();
+        return columns.contains(Column.NAME)
+                && (columns.contains(Column.CAPACITY_KW) || columns.contains(Column.CAPACITY_MW));
+    }
+
+    boolean has(Column column) {
+        return indexes.containsKey(column);
+    }
+
+    List<String> listIgnoredTitles() {
+        return titles.stream()
+                .filter(title -> !title.isEmpty() && Column.find(title).isEmpty())
+                .toList();
+    }
+
+    /** Returns null if the file has no such column. A row may omit its trailing empty cells. */
+    @Nullable
+    String findCell(List<String> cells, Column column) {
+        Integer index = indexes.get(column);
+        if (index == null) {
+            return null;
+        }
+        return index < cells.size() ? cells.get(index) : "";
+    }
+
+    /** A value beyond the last title means that a separator inside a cell has shifted the row. */
+    void requireAligned(List<String> cells) {
+        if (cells.stream().skip(countTitledColumns()).anyMatch(cell -> !cell.isEmpty())
+                || cells.size() > titles.size() + 1) {
+            throw new IllegalArgumentException("has %d cells, but the header has %d; quote cells that hold a separator"
+                    .formatted(cells.size(), countTitledColumns()));
+        }
+    }
+
+    private int countTitledColumns() {
+        int count = titles.size();
+        while (titles.get(count - 1).isEmpty()) {
+            count--;
+        }
+        return count;
+    }
+}

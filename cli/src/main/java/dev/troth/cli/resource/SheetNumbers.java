@@ -1,0 +1,47 @@
+package dev.troth.cli.resource;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a non-negative number as a spreadsheet displays it in any locale, and refuses to guess. */
+final class SheetNumbers {
+    private static final Pattern POINT_FORM = compileForm("\\.", ",");
+    private static final Pattern COMMA_FORM = compileForm(",", "\\.");
+
+    private SheetNumbers() {}
+
+    /** Scientific notation is refused: a spreadsheet rounds the digits when it saves a number that way. */
+    private static Pattern compileForm(String decimalMark, String groupMark) {
+        return Pattern.compile("\\+?([0-9]+|[1-9][0-9]{0,2}(?:[" + groupMark + "\\h'\u2019][0-9]{3})+)(?:" + decimalMark
+                + "([0-9]+))?");
+    }
+
+    /** @throws IllegalArgumentException if {@code text} has no reading, or has two and {@code decimalMark} is null */
+    static BigDecimal parse(String text, @Nullable Character decimalMark) {
+        List<BigDecimal> readings = Stream.of('.', ',')
+                .filter(mark -> decimalMark == null || mark.equals(decimalMark))
+                .map(mark -> (mark == '.' ? POINT_FORM : COMMA_FORM).matcher(text))
+                .filter(Matcher::matches)
+                .map(form -> new BigDecimal(form.group(1).replaceAll("[^0-9]", "") + "."
+                                + Objects.requireNonNullElse(form.group(2), "0"))
+                        .stripTrailingZeros())
+                .distinct()
+                .toList();
+        if (readings.isEmpty()) {
+            throw new IllegalArgumentException("is not a non-negative number in plain notation"
+                    + (decimalMark == null ? "" : " with --decimal-mark '" + decimalMark + "'"));
+        }
+        if (readings.size() > 1) {
+            throw new IllegalArgumentException("could be %s or %s; give --decimal-mark '.' or --decimal-mark ','"
+                    .formatted(
+                            readings.getFirst().toPlainString(),
+                            readings.getLast().toPlainString()));
+        }
+        return readings.getFirst();
+    }
+}

@@ -1,0 +1,2 @@
+/** Commands for resources, including their import from CSV. */
+package dev.troth.cli.resource;

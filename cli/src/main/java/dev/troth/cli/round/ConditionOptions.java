@@ -1,0 +1,66 @@
+package dev.troth.cli.round;
+
+import dev.troth.cli.common.Quantities;
+import dev.troth.cli.common.Reference;
+import dev.troth.proto.Condition;
+import dev.troth.proto.ConditionList;
+import dev.troth.proto.ZoneTotal;
+import dev.troth.protocol.json.Json;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that make a pledge conditional. All of those given must hold. */
+final class ConditionOptions {
+    @Option(
+            names = "--if-total",
+            paramLabel = "POWER",
+            converter = Quantities.PowerConverter.class,
+            description = "Only if the round's total reaches this.")
+    @Nullable
+    Long totalKw;
+
+    @Option(names = "--if-zone-total", paramLabel = "ZONE=POWER", description = "Only if a zone's total reaches this.")
+    Map<String, String> zoneTotals = new LinkedHashMap<>();
+
+    @Option(names = "--if-participants", paramLabel = "COUNT", description = "Only if this many resources take part.")
+    @Nullable
+    Integer participantCount;
+
+    @Option(names = "--if-pledge", paramLabel = "PLEDGE", description = "Only if that pledge holds.")
+    List<Reference> pledges = new ArrayList<>();
+
+    @Option(names = "--if-resource", paramLabel = "RESOURCE", description = "Only if a pledge on that resource holds.")
+    List<Reference> resources = new ArrayList<>();
+
+    @Option(names = "--condition", paramLabel = "JSON", description = "Any condition tree, as the API spells it.")
+    @Nullable
+    String tree;
+
+    Optional<Condition> buildCondition(String organizationId) {
+        var all = ConditionList.newBuilder();
+        if (totalKw != null) {
+            all.addConditionsBuilder().setTotalAtLeastKw(totalKw);
+        }
+        zoneTotals.forEach((zone, power) -> all.addConditionsBuilder()
+                .setZoneTotalAtLeast(ZoneTotal.newBuilder().setZone(zone).setKw(Quantities.parsePowerKw(power))));
+        if (participantCount != null) {
+            all.addConditionsBuilder().setParticipantsAtLeast(participantCount);
+        }
+        pledges.forEach(pledge -> all.addConditionsBuilder().setRequiresPledge(pledge.toId(organizationId)));
+        resources.forEach(resource -> all.addConditionsBuilder().setRequiresResource(resource.toId(organizationId)));
+        if (tree != null) {
+            Json.parse(tree.getBytes(StandardCharsets.UTF_8), all.addConditionsBuilder());
+        }
+        return switch (all.getConditionsCount()) {
+            case 0 -> Optional.empty();
+            case 1 -> Optional.of(all.getConditions(0));
+            default -> Optional.of(Condition.newBuilder().setAllOf(all).build());
+        };
+    }
+}

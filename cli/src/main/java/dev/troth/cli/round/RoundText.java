@@ -1,0 +1,86 @@
+package dev.troth.cli.round;
+
+import static dev.troth.cli.common.Quantities.formatPower;
+import static dev.troth.cli.common.Text.formatEnum;
+
+import dev.troth.cli.common.Table;
+import dev.troth.cli.common.Text;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.Round;
+import dev.troth.protocol.json.Times;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Prints rounds and pledges for a terminal. */
+public final class RoundText {
+    private RoundText() {}
+
+    /** Returns one line that says where the round stands. */
+    public static String summarize(Round round) {
+        var line = new StringBuilder(round.getId() + " " + formatEnum(round.getStatus()) + ": ");
+        String target = formatPower(round.getTerms().getTargetKw());
+        switch (round.getStatus()) {
+            case ROUND_STATUS_FINALIZED ->
+                line.append(formatPower(round.getCommittedKw()) + " committed, target " + target);
+            case ROUND_STATUS_ABORTED -> {
+                line.append(formatEnum(round.getAbortReason()));
+                if (round.getShortfallKw() > 0) {
+                    line.append(", " + formatPower(round.getShortfallKw()) + " short of " + target);
+                }
+            }
+            default -> {
+                line.append(formatPower(round.getPledgedKw()) + " pledged, ");
+                if (round.hasHoldingKw()) {
+                    line.append(formatPower(round.getHoldingKw()) + " with conditions met, ");
+                }
+                line.append("target " + target);
+            }
+        }
+        if (round.getWaitingForCount() > 0) {
+            line.append("; waiting for " + String.join(", ", round.getWaitingForList()));
+        }
+        return Text.sanitize(line.toString());
+    }
+
+    static void print(Round round, PrintWriter out) {
+        out.println(summarize(round));
+        out.println("deadline " + Times.formatTime(round.getTerms().getDeadlineMillis()) + ", window "
+                + Text.formatWindow(round.getTerms().getWindow()));
+        if (round.getPledgesCount() > 0) {
+            printPledges(round.getPledgesList(), out);
+        }
+    }
+
+    static void printPledges(List<Pledge> pledges, PrintWriter out) {
+        var table = new Table("PLEDGE", "RESOURCE", "POWER", "ESCROW", "STATUS", "DISPOSITION", "DETAIL");
+        for (Pledge pledge : pledges) {
+            table.addRow(
+                    pledge.getId(),
+                    pledge.getTerms().getResource(),
+                    formatPower(pledge.getTerms().getKw()),
+                    formatEnum(pledge.getTerms().getEscrow()),
+                    formatEnum(pledge.getStatus()),
+                    formatEnum(pledge.getDisposition()),
+                    describeDetails(pledge));
+        }
+        table.print(out);
+    }
+
+    public static String describeDetails(Pledge pledge) {
+        long calledKw = pledge.getCommittedKw();
+        return Stream.of(
+                        calledKw > 0 && calledKw < pledge.getTerms().getKw()
+                                ? "called for " + formatPower(calledKw)
+                                : "",
+                        pledge.getTakenByCount() > 0 ? "taken by " + String.join(", ", pledge.getTakenByList()) : "",
+                        pledge.getReplacedBy().isEmpty() ? "" : "replaced by " + pledge.getReplacedBy(),
+                        pledge.getChangePending() ? "change pending" : "",
+                        pledge.getDeferred() ? "effect deferred" : "",
+                        pledge.getReason(),
+                        formatEnum(pledge.getEffectResponse()))
+                .filter(detail -> !detail.isEmpty())
+                .collect(Collectors.joining("; "));
+    }
+}

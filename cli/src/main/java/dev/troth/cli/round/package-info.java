@@ -1,0 +1,2 @@
+/** Commands for rounds, pledges and effects. */
+package dev.troth.cli.round;

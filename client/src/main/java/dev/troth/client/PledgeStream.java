@@ -1,0 +1,376 @@
+package dev.troth.client;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.PledgeBatch;
+import dev.troth.proto.PledgeResult;
+import dev.troth.proto.PledgeResultBatch;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.Receipt;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.TrothGrpc;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits pledges in batches over one streaming call, and resends the unanswered ones after a failover. Thread-safe.
+ *
+ * <p>Pledges execute in no guaranteed order, so wait for a pledge's response before sending its replacement. The
+ * stream's own thread owns all retry state and completes the futures: a callback must not block it.
+ */
+public final class PledgeStream implements AutoCloseable {
+    private static final int MAX_BATCH_PLEDGES = 1000;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+    /** At most one partial batch leaves in this interval. A pledge on an idle stream leaves at once. */
+    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** An estimate of the heap that a pending pledge uses beyond its encoded size. */
+    private static final int PLEDGE_OVERHEAD_BYTES = 400;
+
+    private static final long MAX_PENDING_BYTES = 512L << 20;
+
+    private final ReplicaPool pool;
+    private final String token;
+    private final Duration timeout;
+    private final @Nullable ReceiptChecker receiptChecker;
+    private final Thread thread;
+
+    private final Queue<PendingPledge> submitted = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> callEvents = new ConcurrentLinkedQueue<>();
+    private final AtomicLong pendingBytes = new AtomicLong();
+    private final AtomicLong resendCount = new AtomicLong();
+    private volatile boolean idle;
+    private volatile boolean closed;
+
+    private final ArrayDeque<PendingPledge> unsent = new ArrayDeque<>();
+    private final Queue<PendingPledge> backingOff =
+            new PriorityQueue<>(Comparator.comparingLong(pledge -> pledge.resendAtNanos));
+    private @Nullable Session session;
+    private int sessionFailureCount;
+    private long reconnectAtNanos = System.nanoTime();
+
+    PledgeStream(ReplicaPool pool, String token, Duration timeout, @Nullable ReceiptChecker receiptChecker) {
+        this.pool = pool;
+        this.token = token;
+        this.timeout = timeout;
+        this.receiptChecker = receiptChecker;
+        this.thread = Thread.ofPlatform().name("troth-pledge-stream").daemon().unstarted(this::runLoop);
+        thread.start();
+    }
+
+    /**
+     * Queues a pledge without blocking. The future always completes normally: refusals and timeouts are values.
+     * Beyond about a million unanswered pledges, the response is OVERLOADED and the pledge is not sent.
+     */
+    public CompletableFuture<PledgeResponse> submit(SubmitPledgeRequest request) {
+        var pledge = new PendingPledge(request, System.nanoTime() + timeout.toNanos());
+        if (pendingBytes.addAndGet(pledge.getHeapBytes()) > MAX_PENDING_BYTES) {
+            fail(
+                    pledge,
+                    ApiErrors.create(
+                            ErrorCode.ERROR_CODE_OVERLOADED,
+                            "unanswered pledges exceed the stream's limit of " + MAX_PENDING_BYTES + " bytes"));
+            return pledge.response;
+        }
+        submitted.add(pledge);
+        if (closed) {
+            failAll(submitted);
+        } else if (idle) {
+            idle = false;
+            LockSupport.unpark(thread);
+        }
+        return pledge.response;
+    }
+
+    /** Returns how many times a pledge was queued again, after a failover or a retryable error. */
+    public long getResendCount() {
+        return resendCount.get();
+    }
+
+    /** Completes every unanswered pledge with a retryable error. */
+    @Override
+    public void close() {
+        closed = true;
+        LockSupport.unpark(thread);
+    }
+
+    private void runLoop() {
+        try {
+            while (!closed && !pool.isClosed()) {
+                for (Runnable event = callEvents.poll(); event != null; event = callEvents.poll()) {
+                    event.run();
+                }
+                long nowNanos = System.nanoTime();
+                collectUnsent(nowNanos);
+                expirePledges(nowNanos);
+                awaitWork(sendBatches(nowNanos));
+            }
+        } finally {
+            closed = true;
+            if (session != null) {
+                session.call.cancel("the stream was closed");
+                unsent.addAll(session.inFlight.values());
+            }
+            failAll(unsent);
+            failAll(backingOff);
+            failAll(submitted);
+        }
+    }
+
+    private void awaitWork(boolean sentBatch) {
+        if (sentBatch) {
+            LockSupport.parkNanos(BATCH_INTERVAL_NANOS);
+            return;
+        }
+        // While pledges wait for flow control, a new one is no reason to wake up.
+        idle = unsent.isEmpty();
+        if (!idle || submitted.isEmpty()) {
+            LockSupport.parkNanos(IDLE_INTERVAL_NANOS);
+        }
+        idle = false;
+    }
+
+    private void collectUnsent(long nowNanos) {
+        while (!backingOff.isEmpty() && backingOff.element().resendAtNanos - nowNanos <= 0) {
+            unsent.addFirst(backingOff.remove());
+        }
+        for (PendingPledge pledge = submitted.poll(); pledge != null; pledge = submitted.poll()) {
+            unsent.addLast(pledge);
+        }
+    }
+
+    /** Checks only the head of each queue. Their order is close enough to that of expiry. */
+    private void expirePledges(long nowNanos) {
+        while (!unsent.isEmpty() && unsent.getFirst().isExpired(nowNanos)) {
+            expire(unsent.removeFirst());
+        }
+        if (session != null) {
+            var inFlight = session.inFlight.sequencedValues();
+            while (!inFlight.isEmpty() && inFlight.getFirst().isExpired(nowNanos)) {
+                expire(inFlight.removeFirst());
+            }
+        }
+    }
+
+    private boolean sendBatches(long nowNanos) {
+        if (unsent.isEmpty() || nowNanos - reconnectAtNanos < 0) {
+            return false;
+        }
+        if (session == null) {
+            session = new Session(pool.getCurrent());
+        }
+        boolean sentBatch = false;
+        while (!unsent.isEmpty() && session.call.isReady()) {
+            session.sendBatch();
+            sentBatch = true;
+        }
+        return sentBatch;
+    }
+
+    private void expire(PendingPledge pledge) {
+        PledgeResponse provisional = pledge.provisionalResponse;
+        if (provisional != null) {
+            complete(pledge, provisional);
+        } else {
+            fail(pledge, CallErrors.createTimeoutError(timeout, pledge.lastError));
+        }
+    }
+
+    private void resendLater(PendingPledge pledge, long nowNanos) {
+        if (pledge.isExpired(nowNanos)) {
+            expire(pledge);
+            return;
+        }
+        resendCount.incrementAndGet();
+        pledge.resendAtNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Backoff.drawDelayMillis(pledge.sendCount));
+        backingOff.add(pledge);
+    }
+
+    private void failAll(Queue<PendingPledge> pledges) {
+        for (PendingPledge pledge = pledges.poll(); pledge != null; pledge = pledges.poll()) {
+            fail(pledge, CallErrors.createClosedError());
+        }
+    }
+
+    private void fail(PendingPledge pledge, ApiError error) {
+        complete(pledge, PledgeResponse.ofError(pledge.sendCount > 1 ? CallErrors.weakenAfterResend(error) : error));
+    }
+
+    private void complete(PendingPledge pledge, PledgeResponse response) {
+        pendingBytes.addAndGet(-pledge.getHeapBytes());
+        pledge.response.complete(response);
+    }
+
+    private static final class PendingPledge {
+        final SubmitPledgeRequest request;
+        final long expiresAtNanos;
+        final CompletableFuture<PledgeResponse> response = new CompletableFuture<>();
+        int sendCount;
+        long resendAtNanos;
+
+        @Nullable
+        ApiError lastError;
+
+        @Nullable
+        PledgeResponse provisionalResponse;
+
+        PendingPledge(SubmitPledgeRequest request, long expiresAtNanos) {
+            this.request = request;
+            this.expiresAtNanos = expiresAtNanos;
+        }
+
+        long getHeapBytes() {
+            return (long) request.getSerializedSize() + PLEDGE_OVERHEAD_BYTES;
+        }
+
+        boolean isExpired(long nowNanos) {
+            return nowNanos - expiresAtNanos >= 0;
+        }
+    }
+
+    /** One streaming call to one replica. */
+    private final class Session implements ReplicaChannel.Listener<PledgeResultBatch> {
+        final ReplicaChannel channel;
+        final ReplicaChannel.Call<PledgeBatch, PledgeResultBatch> call;
+        final LinkedHashMap<Long, PendingPledge> inFlight = new LinkedHashMap<>();
+        long nextIndex;
+        /** When the replica began to answer nothing but UNAVAILABLE. */
+        @Nullable
+        Long unavailableSinceNanos;
+
+        Session(ReplicaChannel channel) {
+            this.channel = channel;
+            this.call = channel.startCall(TrothGrpc.getStreamPledgesMethod(), token, this);
+        }
+
+        void sendBatch() {
+            var batch = PledgeBatch.newBuilder();
+            int batchBytes = 0;
+            do {
+                PendingPledge pledge = unsent.removeFirst();
+                pledge.sendCount++;
+                inFlight.put(nextIndex++, pledge);
+                batch.addPledges(pledge.request);
+                batchBytes += pledge.request.getSerializedSize();
+            } while (!unsent.isEmpty()
+                    && batch.getPledgesCount() < MAX_BATCH_PLEDGES
+                    && batchBytes + unsent.getFirst().request.getSerializedSize() <= MAX_BATCH_BYTES);
+            call.send(batch.build());
+        }
+
+        @Override
+        public void onMessage(PledgeResultBatch batch) {
+            channel.recordProgress();
+            post(() -> handleResults(batch));
+        }
+
+        @Override
+        public void onReady() {
+            LockSupport.unpark(thread);
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            post(() -> handleClose(CallErrors.toApiError(channel.getUrl(), status, trailers)));
+        }
+
+        private void post(Runnable event) {
+            callEvents.add(event);
+            LockSupport.unpark(thread);
+        }
+
+        private void handleResults(PledgeResultBatch batch) {
+            long nowNanos = System.nanoTime();
+            sessionFailureCount = 0;
+            boolean serving = false;
+            for (PledgeResult result : batch.getResultsList()) {
+                serving |= result.getError().getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE;
+                PendingPledge pledge = inFlight.remove(result.getIndex());
+                if (pledge != null) {
+                    handleResult(pledge, toResponse(result, batch), nowNanos);
+                }
+            }
+            if (serving) {
+                unavailableSinceNanos = null;
+            } else if (unavailableSinceNanos == null) {
+                unavailableSinceNanos = nowNanos;
+            } else if (nowNanos - unavailableSinceNanos
+                    > pool.getFailoverTimeout().toNanos()) {
+                call.cancel("the replica answers only UNAVAILABLE");
+            }
+        }
+
+        private PledgeResponse toResponse(PledgeResult result, PledgeResultBatch batch) {
+            Receipt receipt = null;
+            int proofIndex = result.getBatchProofIndex();
+            if (result.hasMessageProof() && proofIndex >= 0 && proofIndex < batch.getBatchProofsCount()) {
+                receipt = Receipt.newBuilder()
+                        .setMessage(result.getMessageProof())
+                        .setBatch(batch.getBatchProofs(proofIndex))
+                        .build();
+            }
+            return new PledgeResponse(
+                    result.getStatus(), result.getEscrow(), result.hasError() ? result.getError() : null, receipt);
+        }
+
+        private void handleResult(PendingPledge pledge, PledgeResponse response, long nowNanos) {
+            ApiError error = response.error();
+            if (error != null && error.getRetryable()) {
+                pledge.lastError = error;
+                resendLater(pledge, nowNanos);
+            } else if (error != null && response.receipt() == null) {
+                fail(pledge, error);
+            } else if (response.status() == PledgeStatus.PLEDGE_STATUS_PENDING) {
+                pledge.provisionalResponse = response;
+                resendLater(pledge, nowNanos);
+            } else {
+                try {
+                    if (receiptChecker != null && response.isAccepted()) {
+                        receiptChecker.checkAcceptance(pledge.request, response.receipt());
+                    }
+                    complete(pledge, response);
+                } catch (ApiException e) {
+                    fail(pledge, e.getError());
+                }
+            }
+        }
+
+        private void handleClose(ApiError error) {
+            session = null;
+            List<PendingPledge> unanswered = new ArrayList<>(inFlight.values());
+            if (error.getRetryable()) {
+                pool.reportFailure(channel);
+                resendCount.addAndGet(unanswered.size());
+                unanswered.reversed().forEach(unsent::addFirst);
+                unsent.forEach(pledge -> pledge.lastError = error);
+            } else {
+                // The call as a whole was refused, so its unanswered pledges may or may not have executed.
+                for (PendingPledge pledge : unanswered) {
+                    fail(pledge, CallErrors.weakenAfterResend(error));
+                }
+                while (error.getCode() != ErrorCode.ERROR_CODE_TOO_LARGE && !unsent.isEmpty()) {
+                    fail(unsent.removeFirst(), error);
+                }
+            }
+            reconnectAtNanos =
+                    System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Backoff.drawDelayMillis(++sessionFailureCount));
+        }
+    }
+}

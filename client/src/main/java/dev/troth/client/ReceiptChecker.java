@@ -1,0 +1,105 @@
+package dev.troth.client;
+
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.stream.VerifiedBatch;
+import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.BatchProof;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Escrow;
+import dev.troth.proto.Federation;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.PledgeAnswer;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.Receipt;
+import dev.troth.proto.Round;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.Identifiers;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that a response says what the round's home certified. A valid signature is not enough: the receipt must be
+ * about this round, this pledge and these terms. Thread-safe. Each check throws {@link ApiException} INTERNAL.
+ */
+final class ReceiptChecker {
+    private static final int MAX_CACHED_BATCH_COUNT = 256;
+
+    private final Federation federation;
+    /** The receipts of one streamed response share their BatchProof instances, so signatures are verified once. */
+    private final Map<BatchProof, VerifiedBatch> verifiedBatches = Collections.synchronizedMap(new IdentityHashMap<>());
+
+    ReceiptChecker(Federation federation) {
+        this.federation = federation;
+    }
+
+    void checkAcceptance(SubmitPledgeRequest request, @Nullable Receipt receipt) {
+        VerifiedMessage verified = verifyFromHome(request.getRoundId(), receipt);
+        PledgeAnswer answer = verified.message().getPledgeAnswer();
+        // The terms name the resource, and with it the organization in which the pledge's name is unique.
+        if (!answer.hasNumber()
+                || !answer.getName().equals(request.getName())
+                || !normalize(answer.getTerms()).equals(normalize(request.getTerms()))) {
+            throw createError(request.getRoundId(), "it does not accept pledge " + request.getName() + " as sent");
+        }
+    }
+
+    void checkOutcome(String roundId, Round round) {
+        VerifiedMessage verified = verifyFromHome(roundId, round.hasReceipt() ? round.getReceipt() : null);
+        OutcomeSummary reported = OutcomeSummary.newBuilder()
+                .setStatus(round.getStatus())
+                .setCommittedKw(round.getCommittedKw())
+                .setAbortReason(round.getAbortReason())
+                .setShortfallKw(round.getShortfallKw())
+                .setDecidedAtMillis(round.getDecidedAtMillis())
+                .build();
+        if (!verified.message().getOutcome().getSummary().equals(reported)) {
+            throw createError(roundId, "it does not certify the reported outcome");
+        }
+    }
+
+    private VerifiedMessage verifyFromHome(String roundId, @Nullable Receipt receipt) {
+        if (receipt == null) {
+            throw createError(roundId, "it is missing");
+        }
+        VerifiedMessage verified;
+        try {
+            verified = verifyBatch(receipt.getBatch()).verifyMessage(receipt.getMessage());
+        } catch (VerificationException e) {
+            throw createError(roundId, String.valueOf(e.getMessage()));
+        }
+        String certifiedRoundId =
+                Identifiers.join(verified.sender(), verified.message().getRoundName());
+        if (!certifiedRoundId.equals(roundId)) {
+            throw createError(roundId, "it is about round " + certifiedRoundId);
+        }
+        return verified;
+    }
+
+    private VerifiedBatch verifyBatch(BatchProof proof) throws VerificationException {
+        VerifiedBatch batch = verifiedBatches.get(proof);
+        if (batch == null) {
+            batch = VerifiedBatch.verify(federation, proof);
+            if (verifiedBatches.size() >= MAX_CACHED_BATCH_COUNT) {
+                verifiedBatches.clear();
+            }
+            verifiedBatches.put(proof, batch);
+        }
+        return batch;
+    }
+
+    private static PledgeTerms normalize(PledgeTerms terms) {
+        return terms.toBuilder()
+                .setEscrow(terms.getEscrow() == Escrow.ESCROW_UNSPECIFIED ? Escrow.ESCROW_FIRM : terms.getEscrow())
+                .setMinKw(terms.getMinKw() == 0 ? terms.getKw() : terms.getMinKw())
+                .build();
+    }
+
+    private static ApiException createError(String roundId, String reason) {
+        return ApiErrors.createException(
+                ErrorCode.ERROR_CODE_INTERNAL, "the receipt for round " + roundId + " is invalid: " + reason);
+    }
+}

@@ -1,0 +1,162 @@
+package dev.troth.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.handler.ssl.SslContext;
+import java.net.URI;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The connection to one replica, with the calls that are open on it. */
+final class ReplicaChannel {
+    private static final int MAX_RESPONSE_BYTES = 256 << 20;
+    private static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+    private final String url;
+    private final ManagedChannel channel;
+    private final Set<Call<?, ?>> openCalls = ConcurrentHashMap.newKeySet();
+    private volatile long lastProgressNanos = System.nanoTime();
+
+    ReplicaChannel(String url, SslContext sslContext) {
+        URI uri = URI.create(url);
+        if (!"https".equals(uri.getScheme()) || uri.getHost() == null || uri.getPort() < 0) {
+            throw new IllegalArgumentException("url=" + url + " must have the form https://host:port");
+        }
+        this.url = url;
+        this.channel = NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort())
+                .sslContext(sslContext)
+                .maxInboundMessageSize(MAX_RESPONSE_BYTES)
+                .disableRetry()
+                .disableServiceConfigLookUp()
+                .build();
+    }
+
+    String getUrl() {
+        return url;
+    }
+
+    /** Starts a call that the failure detector watches and may cancel. */
+    <Q, R> Call<Q, R> startCall(MethodDescriptor<Q, R> method, String token, Listener<R> listener) {
+        if (openCalls.isEmpty()) {
+            recordProgress();
+        }
+        var call = new Call<>(channel.newCall(method, CallOptions.DEFAULT), listener);
+        call.start(token, true);
+        return call;
+    }
+
+    /** Starts a call that does not count as outstanding work. */
+    <Q, R> Call<Q, R> startProbe(
+            MethodDescriptor<Q, R> method, CallOptions options, String token, Listener<R> listener) {
+        var call = new Call<>(channel.newCall(method, options), listener);
+        call.start(token, false);
+        return call;
+    }
+
+    void recordProgress() {
+        lastProgressNanos = System.nanoTime();
+    }
+
+    long getLastProgressNanos() {
+        return lastProgressNanos;
+    }
+
+    boolean hasOpenCalls() {
+        return !openCalls.isEmpty();
+    }
+
+    void cancelOpenCalls(String reason) {
+        openCalls.forEach(call -> call.cancel(reason));
+    }
+
+    /** Drops a connection that may be half-open. The next call connects again. */
+    void dropConnection() {
+        channel.enterIdle();
+    }
+
+    void close() {
+        channel.shutdownNow();
+    }
+
+    /** Callbacks of one call run one at a time. */
+    interface Listener<R> {
+        void onMessage(R message);
+
+        void onClose(Status status, Metadata trailers);
+
+        default void onReady() {}
+    }
+
+    /** A thread-safe {@link ClientCall} that ignores writes after its cancellation. */
+    final class Call<Q, R> {
+        private final ClientCall<Q, R> delegate;
+        private final Listener<R> listener;
+        private boolean cancelled;
+
+        private Call(ClientCall<Q, R> delegate, Listener<R> listener) {
+            this.delegate = delegate;
+            this.listener = listener;
+        }
+
+        private synchronized void start(String token, boolean watched) {
+            if (watched) {
+                openCalls.add(this);
+            }
+            var headers = new Metadata();
+            headers.put(AUTHORIZATION, "Bearer " + token);
+            delegate.start(new Adapter(), headers);
+            delegate.request(2);
+        }
+
+        synchronized void send(Q request) {
+            if (!cancelled) {
+                delegate.sendMessage(request);
+            }
+        }
+
+        synchronized void sendLast(Q request) {
+            if (!cancelled) {
+                delegate.sendMessage(request);
+                delegate.halfClose();
+            }
+        }
+
+        synchronized boolean isReady() {
+            return !cancelled && delegate.isReady();
+        }
+
+        synchronized void cancel(String reason) {
+            cancelled = true;
+            delegate.cancel(reason, null);
+        }
+
+        private final class Adapter extends ClientCall.Listener<R> {
+            @Override
+            public void onMessage(R message) {
+                listener.onMessage(message);
+                delegate.request(1);
+            }
+
+            @Override
+            public void onReady() {
+                listener.onReady();
+            }
+
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+                openCalls.remove(Call.this);
+                if (status.getCode() == Status.Code.UNAVAILABLE) {
+                    // gRPC's own backoff grows to two minutes, which would hide a replica that has restarted.
+                    channel.resetConnectBackoff();
+                }
+                listener.onClose(status, trailers);
+            }
+        }
+    }
+}

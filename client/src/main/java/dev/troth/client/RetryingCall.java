@@ -1,0 +1,144 @@
+package dev.troth.client;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiException;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one unchanged request, one attempt at a time, until it has a definite result or its timeout elapses. */
+final class RetryingCall<Q, R> {
+    /**
+     * @param write whether an attempt can change state
+     * @param isProvisional true for a response that is worth asking again for; the timeout returns the last of them
+     */
+    record Policy<R>(boolean write, Duration timeout, Predicate<R> isProvisional) {}
+
+    private final ReplicaPool pool;
+    private final String token;
+    private final MethodDescriptor<Q, R> method;
+    private final Q request;
+    private final Policy<R> policy;
+    private final CompletableFuture<List<R>> result = new CompletableFuture<>();
+
+    // Attempts are sequential, so only the fields that the timeout reads need to be volatile.
+    private final Set<ReplicaChannel> untrustedReplicas = new HashSet<>();
+    private int failureCount;
+    private boolean earlierCopyMayExecute;
+    private volatile ReplicaChannel.@Nullable Call<Q, R> openCall;
+    private volatile @Nullable ApiError lastError;
+    private volatile @Nullable List<R> provisionalResponses;
+
+    private RetryingCall(ReplicaPool pool, String token, MethodDescriptor<Q, R> method, Q request, Policy<R> policy) {
+        this.pool = pool;
+        this.token = token;
+        this.method = method;
+        this.request = request;
+        this.policy = policy;
+    }
+
+    /** Returns the responses of the attempt that succeeded: exactly one, unless the method streams them. */
+    static <Q, R> CompletableFuture<List<R>> start(
+            ReplicaPool pool, String token, MethodDescriptor<Q, R> method, Q request, Policy<R> policy) {
+        var call = new RetryingCall<>(pool, token, method, request, policy);
+        Future<?> timeout = ReplicaPool.schedule(call::expire, policy.timeout().toMillis());
+        call.startAttempt();
+        return call.result.whenComplete((_, _) -> timeout.cancel(false));
+    }
+
+    private void startAttempt() {
+        if (pool.isClosed()) {
+            fail(CallErrors.createClosedError());
+        } else if (!result.isDone()) {
+            ReplicaChannel channel = pool.getCurrent();
+            var call = channel.startCall(method, token, new Attempt(channel));
+            openCall = call;
+            call.sendLast(request);
+            if (result.isDone()) {
+                call.cancel("the call is complete");
+            }
+        }
+    }
+
+    private void retry() {
+        ReplicaPool.runLater(this::startAttempt, Backoff.drawDelayMillis(++failureCount));
+    }
+
+    private void expire() {
+        List<R> responses = provisionalResponses;
+        if (responses != null) {
+            result.complete(responses);
+        } else {
+            fail(CallErrors.createTimeoutError(policy.timeout(), lastError));
+        }
+        var call = openCall;
+        if (call != null) {
+            call.cancel("the timeout elapsed");
+        }
+    }
+
+    private void fail(ApiError error) {
+        result.completeExceptionally(new ApiException(error));
+    }
+
+    private final class Attempt implements ReplicaChannel.Listener<R> {
+        private final ReplicaChannel channel;
+        private final List<R> responses = new ArrayList<>(1);
+
+        Attempt(ReplicaChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public void onMessage(R response) {
+            channel.recordProgress();
+            responses.add(response);
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            if (!status.isOk()) {
+                handleFailure(status, CallErrors.toApiError(channel.getUrl(), status, trailers));
+            } else if (responses.stream().anyMatch(policy.isProvisional())) {
+                provisionalResponses = responses;
+                earlierCopyMayExecute = policy.write();
+                retry();
+            } else {
+                result.complete(responses);
+            }
+        }
+
+        private void handleFailure(Status status, ApiError error) {
+            if (!error.getRetryable()) {
+                channel.recordProgress();
+                fail(earlierCopyMayExecute ? CallErrors.weakenAfterResend(error) : error);
+                return;
+            }
+            if (CallErrors.isUntrustedServer(status)) {
+                untrustedReplicas.add(channel);
+            }
+            if (untrustedReplicas.size() == pool.getReplicaCount()) {
+                fail(error.toBuilder()
+                        .setMessage("no replica's certificate matches the CA and the URL: " + error.getMessage())
+                        .build());
+                return;
+            }
+            lastError = error;
+            earlierCopyMayExecute |= policy.write() && CallErrors.mayHaveBeenSent(status);
+            if (error.getCode() != ErrorCode.ERROR_CODE_OVERLOADED) {
+                pool.reportFailure(channel);
+            }
+            retry();
+        }
+    }
+}

@@ -1,0 +1,282 @@
+package dev.troth.client;
+
+import com.google.protobuf.ByteString;
+import dev.troth.proto.BundleChunk;
+import dev.troth.proto.CancelRoundRequest;
+import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.ExportRoundRequest;
+import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.GetStatusRequest;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.ListBlocksRequest;
+import dev.troth.proto.ListBlocksResponse;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.ListResourcesRequest;
+import dev.troth.proto.ListResourcesResponse;
+import dev.troth.proto.ListRoundsRequest;
+import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.Organization;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.Resource;
+import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.Round;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Token;
+import dev.troth.proto.TrothGrpc;
+import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.TokenSecrets;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe client of one organization.
+ *
+ * <p>Every request is retried unchanged, across the replicas, until it has a definite result or the timeout elapses.
+ * A future fails with {@link ApiException}. If its error is retryable, the result is unknown: send the same request
+ * again, under the same name. {@link #await} turns any method into a blocking one.
+ */
+public final class TrothClient implements AutoCloseable {
+    private static final Duration OUTCOME_POLL_WAIT = Duration.ofSeconds(10);
+
+    private final ReplicaPool pool;
+    private final String token;
+    private final Duration timeout;
+    private final @Nullable ReceiptChecker receiptChecker;
+
+    TrothClient(ReplicaPool pool, String token, Duration timeout, @Nullable ReceiptChecker receiptChecker) {
+        this.pool = pool;
+        this.token = token;
+        this.timeout = timeout;
+        this.receiptChecker = receiptChecker;
+    }
+
+    public static TrothClientBuilder newBuilder() {
+        return new TrothClientBuilder();
+    }
+
+    /** Blocks until {@code future} completes, and throws its {@link ApiException} unwrapped. */
+    public static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof ApiException cause ? cause : e;
+        }
+    }
+
+    /** Returns a client with another token that shares this one's connections. Closing either closes both. */
+    public TrothClient withToken(String otherToken) {
+        return new TrothClient(pool, TrothClientBuilder.requireValidToken(otherToken), timeout, receiptChecker);
+    }
+
+    public CompletableFuture<Resource> putResource(PutResourceRequest request) {
+        return write(TrothGrpc.getPutResourceMethod(), request);
+    }
+
+    public CompletableFuture<Resource> getResource(GetResourceRequest request) {
+        return read(TrothGrpc.getGetResourceMethod(), request, 0);
+    }
+
+    public CompletableFuture<ListResourcesResponse> listResources(ListResourcesRequest request) {
+        return read(TrothGrpc.getListResourcesMethod(), request, 0);
+    }
+
+    public CompletableFuture<Round> openRound(OpenRoundRequest request) {
+        return write(TrothGrpc.getOpenRoundMethod(), request);
+    }
+
+    public CompletableFuture<Round> cancelRound(CancelRoundRequest request) {
+        return write(TrothGrpc.getCancelRoundMethod(), request);
+    }
+
+    public CompletableFuture<Round> getRound(GetRoundRequest request) {
+        return read(TrothGrpc.getGetRoundMethod(), request, request.getWaitMillis())
+                .thenApply(round -> {
+                    if (receiptChecker != null && isDecided(round)) {
+                        receiptChecker.checkOutcome(request.getRoundId(), round);
+                    }
+                    return round;
+                });
+    }
+
+    /** Completes when the round has an outcome, however long that takes, with the first page of its pledges. */
+    public CompletableFuture<Round> awaitOutcome(String roundId) {
+        return getRound(GetRoundRequest.newBuilder()
+                        .setRoundId(roundId)
+                        .setWaitMillis(OUTCOME_POLL_WAIT.toMillis())
+                        .build())
+                .thenCompose(
+                        round -> isDecided(round) ? CompletableFuture.completedFuture(round) : awaitOutcome(roundId));
+    }
+
+    /** Reads every page of the round's pledges. If the round is decided between two pages, it starts again. */
+    public CompletableFuture<Round> getRoundWithAllPledges(GetRoundRequest request) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Round.Builder round = await(getRound(request)).toBuilder();
+                    while (!round.getNextCursor().isEmpty()) {
+                        Round page = await(getRound(request.toBuilder()
+                                .setAfter(round.getNextCursor())
+                                .clearWaitMillis()
+                                .build()));
+                        round = page.getStatus() == round.getStatus()
+                                ? round.addAllPledges(page.getPledgesList()).setNextCursor(page.getNextCursor())
+                                : await(getRound(request)).toBuilder();
+                    }
+                    return round.build();
+                },
+                Thread::startVirtualThread);
+    }
+
+    public static boolean isDecided(Round round) {
+        return round.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED
+                || round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED;
+    }
+
+    public CompletableFuture<ListRoundsResponse> listRounds(ListRoundsRequest request) {
+        return read(TrothGrpc.getListRoundsMethod(), request, 0);
+    }
+
+    /** Completes once a replica has confirmed the subscription. */
+    public CompletableFuture<OutcomeSubscription> watchOutcomes(OutcomeSubscription.Listener listener) {
+        return OutcomeSubscription.start(pool, token, timeout, listener);
+    }
+
+    /** Completes with the home's answer or, if the timeout elapses while the pledge awaits it, with PENDING. */
+    public CompletableFuture<Pledge> submitPledge(SubmitPledgeRequest request) {
+        return write(
+                        TrothGrpc.getSubmitPledgeMethod(),
+                        request,
+                        pledge -> pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING)
+                .thenApply(pledge -> checkAcceptance(request, pledge));
+    }
+
+    public PledgeStream openPledgeStream() {
+        return new PledgeStream(pool, token, timeout, receiptChecker);
+    }
+
+    /** Completes with the home's answer or, if the timeout elapses first, with {@code change_pending} set. */
+    public CompletableFuture<Pledge> withdrawPledge(WithdrawPledgeRequest request) {
+        return write(TrothGrpc.getWithdrawPledgeMethod(), request, Pledge::getChangePending);
+    }
+
+    public CompletableFuture<Pledge> getPledge(GetPledgeRequest request) {
+        return read(TrothGrpc.getGetPledgeMethod(), request, 0)
+                .thenApply(pledge -> checkAcceptance(
+                        SubmitPledgeRequest.newBuilder()
+                                .setRoundId(request.getRoundId())
+                                .setName(request.getName())
+                                .setTerms(pledge.getTerms())
+                                .build(),
+                        pledge));
+    }
+
+    public CompletableFuture<ListEffectsResponse> listEffects(ListEffectsRequest request) {
+        return read(TrothGrpc.getListEffectsMethod(), request, request.getWaitMillis());
+    }
+
+    /**
+     * Returns a reader of the effect feed.
+     *
+     * @param resourceId empty for every resource that the token may see
+     * @param cursor a stored {@link EffectFeed#getCursor}, or empty for the start of the feed
+     */
+    public EffectFeed openEffectFeed(String resourceId, String cursor) {
+        return new EffectFeed(this, resourceId, cursor);
+    }
+
+    public CompletableFuture<Pledge> respondToEffect(RespondToEffectRequest request) {
+        return write(TrothGrpc.getRespondToEffectMethod(), request);
+    }
+
+    /** Generates the secret here unless the request has one, so that every attempt registers the same token. */
+    public CompletableFuture<Token> createToken(CreateTokenRequest request) {
+        String secret = request.getSecret().isEmpty() ? TokenSecrets.generate() : request.getSecret();
+        return write(
+                        TrothGrpc.getCreateTokenMethod(),
+                        request.toBuilder().setSecret(secret).build())
+                .thenApply(created -> created.toBuilder().setSecret(secret).build());
+    }
+
+    public CompletableFuture<Token> revokeToken(RevokeTokenRequest request) {
+        return write(TrothGrpc.getRevokeTokenMethod(), request);
+    }
+
+    /** Returns the status of whichever replica answers. Give the client one URL to ask a particular replica. */
+    public CompletableFuture<ReplicaStatus> getStatus() {
+        return read(TrothGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance(), 0);
+    }
+
+    public CompletableFuture<KeySet> changeKeySet(KeySet keySet) {
+        return write(TrothGrpc.getChangeKeySetMethod(), keySet);
+    }
+
+    public CompletableFuture<Organization> addOrganization(Organization organization) {
+        return write(TrothGrpc.getAddOrganizationMethod(), organization);
+    }
+
+    /** Requires a client with one URL: a declaration about one disk must never fail over to another replica. */
+    public CompletableFuture<ReplicaStatus> declareDiskIntact(DeclareDiskIntactRequest request) {
+        if (pool.getReplicaCount() != 1) {
+            throw new IllegalStateException(
+                    "declareDiskIntact needs a client with 1 URL; this one has " + pool.getReplicaCount());
+        }
+        return write(TrothGrpc.getDeclareDiskIntactMethod(), request);
+    }
+
+    public CompletableFuture<ListBlocksResponse> listBlocks(ListBlocksRequest request) {
+        return read(TrothGrpc.getListBlocksMethod(), request, 0);
+    }
+
+    /** Returns the contents of the round's audit bundle file. */
+    public CompletableFuture<ByteString> exportRound(ExportRoundRequest request) {
+        var policy = new RetryingCall.Policy<BundleChunk>(false, timeout, _ -> false);
+        return RetryingCall.start(pool, token, TrothGrpc.getExportRoundMethod(), request, policy)
+                .thenApply(chunks -> ByteString.copyFrom(
+                        chunks.stream().map(BundleChunk::getData).toList()));
+    }
+
+    /** Closes the connections. Outstanding requests fail with a retryable error. */
+    @Override
+    public void close() {
+        pool.close();
+    }
+
+    private Pledge checkAcceptance(SubmitPledgeRequest request, Pledge pledge) {
+        if (receiptChecker != null && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED) {
+            receiptChecker.checkAcceptance(request, pledge.hasReceipt() ? pledge.getReceipt() : null);
+        }
+        return pledge;
+    }
+
+    private <Q, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request, long waitMillis) {
+        return call(method, request, new RetryingCall.Policy<>(false, timeout.plusMillis(waitMillis), _ -> false));
+    }
+
+    private <Q, R> CompletableFuture<R> write(MethodDescriptor<Q, R> method, Q request) {
+        return write(method, request, _ -> false);
+    }
+
+    private <Q, R> CompletableFuture<R> write(MethodDescriptor<Q, R> method, Q request, Predicate<R> isProvisional) {
+        return call(method, request, new RetryingCall.Policy<>(true, timeout, isProvisional));
+    }
+
+    private <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request, RetryingCall.Policy<R> policy) {
+        return RetryingCall.start(pool, token, method, request, policy).thenApply(List::getFirst);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.troth.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.troth.proto.Federation;
+import io.grpc.netty.GrpcSslContexts;
+import io.netty.handler.ssl.SslContext;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Configures a {@link TrothClient}. The URLs, a CA certificate and the token are required. */
+public final class TrothClientBuilder {
+    private List<String> urls = List.of();
+    private byte @Nullable [] caCertificate;
+    private String token = "";
+    private @Nullable Federation federation;
+    private Duration timeout = Duration.ofSeconds(30);
+    private Duration failoverTimeout = Duration.ofMillis(660);
+
+    TrothClientBuilder() {}
+
+    /** Sets the {@code https://host:port} URLs of one organization's replicas. The first is used until it fails. */
+    public TrothClientBuilder setUrls(List<String> urls) {
+        this.urls = List.copyOf(urls);
+        return this;
+    }
+
+    public TrothClientBuilder setCaFile(Path caFile) {
+        try {
+            caCertificate = Files.readAllBytes(caFile);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read caFile=" + caFile, e);
+        }
+        return this;
+    }
+
+    public TrothClientBuilder setCaCertificate(String pem) {
+        caCertificate = pem.getBytes(UTF_8);
+        return this;
+    }
+
+    public TrothClientBuilder setToken(String token) {
+        this.token = token;
+        return this;
+    }
+
+    /** Makes the client verify the receipt of every accepted pledge and every outcome against these keys. */
+    public TrothClientBuilder setFederation(Federation federation) {
+        this.federation = federation;
+        return this;
+    }
+
+    /** Sets how long a request is retried, in addition to any wait that it asks for. Default: 30 s. */
+    public TrothClientBuilder setTimeout(Duration timeout) {
+        this.timeout = requirePositive("timeout", timeout);
+        return this;
+    }
+
+    /**
+     * Sets how long a replica may be silent before its calls move to another. Default: 660 ms. Two thirds of it must
+     * exceed the round-trip time to the replicas.
+     */
+    public TrothClientBuilder setFailoverTimeout(Duration failoverTimeout) {
+        this.failoverTimeout = requirePositive("failoverTimeout", failoverTimeout);
+        return this;
+    }
+
+    /** Returns a client that connects on first use. */
+    public TrothClient build() {
+        if (urls.isEmpty() || caCertificate == null) {
+            throw new IllegalStateException("a client needs at least one URL and a CA certificate");
+        }
+        var pool = new ReplicaPool(urls, createSslContext(caCertificate), requireValidToken(token), failoverTimeout);
+        return new TrothClient(pool, token, timeout, federation == null ? null : new ReceiptChecker(federation));
+    }
+
+    static String requireValidToken(String token) {
+        if (token.isEmpty() || !token.chars().allMatch(character -> character > ' ' && character <= '~')) {
+            throw new IllegalArgumentException("token must be non-empty printable ASCII without spaces");
+        }
+        return token;
+    }
+
+    private static SslContext createSslContext(byte[] caCertificate) {
+        try {
+            return GrpcSslContexts.forClient()
+                    .trustManager(new ByteArrayInputStream(caCertificate))
+                    .build();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot initialize TLS with the CA certificate", e);
+        }
+    }
+
+    private static Duration requirePositive(String parameter, Duration value) {
+        if (!value.isPositive()) {
+            throw new IllegalArgumentException(parameter + "=" + value + " must be positive");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,2 @@
+/** The Java SDK. Start with {@link dev.troth.client.TrothClient}. */
+package dev.troth.client;

@@ -1,0 +1,161 @@
+package dev.troth.client;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.Effect;
+import dev.troth.proto.GetStatusRequest;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.OutcomeBatch;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeBatch;
+import dev.troth.proto.PledgeResult;
+import dev.troth.proto.PledgeResultBatch;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.RoundOutcome;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Token;
+import dev.troth.proto.TrothGrpc;
+import dev.troth.proto.WatchOutcomesRequest;
+import dev.troth.protocol.ApiException;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** A scripted gRPC server on loopback. While it is paused it receives requests and answers none. */
+final class FakeReplica extends TrothGrpc.TrothImplBase {
+    static final Pledge ACCEPTED =
+            Pledge.newBuilder().setStatus(PledgeStatus.PLEDGE_STATUS_ACCEPTED).build();
+
+    final Queue<SubmitPledgeRequest> receivedPledges = new ConcurrentLinkedQueue<>();
+    final Queue<String> receivedSecrets = new ConcurrentLinkedQueue<>();
+    volatile boolean paused;
+    /** Answers a pledge, or throws {@link ApiException}. */
+    volatile Function<SubmitPledgeRequest, Pledge> pledgeHandler = _ -> ACCEPTED;
+
+    private final Server server;
+    private final String url;
+
+    FakeReplica(X509Bundle identity) throws IOException {
+        server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                .sslContext(GrpcSslContexts.configure(SslContextBuilder.forServer(
+                                identity.getKeyPair().getPrivate(), identity.getCertificatePath()))
+                        .build())
+                .addService(this)
+                .build()
+                .start();
+        url = "https://127.0.0.1:" + server.getPort();
+    }
+
+    String getUrl() {
+        return url;
+    }
+
+    void kill() throws InterruptedException {
+        server.shutdownNow().awaitTermination();
+    }
+
+    @Override
+    public void getStatus(GetStatusRequest request, StreamObserver<ReplicaStatus> response) {
+        answer(response, () -> ReplicaStatus.newBuilder().setReady(true).build());
+    }
+
+    @Override
+    public void submitPledge(SubmitPledgeRequest request, StreamObserver<Pledge> response) {
+        receivedPledges.add(request);
+        answer(response, () -> pledgeHandler.apply(request));
+    }
+
+    @Override
+    public void createToken(CreateTokenRequest request, StreamObserver<Token> response) {
+        receivedSecrets.add(request.getSecret());
+        answer(response, () -> Token.newBuilder().setName(request.getName()).build());
+    }
+
+    /** Serves an endless feed in which the effect after cursor N has id N + 1. */
+    @Override
+    public void listEffects(ListEffectsRequest request, StreamObserver<ListEffectsResponse> response) {
+        String next = Integer.toString(request.getAfter().isEmpty() ? 1 : Integer.parseInt(request.getAfter()) + 1);
+        answer(
+                response,
+                () -> ListEffectsResponse.newBuilder()
+                        .addEffects(Effect.newBuilder().setId(next))
+                        .setNextCursor(next)
+                        .build());
+    }
+
+    /** Confirms the subscription, then sends one outcome whose round id is this replica's URL. */
+    @Override
+    public void watchOutcomes(WatchOutcomesRequest request, StreamObserver<OutcomeBatch> response) {
+        response.onNext(OutcomeBatch.getDefaultInstance());
+        response.onNext(OutcomeBatch.newBuilder()
+                .addOutcomes(RoundOutcome.newBuilder().setRoundId(url))
+                .build());
+    }
+
+    @Override
+    public StreamObserver<PledgeBatch> streamPledges(StreamObserver<PledgeResultBatch> response) {
+        return new StreamObserver<>() {
+            private long nextIndex;
+
+            @Override
+            public void onNext(PledgeBatch batch) {
+                receivedPledges.addAll(batch.getPledgesList());
+                List<PledgeResult> results =
+                        batch.getPledgesList().stream().map(this::execute).toList();
+                if (!paused) {
+                    response.onNext(PledgeResultBatch.newBuilder()
+                            .addAllResults(results.reversed())
+                            .build());
+                }
+            }
+
+            private PledgeResult execute(SubmitPledgeRequest request) {
+                var result = PledgeResult.newBuilder().setIndex(nextIndex++);
+                try {
+                    return result.setStatus(pledgeHandler.apply(request).getStatus())
+                            .build();
+                } catch (ApiException e) {
+                    return result.setError(e.getError()).build();
+                }
+            }
+
+            @Override
+            public void onError(Throwable error) {}
+
+            @Override
+            public void onCompleted() {
+                response.onCompleted();
+            }
+        };
+    }
+
+    private <T> void answer(StreamObserver<T> response, Supplier<T> handler) {
+        if (paused) {
+            return;
+        }
+        try {
+            response.onNext(handler.get());
+            response.onCompleted();
+        } catch (ApiException e) {
+            ApiError error = e.getError();
+            var trailers = new Metadata();
+            trailers.put(CallErrors.ERROR_TRAILER, error);
+            response.onError(Status.FAILED_PRECONDITION.asRuntimeException(trailers));
+        }
+    }
+}

@@ -1,0 +1,288 @@
+package dev.troth.client;
+
+import static dev.troth.client.TrothClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.Effect;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.RoundOutcome;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Token;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TrothClientTest {
+    private static final Pledge PENDING =
+            Pledge.newBuilder().setStatus(PledgeStatus.PLEDGE_STATUS_PENDING).build();
+
+    private X509Bundle authority;
+    private FakeReplica first;
+    private FakeReplica second;
+    private TrothClient client;
+
+    @BeforeEach
+    void startReplicas() throws Exception {
+        authority = createAuthority();
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=replica")
+                .addSanIpAddress("127.0.0.1")
+                .buildIssuedBy(authority);
+        first = new FakeReplica(identity);
+        second = new FakeReplica(identity);
+        client = newBuilder().build();
+    }
+
+    @AfterEach
+    void stopReplicas() throws InterruptedException {
+        client.close();
+        first.kill();
+        second.kill();
+    }
+
+    @Test
+    void failsOverFromDeadReplica() throws InterruptedException {
+        first.kill();
+
+        assertThat(await(client.submitPledge(createPledge(1)))).isEqualTo(FakeReplica.ACCEPTED);
+    }
+
+    @Test
+    void failsOverFromPausedReplicaWithTheSameRequest() {
+        await(client.getStatus());
+        first.paused = true;
+
+        assertThat(await(client.submitPledge(createPledge(1)))).isEqualTo(FakeReplica.ACCEPTED);
+        assertThat(second.receivedPledges).containsExactly(createPledge(1));
+    }
+
+    @Test
+    void keepsSlowCallOnReplicaThatAnswersProbes() {
+        first.pledgeHandler = _ -> {
+            LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+            return FakeReplica.ACCEPTED;
+        };
+        try (var tolerant =
+                newBuilder().setFailoverTimeout(Duration.ofSeconds(2)).build()) {
+            await(tolerant.getStatus());
+            await(tolerant.submitPledge(createPledge(1)));
+        }
+
+        assertThat(first.receivedPledges).hasSize(1);
+        assertThat(second.receivedPledges).isEmpty();
+    }
+
+    @Test
+    void sendsNoRetriesWhileAllReplicasAreSilent() {
+        first.paused = true;
+        second.paused = true;
+        try (var shortTimeout = newBuilder().setTimeout(Duration.ofSeconds(3)).build()) {
+            ApiError error = catchError(shortTimeout.submitPledge(createPledge(1)));
+
+            assertThat(error.getRetryable()).isTrue();
+            assertThat(first.receivedPledges.size() + second.receivedPledges.size())
+                    .isLessThanOrEqualTo(1);
+        }
+    }
+
+    @Test
+    void reportsRefusalWithoutRetrying() {
+        ApiError refusal = ApiErrors.create(ErrorCode.ERROR_CODE_DEADLINE_PASSED, "too late");
+        first.pledgeHandler = second.pledgeHandler = _ -> {
+            throw new ApiException(refusal);
+        };
+
+        assertThat(catchError(client.submitPledge(createPledge(1)))).isEqualTo(refusal);
+    }
+
+    @Test
+    void reportsUnknownResultWhenAnEarlierAttemptMayStillExecute() {
+        first.pledgeHandler = _ -> {
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "leader changed");
+        };
+        second.pledgeHandler = _ -> {
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNKNOWN_ROUND, "no such round");
+        };
+
+        ApiError error = catchError(client.submitPledge(createPledge(1)));
+
+        assertThat(error.getRetryable()).isTrue();
+        assertThat(error.getMessage()).contains("no such round");
+    }
+
+    @Test
+    void resubmitsPendingPledgeUntilTheHomeAnswers() {
+        var attemptCount = new AtomicInteger();
+        first.pledgeHandler =
+                second.pledgeHandler = _ -> attemptCount.incrementAndGet() < 3 ? PENDING : FakeReplica.ACCEPTED;
+
+        assertThat(await(client.submitPledge(createPledge(1)))).isEqualTo(FakeReplica.ACCEPTED);
+    }
+
+    @Test
+    void registersTheSameSecretOnEveryAttempt() {
+        await(client.getStatus());
+        first.paused = true;
+
+        Token token = await(client.createToken(
+                CreateTokenRequest.newBuilder().setName("agent").build()));
+
+        assertThat(first.receivedSecrets).containsOnly(token.getSecret());
+        assertThat(second.receivedSecrets).containsOnly(token.getSecret());
+    }
+
+    @Test
+    void refusesServersOfAnotherAuthority() throws Exception {
+        try (var other = newBuilder()
+                .setCaCertificate(createAuthority().getCertificatePEM())
+                .build()) {
+            assertThat(catchError(other.submitPledge(createPledge(1))).getMessage())
+                    .contains("no replica's certificate matches");
+        }
+        assertThat(first.receivedPledges).isEmpty();
+    }
+
+    @Test
+    void neverFailsOverADiskDeclaration() {
+        assertThatThrownBy(() -> client.declareDiskIntact(DeclareDiskIntactRequest.getDefaultInstance()))
+                .hasMessageContaining("1 URL");
+    }
+
+    @Test
+    void resumesEffectFeedAtItsCursorOnAnotherReplica() throws InterruptedException {
+        EffectFeed feed = client.openEffectFeed("", "");
+        assertThat(feed.poll(Duration.ZERO)).extracting(Effect::getId).containsExactly("1");
+        first.kill();
+
+        assertThat(feed.poll(Duration.ZERO)).extracting(Effect::getId).containsExactly("2");
+        assertThat(client.openEffectFeed("", feed.getCursor()).poll(Duration.ZERO))
+                .extracting(Effect::getId)
+                .containsExactly("3");
+    }
+
+    @Test
+    void resubscribesToOutcomesAndReportsTheGap() throws InterruptedException {
+        var events = new LinkedBlockingQueue<String>();
+        try (var _ = await(client.watchOutcomes(new OutcomeSubscription.Listener() {
+            @Override
+            public void onOutcome(RoundOutcome outcome) {
+                events.add(outcome.getRoundId());
+            }
+
+            @Override
+            public void onResubscribed() {
+                events.add("resubscribed");
+            }
+        }))) {
+            assertThat(events.take()).isEqualTo(first.getUrl());
+            first.paused = true;
+
+            assertThat(List.of(events.take(), events.take())).containsExactly("resubscribed", second.getUrl());
+        }
+    }
+
+    @Test
+    void streamMatchesEachResultToItsPledgeAcrossAPause() {
+        first.pledgeHandler = second.pledgeHandler = request -> {
+            if (request.getName().equals("p5000")) {
+                first.paused = true;
+            }
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_ID_CONFLICT, request.getName());
+        };
+        try (PledgeStream stream = client.openPledgeStream()) {
+            var responses = submitPledges(stream, 20_000);
+
+            for (int index = 0; index < responses.size(); index++) {
+                assertThat(responses.get(index).join().error().getMessage()).isEqualTo("p" + index);
+            }
+        }
+        assertThat(second.receivedPledges).contains(createPledge(5000));
+    }
+
+    @Test
+    void streamResendsPledgesThatWereRefusedAsOverloaded() {
+        Set<String> seenNames = ConcurrentHashMap.newKeySet();
+        first.pledgeHandler = second.pledgeHandler = request -> {
+            if (seenNames.add(request.getName())) {
+                throw ApiErrors.createException(ErrorCode.ERROR_CODE_OVERLOADED, "busy");
+            }
+            return FakeReplica.ACCEPTED;
+        };
+        try (PledgeStream stream = client.openPledgeStream()) {
+            assertThat(submitPledges(stream, 1000))
+                    .allMatch(response -> response.join().isAccepted());
+            assertThat(stream.getResendCount()).isGreaterThanOrEqualTo(1000);
+        }
+    }
+
+    @Test
+    void streamCompletesUnansweredPledgesOnTimeoutAndOnClose() {
+        first.paused = true;
+        second.paused = true;
+        try (var shortTimeout = newBuilder().setTimeout(Duration.ofMillis(500)).build()) {
+            PledgeStream stream = shortTimeout.openPledgeStream();
+            assertThat(stream.submit(createPledge(1)).join().error().getMessage())
+                    .contains("timeout=500 ms");
+
+            var beforeClose = stream.submit(createPledge(2));
+            stream.close();
+
+            assertThat(beforeClose.join().error().getRetryable()).isTrue();
+            assertThat(stream.submit(createPledge(3)).join().error().getRetryable())
+                    .isTrue();
+        }
+    }
+
+    private TrothClientBuilder newBuilder() {
+        return TrothClient.newBuilder()
+                .setUrls(List.of(first.getUrl(), second.getUrl()))
+                .setCaCertificate(authority.getCertificatePEM())
+                .setToken("secret");
+    }
+
+    private static X509Bundle createAuthority() throws Exception {
+        return new CertificateBuilder()
+                .subject("CN=authority")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+    }
+
+    private static List<CompletableFuture<PledgeResponse>> submitPledges(PledgeStream stream, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> stream.submit(createPledge(index)))
+                .toList();
+    }
+
+    private static SubmitPledgeRequest createPledge(int index) {
+        return SubmitPledgeRequest.newBuilder()
+                .setRoundId("org-01:peak")
+                .setName("p" + index)
+                .build();
+    }
+
+    private static ApiError catchError(CompletableFuture<?> future) {
+        return catchThrowableOfType(ApiException.class, () -> await(future)).getError();
+    }
+}

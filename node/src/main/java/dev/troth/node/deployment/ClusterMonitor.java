@@ -1,0 +1,103 @@
+package dev.troth.node.deployment;
+
+import dev.troth.proto.PeerStatus;
+import dev.troth.proto.ReplicaStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Reads the status of a cluster's replicas, and waits for them to become ready. */
+public final class ClusterMonitor implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration LINK_TIMEOUT = Duration.ofSeconds(15);
+    private static final int LOG_TAIL_LINE_COUNT = 5;
+
+    private final Cluster cluster;
+    private final StatusClient client;
+
+    public ClusterMonitor(Cluster cluster) {
+        this.cluster = cluster;
+        this.client = new StatusClient(cluster.getCaFile());
+    }
+
+    /** Returns one status for each replica. One that does not answer has no role, and the cause as its wait reason. */
+    public List<ReplicaStatus> fetchStatuses(List<ClusterReplica> replicas) {
+        List<CompletableFuture<ReplicaStatus>> statuses = replicas.stream()
+                .map(replica -> client.fetchStatus(
+                        replica,
+                        cluster.getOrganization(replica.getOrganizationId()).adminToken()))
+                .toList();
+        return statuses.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Waits until the replicas, which may run on any host, are ready. */
+    public void awaitReady(List<ClusterReplica> replicas, Duration timeout) {
+        requireNone(pollUntil(replicas, ReplicaStatus::getReady, timeout, _ -> {}), timeout);
+    }
+
+    /**
+     * Waits until replicas that run on this host are ready, and fails at once if one exits. It then waits a short time
+     * for the links among their organizations, so that a first pledge is not refused; a partition is no failure.
+     */
+    void awaitStarted(List<ClusterReplica> replicas, Duration timeout) {
+        requireNone(pollUntil(replicas, ReplicaStatus::getReady, timeout, ClusterMonitor::requireRunning), timeout);
+        Set<String> organizationIds =
+                replicas.stream().map(ClusterReplica::getOrganizationId).collect(Collectors.toSet());
+        Predicate<ReplicaStatus> isLinked = status -> status.getPeersList().stream()
+                .filter(peer -> organizationIds.contains(peer.getOrganizationId()))
+                .allMatch(PeerStatus::getReachable);
+        pollUntil(replicas, isLinked, LINK_TIMEOUT, ClusterMonitor::requireRunning);
+    }
+
+    private static void requireNone(List<ReplicaStatus> notReady, Duration timeout) {
+        if (!notReady.isEmpty()) {
+            throw new DeploymentException(notReady.stream()
+                    .map(status -> "\n  %s/%s: %s"
+                            .formatted(status.getOrganizationId(), status.getReplicaId(), status.getWaitReason()))
+                    .collect(Collectors.joining("", "not ready after " + timeout.toSeconds() + " s:", "")));
+        }
+    }
+
+    /** Returns the last status of each replica that did not meet the condition in time. */
+    private List<ReplicaStatus> pollUntil(
+            List<ClusterReplica> replicas,
+            Predicate<ReplicaStatus> condition,
+            Duration timeout,
+            Consumer<ClusterReplica> processCheck) {
+        long startNanos = System.nanoTime();
+        List<ClusterReplica> remaining = replicas;
+        while (true) {
+            List<ReplicaStatus> statuses = fetchStatuses(remaining);
+            List<ClusterReplica> unmet = new ArrayList<>();
+            for (int index = 0; index < remaining.size(); index++) {
+                processCheck.accept(remaining.get(index));
+                if (!condition.test(statuses.get(index))) {
+                    unmet.add(remaining.get(index));
+                }
+            }
+            if (unmet.isEmpty() || System.nanoTime() - startNanos > timeout.toNanos()) {
+                return statuses.stream().filter(condition.negate()).toList();
+            }
+            remaining = unmet;
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    private static void requireRunning(ClusterReplica replica) {
+        if (!replica.isRunning()) {
+            throw new DeploymentException("%s has exited. %s ends with:\n%s"
+                    .formatted(replica, replica.getLogFile(), replica.readLogTail(LOG_TAIL_LINE_COUNT)));
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

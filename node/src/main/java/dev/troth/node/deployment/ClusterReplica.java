@@ -1,0 +1,154 @@
+package dev.troth.node.deployment;
+
+import dev.troth.proto.LaunchSettings;
+import dev.troth.proto.Member;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a cluster directory, and its process on this host. */
+public final class ClusterReplica {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+
+    private final String organizationId;
+    private final ReplicaDirectory directory;
+    private final Member member;
+    private final ReplicaAddress address;
+    private volatile @Nullable Process child;
+
+    ClusterReplica(String organizationId, ReplicaDirectory directory) {
+        this.organizationId = organizationId;
+        this.directory = directory;
+        this.member = directory.readMember();
+        this.address = directory.getAddress();
+    }
+
+    public String getOrganizationId() {
+        return organizationId;
+    }
+
+    public String getId() {
+        return member.getId();
+    }
+
+    public String getUrl() {
+        return member.getUrl();
+    }
+
+    public ReplicaAddress getAddress() {
+        return address;
+    }
+
+    public ReplicaDirectory getDirectory() {
+        return directory;
+    }
+
+    public Path getDataDirectory() {
+        return directory.getDataDirectory();
+    }
+
+    public Path getLogFile() {
+        return directory.path().resolve("node.log");
+    }
+
+    /** Returns the process only if it runs this replica's configuration, whatever the pid file says. */
+    public Optional<ProcessHandle> findProcess() {
+        Process process = child;
+        if (process != null && process.isAlive()) {
+            // A child's command line is briefly unreadable while it calls exec.
+            return Optional.of(process.toHandle());
+        }
+        if (!Files.exists(getPidFile())) {
+            return Optional.empty();
+        }
+        return ProcessHandle.of(Long.parseLong(ConfigFiles.read(getPidFile()).strip()))
+                .filter(handle -> NodeCommandLine.runsConfig(handle, directory.getConfigFile()));
+    }
+
+    public boolean isRunning() {
+        return findProcess().isPresent();
+    }
+
+    /** Sends SIGKILL, as in a crash, and returns when the process has exited. */
+    public void kill() {
+        findProcess().ifPresent(process -> {
+            process.destroyForcibly();
+            if (!awaitExit(process, EXIT_TIMEOUT)) {
+                throw new DeploymentException(this + " (pid " + process.pid() + ") did not exit after SIGKILL");
+            }
+        });
+    }
+
+    /** Sends SIGTERM, then SIGKILL if the process outlasts {@code gracePeriod}, as a paused one does. */
+    void stop(Duration gracePeriod) {
+        findProcess().ifPresent(process -> {
+            process.destroy();
+            if (!awaitExit(process, gracePeriod)) {
+                kill();
+            }
+        });
+    }
+
+    void launch(LaunchSettings settings, int colocatedCount) {
+        if (settings.getMinBlockIntervalMillis() > 0) {
+            ConfigFiles.writePublic(
+                    directory.getConfigFile(),
+                    directory.readConfig().toBuilder().setMinBlockIntervalMillis(settings.getMinBlockIntervalMillis()));
+        }
+        try {
+            Process process = NodeCommandLine.createProcessBuilder(directory.getConfigFile(), settings, colocatedCount)
+                    .directory(directory.path().toFile())
+                    .redirectInput(new File("/dev/null"))
+                    .redirectErrorStream(true)
+                    .redirectOutput(
+                            ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+                    .start();
+            child = process;
+            ConfigFiles.writePublic(getPidFile(), process.pid() + "\n");
+        } catch (IOException e) {
+            throw new DeploymentException("cannot start " + this, e);
+        }
+    }
+
+    /**
+     * Waits until the process has released its ports and its lock on the data directory. Its command line disappears
+     * before that, and it stays a zombie afterwards until it is reaped, so the test is that no other thread is left.
+     */
+    private static boolean awaitExit(ProcessHandle process, Duration timeout) {
+        long startNanos = System.nanoTime();
+        File threads = new File("/proc/" + process.pid() + "/task");
+        while (process.isAlive() && !(process.info().commandLine().isEmpty() && countEntries(threads) <= 1)) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                return false;
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+        return true;
+    }
+
+    private static int countEntries(File directory) {
+        String[] entries = directory.list();
+        return entries == null ? 0 : entries.length;
+    }
+
+    String readLogTail(int lineCount) {
+        List<String> lines = ConfigFiles.read(getLogFile()).lines().toList();
+        return String.join("\n", lines.subList(Math.max(0, lines.size() - lineCount), lines.size()));
+    }
+
+    private Path getPidFile() {
+        return directory.path().resolve("node.pid");
+    }
+
+    @Override
+    public String toString() {
+        return organizationId + "/" + getId();
+    }
+}

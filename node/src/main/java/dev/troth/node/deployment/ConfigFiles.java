@@ -1,0 +1,107 @@
+package dev.troth.node.deployment;
+
+import com.google.protobuf.MessageOrBuilder;
+import dev.troth.protocol.json.Json;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Reads and writes keys and configuration. Writes are atomic and durable, because a lost key cannot be recomputed. */
+public final class ConfigFiles {
+    private static final String PUBLIC_MODE = "rw-r--r--";
+    private static final String PRIVATE_MODE = "rw-------";
+
+    private ConfigFiles() {}
+
+    public static void writePublic(Path file, String text) {
+        write(file, text, PUBLIC_MODE);
+    }
+
+    public static void writePublic(Path file, MessageOrBuilder message) {
+        writePublic(file, Json.printPretty(message) + "\n");
+    }
+
+    /** The file is never readable by another user, not even while it is being written. */
+    public static void writePrivate(Path file, String text) {
+        write(file, text, PRIVATE_MODE);
+    }
+
+    public static String read(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new DeploymentException("cannot read " + file, e);
+        }
+    }
+
+    /** Creates {@code directory}, or accepts it if it is empty, so that no existing key is overwritten. */
+    public static void createEmptyDirectory(Path directory) {
+        try {
+            createDirectories(directory.toAbsolutePath());
+            try (Stream<Path> entries = Files.list(directory)) {
+                if (entries.findAny().isPresent()) {
+                    throw new DeploymentException(directory + " is not empty; choose a new or empty directory");
+                }
+            }
+        } catch (IOException e) {
+            throw new DeploymentException("cannot create " + directory, e);
+        }
+    }
+
+    /** Lists the subdirectories that contain {@code fileName}, with "replica-9" before "replica-10". */
+    static List<Path> listSubdirectories(Path directory, String fileName) {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.filter(entry -> Files.exists(entry.resolve(fileName)))
+                    .sorted(Comparator.comparingInt(
+                                    (Path entry) -> entry.toString().length())
+                            .thenComparing(Comparator.naturalOrder()))
+                    .toList();
+        } catch (IOException e) {
+            throw new DeploymentException("cannot list " + directory, e);
+        }
+    }
+
+    private static void write(Path file, String text, String mode) {
+        Path directory = getParent(file);
+        try {
+            createDirectories(directory);
+            Path temporary = Files.createTempFile(
+                    directory,
+                    ".",
+                    ".tmp",
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
+            Files.writeString(temporary, text);
+            sync(temporary);
+            Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+            sync(directory);
+        } catch (IOException e) {
+            throw new DeploymentException("cannot write " + file, e);
+        }
+    }
+
+    private static void createDirectories(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            createDirectories(getParent(directory));
+            Files.createDirectories(directory);
+            sync(getParent(directory));
+        }
+    }
+
+    static Path getParent(Path path) {
+        return Objects.requireNonNull(path.toAbsolutePath().getParent());
+    }
+
+    static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

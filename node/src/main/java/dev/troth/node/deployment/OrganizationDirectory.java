@@ -1,0 +1,135 @@
+package dev.troth.node.deployment;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.node.tls.CertificateAuthority;
+import dev.troth.proto.Caller;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.NodeConfig;
+import dev.troth.proto.Organization;
+import dev.troth.proto.RegisterToken;
+import dev.troth.proto.Role;
+import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.TokenSecrets;
+import dev.troth.protocol.json.Json;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * An organization's CA, its first admin token and a directory for each replica. Only {@link #getPublicFile} is shared
+ * with other organizations.
+ */
+public record OrganizationDirectory(Path path) {
+    static final String PUBLIC_FILE = "organization.json";
+    private static final int MIN_REPLICA_COUNT = 3;
+    private static final int MAX_REPLICA_COUNT = 5;
+    private static final String CA_KEY_FILE = "ca-key.pem";
+    private static final String ADMIN_TOKEN_FILE = "admin.token";
+    private static final String ADMIN_NAME = "admin";
+
+    /** The paths that each replica's configuration names. A relative one starts at the replica's directory. */
+    public record ReplicaPaths(String federationFile, String dataDirectory) {}
+
+    public static OrganizationDirectory create(
+            Path path, String organizationId, List<ReplicaAddress> addresses, ReplicaPaths paths) {
+        requireValidName("organization id", organizationId);
+        requireValidReplicaCount(addresses.size());
+        requireDistinctPorts(addresses);
+        ConfigFiles.createEmptyDirectory(path);
+        var directory = new OrganizationDirectory(path);
+        CertificateAuthority authority = CertificateAuthority.create(organizationId);
+        ConfigFiles.writePrivate(path.resolve(CA_KEY_FILE), authority.getPrivateKeyPem());
+        ConfigFiles.writePublic(path.resolve("ca.pem"), authority.getCertificatePem());
+        ConfigFiles.writePrivate(path.resolve(ADMIN_TOKEN_FILE), TokenSecrets.generate() + "\n");
+
+        var keySet = KeySet.newBuilder();
+        for (ReplicaAddress address : addresses) {
+            String replicaId = "replica-" + (keySet.getMembersCount() + 1);
+            keySet.addMembers(directory
+                    .createReplica(organizationId, authority, replicaId, address, paths)
+                    .readMember());
+        }
+        ConfigFiles.writePublic(
+                directory.getPublicFile(),
+                Organization.newBuilder()
+                        .setId(organizationId)
+                        .setCaCertificate(authority.getCertificatePem())
+                        .setKeySet(keySet));
+        return directory;
+    }
+
+    /** Creates the directory of a replica that is not yet in the key set. */
+    public ReplicaDirectory createReplica(String replicaId, ReplicaAddress address, ReplicaPaths paths) {
+        requireValidName("replica id", replicaId);
+        Organization organization = readOrganization();
+        CertificateAuthority authority = CertificateAuthority.fromPem(
+                organization.getCaCertificate(), ConfigFiles.read(path.resolve(CA_KEY_FILE)));
+        return createReplica(organization.getId(), authority, replicaId, address, paths);
+    }
+
+    public Path getPublicFile() {
+        return path.resolve(PUBLIC_FILE);
+    }
+
+    public Organization readOrganization() {
+        return Json.readFile(getPublicFile(), Organization.newBuilder()).build();
+    }
+
+    public String readAdminToken() {
+        return ConfigFiles.read(path.resolve(ADMIN_TOKEN_FILE)).strip();
+    }
+
+    public List<ReplicaDirectory> listReplicas() {
+        return ConfigFiles.listSubdirectories(path, ReplicaDirectory.CONFIG_FILE).stream()
+                .map(ReplicaDirectory::new)
+                .toList();
+    }
+
+    private ReplicaDirectory createReplica(
+            String organizationId,
+            CertificateAuthority authority,
+            String replicaId,
+            ReplicaAddress address,
+            ReplicaPaths paths) {
+        NodeConfig config = NodeConfig.newBuilder()
+                .setOrganizationId(organizationId)
+                .setReplicaId(replicaId)
+                .setFederationFile(paths.federationFile())
+                .setDataDirectory(paths.dataDirectory())
+                .setAdminToken(RegisterToken.newBuilder()
+                        .setHolder(Caller.newBuilder()
+                                .setTokenName(ADMIN_NAME)
+                                .setSubject(ADMIN_NAME)
+                                .setRole(Role.ROLE_ADMIN))
+                        .setSecretHash(Hashes.sha256(ByteString.copyFromUtf8(readAdminToken()))))
+                .build();
+        return ReplicaDirectory.create(
+                path.resolve(replicaId), config, address, authority.issue(replicaId, List.of(address.host())));
+    }
+
+    static void requireValidReplicaCount(int replicaCount) {
+        if (replicaCount < MIN_REPLICA_COUNT || replicaCount > MAX_REPLICA_COUNT) {
+            throw new DeploymentException("an organization needs %d to %d replicas; got %d"
+                    .formatted(MIN_REPLICA_COUNT, MAX_REPLICA_COUNT, replicaCount));
+        }
+    }
+
+    static void requireValidName(String parameter, String name) {
+        // These names become directory names.
+        if (!Identifiers.isValidName(name) || name.startsWith(".")) {
+            throw new DeploymentException(
+                    parameter + "=" + name + " must match [A-Za-z0-9._-]{1,64} and not start with a dot");
+        }
+    }
+
+    private static void requireDistinctPorts(List<ReplicaAddress> addresses) {
+        var endpoints = new HashSet<String>();
+        for (ReplicaAddress address : addresses) {
+            if (!endpoints.add(address.host() + ":" + address.apiPort()) || !endpoints.add(address.getPeerAddress())) {
+                throw new DeploymentException("address=%s:%d overlaps another: a replica uses its port and the next one"
+                        .formatted(address.host(), address.apiPort()));
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.troth.node.deployment;
+
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.node.tls.TlsIdentity;
+import dev.troth.proto.Member;
+import dev.troth.proto.NodeConfig;
+import dev.troth.protocol.json.Json;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/** Everything that one replica's host needs, apart from the federation file. It holds no other replica's secret. */
+public record ReplicaDirectory(Path path) {
+    static final String CONFIG_FILE = "node.json";
+    private static final String MEMBER_FILE = "member.json";
+    private static final int KEY_NAME_BYTES = 8;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** {@code config} supplies the ids, the admin token's hash, the federation file and the data directory. */
+    static ReplicaDirectory create(Path path, NodeConfig config, ReplicaAddress address, TlsIdentity identity) {
+        ConfigFiles.createEmptyDirectory(path);
+        var directory = new ReplicaDirectory(path);
+        NodeConfig complete = config.toBuilder()
+                .setSigningKeyDirectory("signing-keys")
+                .setTlsCertificateFile("tls.pem")
+                .setTlsKeyFile("tls-key.pem")
+                .setApiListenAddress(address.getApiListenAddress())
+                .setPeerListenAddress(address.getPeerListenAddress())
+                .build();
+        ConfigFiles.writePublic(path.resolve(complete.getTlsCertificateFile()), identity.certificatePem());
+        ConfigFiles.writePrivate(path.resolve(complete.getTlsKeyFile()), identity.privateKeyPem());
+        ConfigFiles.writePublic(
+                directory.getMemberFile(),
+                Member.newBuilder()
+                        .setId(complete.getReplicaId())
+                        .setPublicKey(directory.addSigningKey(complete).getPublicKey())
+                        .setPeerAddress(address.getPeerAddress())
+                        .setUrl(address.getUrl()));
+        ConfigFiles.writePublic(directory.getConfigFile(), complete);
+        return directory;
+    }
+
+    public Path getConfigFile() {
+        return path.resolve(CONFIG_FILE);
+    }
+
+    /** Returns the public file that describes this replica as it was created. */
+    public Path getMemberFile() {
+        return path.resolve(MEMBER_FILE);
+    }
+
+    public NodeConfig readConfig() {
+        return Json.readFile(getConfigFile(), NodeConfig.newBuilder()).build();
+    }
+
+    public Member readMember() {
+        return Json.readFile(getMemberFile(), Member.newBuilder()).build();
+    }
+
+    public Path getDataDirectory() {
+        return path.resolve(readConfig().getDataDirectory()).normalize();
+    }
+
+    public ReplicaAddress getAddress() {
+        return ReplicaAddress.parse(URI.create(readMember().getUrl()).getAuthority());
+    }
+
+    /** Stores a new signing key beside the existing ones. The replica uses it once a key set names it. */
+    public SigningKey addSigningKey() {
+        return addSigningKey(readConfig());
+    }
+
+    private SigningKey addSigningKey(NodeConfig config) {
+        SigningKey key = SigningKey.generate(RANDOM);
+        String name = HexFormat.of().formatHex(key.getPublicKey().toByteArray(), 0, KEY_NAME_BYTES);
+        ConfigFiles.writePrivate(path.resolve(config.getSigningKeyDirectory()).resolve(name + ".pem"), key.toPem());
+        return key;
+    }
+}
