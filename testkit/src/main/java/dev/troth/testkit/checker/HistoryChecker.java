@@ -1,0 +1,107 @@
+package dev.troth.testkit.checker;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Organization;
+import dev.troth.proto.RoundStatus;
+import dev.troth.testkit.history.History;
+import dev.troth.testkit.history.ReplicaLog;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Runs every {@link Check} over a client history and the federation's logs.
+ *
+ * <p>The logs must be a consistent cut: whatever a client or another organization received is in its sender's log.
+ * Reading them after the load has stopped is enough.
+ */
+public final class HistoryChecker {
+    private final Federation federation;
+    private final long settledByMillis;
+
+    /** {@code federation} lists every organization that took part, with its initial keys. */
+    public HistoryChecker(Federation federation) {
+        this(federation, Long.MIN_VALUE);
+    }
+
+    private HistoryChecker(Federation federation, long settledByMillis) {
+        this.federation = federation;
+        this.settledByMillis = settledByMillis;
+    }
+
+    /** Also requires that rounds due by {@code timeMillis} are settled, and pledges sent by then are answered. */
+    public HistoryChecker withSettledBy(long timeMillis) {
+        return new HistoryChecker(federation, timeMillis);
+    }
+
+    /**
+     * Reads the organizations' logs in parallel, once each.
+     *
+     * @param logs an organization's first entry is its longest log and starts at height 1; any others are compared
+     *     with it and may start anywhere
+     */
+    public CheckReport check(History history, List<ReplicaLog> logs) {
+        Violations violations = new Violations();
+        Map<String, List<ReplicaLog>> logsByOrganization =
+                logs.stream().collect(groupingBy(ReplicaLog::organizationId));
+        Map<String, OrganizationModel> organizations = new ConcurrentHashMap<>();
+        LongAdder blockCount = new LongAdder();
+        federation.getOrganizationsList().parallelStream().forEach(organization -> {
+            List<ReplicaLog> replicaLogs = logsByOrganization.get(organization.getId());
+            if (replicaLogs == null) {
+                throw new IllegalArgumentException("logs has no entry for organization " + organization.getId());
+            }
+            OrganizationModel model = new OrganizationModel(organization.getId(), violations);
+            blockCount.add(readLogs(organization, replicaLogs, model, violations));
+            organizations.put(organization.getId(), model);
+        });
+
+        FederationModel model = new FederationModel(organizations);
+        new AgreementChecker(model, settledByMillis, violations).check();
+        ReceiptChecker receipts = new ReceiptChecker(federation, violations);
+        history.visitInParallel(new ObservationChecker(model, receipts, violations)::check);
+        return new CheckReport(
+                violations.getCounts(),
+                violations.getExamples(),
+                blockCount.sum(),
+                organizations.values().stream()
+                        .mapToLong(organization -> organization.escrow.pledgesByName.size())
+                        .sum(),
+                countRounds(model, RoundStatus.ROUND_STATUS_FINALIZED),
+                countRounds(model, RoundStatus.ROUND_STATUS_ABORTED),
+                receipts.getCheckedCount());
+    }
+
+    /** Returns the number of blocks read. It stops at the first block that does not verify. */
+    private long readLogs(
+            Organization organization, List<ReplicaLog> logs, OrganizationModel model, Violations violations) {
+        ChainChecker chain =
+                new ChainChecker(federation.getId(), organization.getId(), organization.getKeySet(), violations);
+        long height = 1;
+        try {
+            for (ArchivedBlock block : logs.getFirst().blocks()) {
+                model.apply(chain.append(block), block);
+                height++;
+            }
+            for (ReplicaLog log : logs.subList(1, logs.size())) {
+                chain.compareReplica(log);
+            }
+        } catch (VerificationException | InvalidProtocolBufferException exception) {
+            violations.add(
+                    Check.VERIFIABLE_LOG, "block %d of %s: %s", height, organization.getId(), exception.getMessage());
+        }
+        return chain.getHeight();
+    }
+
+    private static long countRounds(FederationModel model, RoundStatus status) {
+        return model.getRounds().stream()
+                .filter(round -> round.outcome != null && round.outcome.getStatus() == status)
+                .count();
+    }
+}
