@@ -1,0 +1,240 @@
+package dev.troth.node.replica;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.block.ChainState;
+import dev.troth.ledger.InvariantViolation;
+import dev.troth.node.clock.GroupClock;
+import dev.troth.node.peer.PeerStreams;
+import dev.troth.node.replication.ReplicatedLog;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.runtime.SerialExecutor.ScheduledTask;
+import dev.troth.proto.Block;
+import dev.troth.proto.ForwardedBatches;
+import dev.troth.proto.Genesis;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * While this replica leads, batches commands and slices into blocks. It proposes only when there is an input, a timer is
+ * due, or its term has no block yet. Runs on the propose executor.
+ */
+final class BlockProposer {
+    /** Commands and slices have separate budgets, so neither new work nor the closing of rounds starves the other. */
+    private static final long MAX_COMMAND_BYTES = 256 << 10;
+
+    private static final long MAX_SLICE_BYTES = 1 << 20;
+    private static final int SALT_SEED_BYTES = 32;
+    private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration MAX_SLEEP = Duration.ofMillis(100);
+    private static final Duration HANDOVER_DELAY = Duration.ofSeconds(1);
+
+    private final Environment environment;
+    private final SerialExecutor executor;
+    private final ReplicaConfig config;
+    private final ReplicatedLog log;
+    private final GroupClock clock;
+    private final PeerStreams peers;
+    private final CommandQueue commands = new CommandQueue();
+    private @Nullable ChainState certifiedState;
+    private long sealedHeight;
+    private long nextTimerMillis;
+    private @Nullable Leadership leadership;
+    private @Nullable ScheduledTask wakeUp;
+    private long wakeUpNanos;
+
+    /** The state of one term as leader. */
+    private static final class Leadership {
+        final long term;
+        final long inheritedHeight;
+        final BlockPacer pacer;
+        long proposedHeight;
+        long proposedTimeMillis;
+        long nextCheckpointNanos;
+        long nextHandoverNanos;
+        boolean receiving;
+
+        Leadership(long term, long inheritedHeight, BlockPacer pacer, long nowNanos) {
+            this.term = term;
+            this.inheritedHeight = inheritedHeight;
+            this.pacer = pacer;
+            this.proposedHeight = inheritedHeight;
+            this.nextCheckpointNanos = nowNanos;
+            this.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
+        }
+    }
+
+    BlockProposer(
+            Environment environment,
+            SerialExecutor executor,
+            ReplicaConfig config,
+            ReplicatedLog log,
+            GroupClock clock,
+            PeerStreams peers,
+            BlockExecutor loadedState) {
+        this.environment = environment;
+        this.executor = executor;
+        this.config = config;
+        this.log = log;
+        this.clock = clock;
+        this.peers = peers;
+        this.certifiedState = loadedState.getLoadedChainState();
+        this.sealedHeight = loadedState.getLoadedHeight();
+        this.nextTimerMillis = loadedState.getLoadedNextTimerMillis();
+    }
+
+    /** Returns false if the batches are refused because too many are waiting. */
+    boolean offerCommands(ForwardedBatches batches) {
+        boolean accepted = commands.offer(batches);
+        proposeWhenDue();
+        return accepted;
+    }
+
+    void onLeaderChanged(long term) {
+        commands.advanceTerm(term);
+        if (leadership != null && leadership.receiving) {
+            peers.stopReceiving();
+        }
+        leadership = null;
+    }
+
+    void onLeading(long term, long committedHeight) {
+        if (committedHeight < sealedHeight) {
+            throw new InvariantViolation("The Raft log ends at height=" + committedHeight
+                    + ", before the executed height=" + sealedHeight + ": a majority of replicas has lost its log");
+        }
+        onLeaderChanged(term);
+        long nowNanos = environment.getMonotonicNanos();
+        leadership =
+                new Leadership(term, committedHeight, new BlockPacer(config.minBlockInterval(), nowNanos), nowNanos);
+        proposeWhenDue();
+    }
+
+    void onSealed(long height, long timerMillis) {
+        sealedHeight = height;
+        nextTimerMillis = timerMillis;
+        proposeWhenDue();
+    }
+
+    void onCertified(ChainState state) {
+        certifiedState = state;
+        if (leadership != null
+                && state.getHeight() > leadership.inheritedHeight
+                && state.getHeight() <= leadership.proposedHeight) {
+            leadership.pacer.onCertified(environment.getMonotonicNanos());
+        }
+        proposeWhenDue();
+    }
+
+    private void proposeWhenDue() {
+        Leadership current = leadership;
+        if (current == null) {
+            return;
+        }
+        long nowNanos = environment.getMonotonicNanos();
+        OptionalLong clockMillis = clock.getTimeMillis();
+        ChainState state = certifiedState;
+        boolean caughtUp = (state == null ? 0 : state.getHeight()) >= current.inheritedHeight;
+        if ((!caughtUp || clock.isOutlier()) && nowNanos - current.nextHandoverNanos >= 0) {
+            current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
+            log.transferLeadership();
+        }
+        if (!caughtUp || clockMillis.isEmpty() || current.pacer.isPipelineFull()) {
+            scheduleWakeUp(nowNanos, MAX_SLEEP.toNanos());
+            return;
+        }
+        if (!current.receiving && state != null) {
+            current.receiving = true;
+            peers.startReceiving(state.getInboxState(), () -> executor.execute(this::proposeWhenDue));
+        }
+        long timeMillis = Math.max(clockMillis.getAsLong(), state == null ? 0 : state.getTimeMillis());
+        long delayNanos = Math.max(getIdleNanos(current, timeMillis), current.pacer.getDelayNanos(nowNanos));
+        if (delayNanos == 0) {
+            proposeBlock(current, timeMillis, nowNanos);
+            delayNanos = current.pacer.getDelayNanos(nowNanos);
+        }
+        scheduleWakeUp(nowNanos, delayNanos);
+    }
+
+    /** Returns how long there is nothing to propose, as far as is known now. */
+    private long getIdleNanos(Leadership current, long timeMillis) {
+        if (current.proposedHeight == current.inheritedHeight
+                || commands.hasBatches(current.term)
+                || (current.receiving && peers.hasSlices())) {
+            return 0;
+        }
+        boolean timerInFlight = sealedHeight < current.proposedHeight && current.proposedTimeMillis >= nextTimerMillis;
+        long idleMillis = timerInFlight ? Long.MAX_VALUE : nextTimerMillis - timeMillis;
+        return Duration.ofMillis(Math.clamp(idleMillis, 0, MAX_SLEEP.toMillis()))
+                .toNanos();
+    }
+
+    private void proposeBlock(Leadership current, long timeMillis, long nowNanos) {
+        byte[] saltSeed = new byte[SALT_SEED_BYTES];
+        environment.getRandom().nextBytes(saltSeed);
+        Block.Builder block = Block.newBuilder()
+                .setTimeMillis(timeMillis)
+                .setLeaderTerm(current.term)
+                .setRulesVersion(BlockExecutor.RULES_VERSION)
+                .setSaltSeed(ByteString.copyFrom(saltSeed));
+        if (nowNanos - current.nextCheckpointNanos >= 0) {
+            current.nextCheckpointNanos = nowNanos + CHECKPOINT_INTERVAL.toNanos();
+            block.setCheckpoint(true);
+        }
+        List<ByteString> batches = List.of();
+        if (current.proposedHeight == 0) {
+            block.setGenesis(Genesis.newBuilder()
+                    .setFederation(config.federation())
+                    .setOrganizationId(config.organizationId())
+                    .setAdminToken(config.adminToken()));
+        } else {
+            batches = commands.takeBatches(current.term, MAX_COMMAND_BYTES);
+        }
+        if (current.receiving) {
+            block.addAllSlices(peers.takeSlices(MAX_SLICE_BYTES));
+        }
+        log.propose(current.term, serializeBlock(block.build(), batches));
+        current.proposedHeight++;
+        current.proposedTimeMillis = timeMillis;
+        current.pacer.onProposed(nowNanos, commands.hasBatches(current.term));
+    }
+
+    /** Appends the batches as they arrived, which spares the leader from parsing and serializing each command. */
+    private static ByteString serializeBlock(Block block, List<ByteString> batches) {
+        int size = block.getSerializedSize();
+        for (ByteString batch : batches) {
+            size += CodedOutputStream.computeBytesSize(Block.COMMAND_BATCHES_FIELD_NUMBER, batch);
+        }
+        byte[] bytes = new byte[size];
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+        try {
+            block.writeTo(output);
+            for (ByteString batch : batches) {
+                output.writeBytes(Block.COMMAND_BATCHES_FIELD_NUMBER, batch);
+            }
+        } catch (IOException exception) {
+            throw new InvariantViolation("A block does not fit its computed size=" + size, exception);
+        }
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    private void scheduleWakeUp(long nowNanos, long delayNanos) {
+        if (wakeUp != null) {
+            if (wakeUpNanos - (nowNanos + delayNanos) <= 0) {
+                return;
+            }
+            wakeUp.cancel();
+        }
+        wakeUpNanos = nowNanos + delayNanos;
+        wakeUp = executor.schedule(Duration.ofNanos(delayNanos), () -> {
+            wakeUp = null;
+            proposeWhenDue();
+        });
+    }
+}

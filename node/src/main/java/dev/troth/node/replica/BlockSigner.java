@@ -1,0 +1,63 @@
+package dev.troth.node.replica;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.block.SealedBlock;
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.proto.Member;
+import dev.troth.proto.ReplicaSignature;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Signs headers with whichever of this replica's keys the block's key epoch names. Thread-safe. */
+final class BlockSigner {
+    private final ReplicaConfig config;
+    private volatile List<SigningKey> keys;
+
+    BlockSigner(ReplicaConfig config) {
+        this.config = config;
+        this.keys = config.signingKeys().get();
+    }
+
+    /** Returns null if this replica is not a member in the block's epoch, or does not have that epoch's private key. */
+    @Nullable
+    ReplicaSignature sign(SealedBlock block) {
+        List<Member> members = block.getSigningKeySet().getMembersList();
+        for (int index = 0; index < members.size(); index++) {
+            if (members.get(index).getId().equals(config.replicaId())) {
+                SigningKey key = findKey(members.get(index).getPublicKey());
+                return key == null
+                        ? null
+                        : ReplicaSignature.newBuilder()
+                                .setMemberIndex(index)
+                                .setSignature(key.signHeader(block.getHeaderBytes()))
+                                .build();
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether {@code members} lists this replica with a key that it has. */
+    boolean canSign(List<Member> members) {
+        return members.stream()
+                .anyMatch(
+                        member -> member.getId().equals(config.replicaId()) && findKey(member.getPublicKey()) != null);
+    }
+
+    private @Nullable SigningKey findKey(ByteString publicKey) {
+        SigningKey key = findLoadedKey(publicKey);
+        if (key != null) {
+            return key;
+        }
+        keys = config.signingKeys().get();
+        return findLoadedKey(publicKey);
+    }
+
+    private @Nullable SigningKey findLoadedKey(ByteString publicKey) {
+        for (SigningKey key : keys) {
+            if (key.getPublicKey().equals(publicKey)) {
+                return key;
+            }
+        }
+        return null;
+    }
+}

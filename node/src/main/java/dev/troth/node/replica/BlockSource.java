@@ -1,0 +1,83 @@
+package dev.troth.node.replica;
+
+import com.google.protobuf.ByteString;
+import dev.troth.node.replication.ReplicatedLog;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.TransferPurpose;
+import dev.troth.proto.TransferResponse;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Yields committed blocks in height order: from this replica's archive after a restart, from the Raft log normally, and
+ * from another replica when the log has moved on. Runs on the prepare executor.
+ */
+final class BlockSource {
+    private static final int MAX_FETCH_BLOCK_COUNT = 1024;
+
+    private final ArchivedHistory history;
+    private final ReplicatedLog log;
+    private final BlockTransferClient transfers;
+    private final NavigableMap<Long, ArchivedBlock> fetchedBlocks = new TreeMap<>();
+    private long nextHeight;
+    private long committedHeight;
+    private boolean keyHistoryLoaded;
+
+    /** A committed block, with its certificate if that is already known. */
+    record CommittedBlock(
+            long height, ByteString inputs, @Nullable Certificate certificate) {}
+
+    BlockSource(ArchivedHistory history, ReplicatedLog log, BlockTransferClient transfers) {
+        this.history = history;
+        this.log = log;
+        this.transfers = transfers;
+        this.nextHeight = history.getCertifiedHeight() + 1;
+    }
+
+    void onCommitted(long height) {
+        committedHeight = Math.max(committedHeight, height);
+    }
+
+    void onFetchResponse(TransferResponse response) {
+        long height = response.getRequest().getFirstHeight();
+        for (ArchivedBlock block : response.getBlocksList()) {
+            if (height >= nextHeight) {
+                fetchedBlocks.put(height, block);
+            }
+            height++;
+        }
+    }
+
+    /** Returns the next block, or null if it is not available yet. */
+    @Nullable
+    CommittedBlock takeNextBlock() {
+        keyHistoryLoaded = keyHistoryLoaded || history.loadKeyHistory();
+        CommittedBlock block = keyHistoryLoaded ? findBlock(nextHeight) : null;
+        if (block != null) {
+            nextHeight++;
+        }
+        return block;
+    }
+
+    private @Nullable CommittedBlock findBlock(long height) {
+        ArchivedBlock stored = fetchedBlocks.remove(height);
+        if (stored == null) {
+            stored = history.findBlock(height);
+        }
+        if (stored != null) {
+            return new CommittedBlock(
+                    height, stored.getBlock(), stored.hasCertificate() ? stored.getCertificate() : null);
+        }
+        if (height > committedHeight) {
+            return null;
+        }
+        ByteString inputs = log.readBlock(height);
+        if (inputs == null) {
+            transfers.request(TransferPurpose.TRANSFER_PURPOSE_EXECUTE, height, MAX_FETCH_BLOCK_COUNT);
+            return null;
+        }
+        return new CommittedBlock(height, inputs, null);
+    }
+}

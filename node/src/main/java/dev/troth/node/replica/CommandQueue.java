@@ -1,0 +1,59 @@
+package dev.troth.node.replica;
+
+import com.google.protobuf.ByteString;
+import dev.troth.proto.ForwardedBatches;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** The leader's serialized command batches that wait for a block. Not thread-safe. */
+final class CommandQueue {
+    /** About half a second of commands at the highest rate. A longer queue would only add delay. */
+    private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+    private final Deque<ByteString> batches = new ArrayDeque<>();
+    private long term;
+    private long queuedBytes;
+
+    /** Returns false if the queue is full. Batches of a past term are dropped: their origin sends them again. */
+    boolean offer(ForwardedBatches forwarded) {
+        advanceTerm(forwarded.getTerm());
+        if (forwarded.getTerm() < term) {
+            return true;
+        }
+        if (queuedBytes >= MAX_QUEUED_BYTES) {
+            return false;
+        }
+        for (ByteString batch : forwarded.getBatchesList()) {
+            batches.add(batch);
+            queuedBytes += batch.size();
+        }
+        return true;
+    }
+
+    void advanceTerm(long newTerm) {
+        if (newTerm > term) {
+            term = newTerm;
+            batches.clear();
+            queuedBytes = 0;
+        }
+    }
+
+    boolean hasBatches(long blockTerm) {
+        return blockTerm == term && !batches.isEmpty();
+    }
+
+    /** Removes batches for a block of {@code blockTerm} until their size reaches {@code maxBytes}. */
+    List<ByteString> takeBatches(long blockTerm, long maxBytes) {
+        List<ByteString> taken = new ArrayList<>();
+        long takenBytes = 0;
+        while (hasBatches(blockTerm) && takenBytes < maxBytes) {
+            ByteString batch = batches.removeFirst();
+            taken.add(batch);
+            takenBytes += batch.size();
+        }
+        queuedBytes -= takenBytes;
+        return taken;
+    }
+}

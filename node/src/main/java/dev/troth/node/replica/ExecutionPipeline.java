@@ -1,0 +1,123 @@
+package dev.troth.node.replica;
+
+import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.block.ExecutedBlock;
+import dev.troth.core.block.PreparedBlock;
+import dev.troth.core.block.SealedBlock;
+import dev.troth.node.replica.BlockSource.CommittedBlock;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.ReplicaSignature;
+import dev.troth.proto.TransferResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/**
+ * Moves committed blocks through the prepare, fold and seal stages to the certifier. The stages overlap, each on its own
+ * thread. A block occupies the pipeline until it is archived, and the pipeline pulls the next one only when it has room,
+ * so a slow replica falls behind on disk and not in memory.
+ */
+final class ExecutionPipeline {
+    /** Above the leader's limit on uncertified blocks, so that only a replica that is behind ever reaches it. */
+    private static final int MAX_BLOCK_COUNT = 64;
+
+    private static final long MAX_INPUT_BYTES = 16 << 20;
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    private final Stages stages;
+    private final BlockSource source;
+    private final BlockExecutor executor;
+    private final Certifier certifier;
+    private final CheckpointWriter checkpoints;
+    private final Consumer<SealedBlock> onSealed;
+
+    // Confined to the prepare executor.
+    private final Deque<Integer> inputSizes = new ArrayDeque<>();
+    private long inputBytes;
+
+    // Confined to the fold executor.
+    private long executedHeight;
+
+    /** {@code onSealed} is called on the seal executor, before the block is certified. */
+    ExecutionPipeline(
+            Stages stages,
+            BlockSource source,
+            BlockExecutor executor,
+            Certifier certifier,
+            CheckpointWriter checkpoints,
+            Consumer<SealedBlock> onSealed) {
+        this.stages = stages;
+        this.source = source;
+        this.executor = executor;
+        this.certifier = certifier;
+        this.checkpoints = checkpoints;
+        this.onSealed = onSealed;
+        this.executedHeight = executor.getLoadedHeight();
+    }
+
+    void start() {
+        stages.prepare().execute(this::admitBlocks);
+        // Covers the waits that no event ends: a lost transfer, a repair, a slow checkpoint.
+        stages.prepare().repeat(RETRY_INTERVAL, this::admitBlocks);
+    }
+
+    void onCommitted(long height) {
+        stages.prepare().execute(() -> {
+            source.onCommitted(height);
+            admitBlocks();
+        });
+    }
+
+    void onFetchResponse(TransferResponse response) {
+        stages.prepare().execute(() -> {
+            source.onFetchResponse(response);
+            admitBlocks();
+        });
+    }
+
+    /** Frees the room of the oldest block in the pipeline. */
+    void onArchived() {
+        stages.prepare().execute(() -> {
+            inputBytes -= inputSizes.removeFirst();
+            admitBlocks();
+        });
+    }
+
+    /** Call it on the fold executor. */
+    long getExecutedHeight() {
+        return executedHeight;
+    }
+
+    private void admitBlocks() {
+        while (inputSizes.size() < MAX_BLOCK_COUNT && inputBytes < MAX_INPUT_BYTES && !checkpoints.isBehind()) {
+            CommittedBlock block = source.takeNextBlock();
+            if (block == null) {
+                return;
+            }
+            inputSizes.add(block.inputs().size());
+            inputBytes += block.inputs().size();
+            PreparedBlock prepared = executor.prepare(block.height(), block.inputs(), checkpoints.getStoredHeight());
+            stages.fold().execute(() -> executeBlock(block, prepared));
+        }
+    }
+
+    private void executeBlock(CommittedBlock block, PreparedBlock prepared) {
+        ExecutedBlock executed = executor.execute(prepared);
+        executedHeight = block.height();
+        stages.seal().execute(() -> sealBlock(block, executed));
+    }
+
+    private void sealBlock(CommittedBlock block, ExecutedBlock executed) {
+        SealedBlock sealed = executor.seal(executed);
+        Certificate certificate = block.certificate();
+        ReplicaSignature signature = certificate == null ? certifier.signAndBroadcast(sealed) : null;
+        onSealed.accept(sealed);
+        stages.publish().execute(() -> {
+            if (certificate != null) {
+                certifier.offerCertificate(block.height(), certificate);
+            }
+            certifier.onSealed(sealed, signature);
+        });
+    }
+}

@@ -1,0 +1,122 @@
+package dev.troth.node.replica;
+
+import dev.troth.core.block.ChainState;
+import dev.troth.node.clock.GroupClock;
+import dev.troth.node.replication.LogStatus;
+import dev.troth.node.replication.ReplicatedLog;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.ReplicaRole;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.protocol.ApiErrors;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tracks whether a replica may answer, and explains why not. A replica cannot tell that its disk is old, so after every
+ * start it answers nothing, stale reads included, until it has certified a height that the leader confirmed since.
+ */
+final class Readiness {
+    /** A replica that is further behind the log would only make its clients wait for a timeout. */
+    private static final long MAX_LAG_BLOCKS = 256;
+
+    private final ReplicaConfig config;
+    private final SerialExecutor executor;
+    private final ReplicatedLog log;
+    private final GroupClock clock;
+    private final BlockHistory history;
+    private final BlockSigner signer;
+    private volatile long requiredHeight = Long.MAX_VALUE;
+    private volatile long publishedHeight;
+    private boolean probing;
+
+    Readiness(
+            ReplicaConfig config,
+            SerialExecutor executor,
+            ReplicatedLog log,
+            GroupClock clock,
+            BlockHistory history,
+            BlockSigner signer) {
+        this.config = config;
+        this.executor = executor;
+        this.log = log;
+        this.clock = clock;
+        this.history = history;
+        this.signer = signer;
+        this.publishedHeight = history.getCertifiedHeight();
+    }
+
+    /** Asks the leader for the height to catch up to, unless that is known. Call it on the publish executor. */
+    void probeLeader() {
+        if (requiredHeight != Long.MAX_VALUE || probing || log.getStatus().leaderId() == null) {
+            return;
+        }
+        probing = true;
+        var _ = log.getReadHeight()
+                .whenCompleteAsync(
+                        (height, failure) -> {
+                            probing = false;
+                            if (failure == null) {
+                                requiredHeight = Math.max(1, height);
+                            }
+                        },
+                        executor);
+    }
+
+    void onPublished(long height) {
+        publishedHeight = height;
+    }
+
+    boolean isCaughtUp() {
+        return publishedHeight >= Math.max(requiredHeight, log.getStatus().committedHeight() - MAX_LAG_BLOCKS);
+    }
+
+    <T> CompletableFuture<T> createRefusal() {
+        return CompletableFuture.failedFuture(ApiErrors.createException(
+                ErrorCode.ERROR_CODE_UNAVAILABLE,
+                "replica " + config.replicaId() + " is not ready: " + getWaitReason(log.getStatus())));
+    }
+
+    ReplicaStatus.Builder describe() {
+        LogStatus logStatus = log.getStatus();
+        ChainState state = history.getChainState();
+        String waitReason = getWaitReason(logStatus);
+        String leaderId = logStatus.leaderId();
+        return ReplicaStatus.newBuilder()
+                .setOrganizationId(config.organizationId())
+                .setReplicaId(config.replicaId())
+                .setRole(logStatus.role())
+                .setReady(waitReason.isEmpty())
+                .setWaitReason(waitReason)
+                .setLeaderId(leaderId == null ? "" : leaderId)
+                .setTerm(logStatus.term())
+                .setCommittedHeight(logStatus.committedHeight())
+                .setCertifiedHeight(publishedHeight)
+                .setBlockTimeMillis(state == null ? 0 : state.getTimeMillis())
+                .setClockSkewMillis(clock.getSkewMillis())
+                .setKeySet(getKeySet());
+    }
+
+    private KeySet getKeySet() {
+        ChainState state = history.getChainState();
+        return state == null ? config.getInitialKeySet() : state.getKeySet();
+    }
+
+    private String getWaitReason(LogStatus logStatus) {
+        if (logStatus.role() == ReplicaRole.REPLICA_ROLE_RECOVERING) {
+            return logStatus.waitReason().isEmpty() ? "it is recovering its log" : logStatus.waitReason();
+        }
+        if (logStatus.leaderId() == null) {
+            return "it knows of no leader, and waits for a majority of the replicas";
+        }
+        if (!isCaughtUp()) {
+            return "it is catching up: certified_height=" + publishedHeight + " committed_height="
+                    + logStatus.committedHeight();
+        }
+        KeySet keySet = getKeySet();
+        if (!signer.canSign(keySet.getMembersList())) {
+            return "key epoch " + keySet.getEpoch() + " does not list it with a key from its signing_key_directory";
+        }
+        return "";
+    }
+}

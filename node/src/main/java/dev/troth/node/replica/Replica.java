@@ -1,0 +1,366 @@
+package dev.troth.node.replica;
+
+import com.google.protobuf.Parser;
+import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.block.ChainState;
+import dev.troth.core.block.Checkpoint;
+import dev.troth.core.block.SealedBlock;
+import dev.troth.core.store.StateReader;
+import dev.troth.core.store.StateStore;
+import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.StateQueries;
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.node.clock.GroupClock;
+import dev.troth.node.group.GroupChannel;
+import dev.troth.node.group.GroupMesh;
+import dev.troth.node.group.GroupMessages;
+import dev.troth.node.peer.PeerStreams;
+import dev.troth.node.replication.RaftReplicatedLog;
+import dev.troth.node.replication.ReplicatedLog;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.BlockSignature;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.Command;
+import dev.troth.proto.CommandTraffic;
+import dev.troth.proto.Federation;
+import dev.troth.proto.ForwardedBatches;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.OperatorAction;
+import dev.troth.proto.RefusedBatches;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.TransferPurpose;
+import dev.troth.proto.TransferResponse;
+import dev.troth.proto.TransferTraffic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of an organization. This class connects the parts and routes their messages; {@link #publishBlock} is the
+ * only point at which a block's results leave the pipeline.
+ */
+public final class Replica implements ReplicaService {
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+    private static final int MAX_CERTIFICATE_FETCH_COUNT = 1024;
+
+    private final Environment environment;
+    private final ReplicaConfig config;
+    private final Stages stages;
+    private final StateStore store;
+    private final BlockExecutor executor;
+    private final GroupMesh links;
+    private final ReplicatedLog log;
+    private final GroupClock clock;
+    private final BlockTransferClient transfers;
+    private final ArchiveRepair repair;
+    private final ArchivedHistory history;
+    private final CheckpointWriter checkpoints;
+    private final PeerStreams peers;
+    private final Certifier certifier;
+    private final BlockProposer proposer;
+    private final ExecutionPipeline pipeline;
+    private final CommandRouter router;
+    private final HeightWaiters waiters;
+    private final Readiness readiness;
+    private final List<BlockListener> listeners = new ArrayList<>();
+    private long heightAtLastTick;
+
+    /** Loads the last checkpoint. Nothing runs until {@link #start}. */
+    public Replica(Environment environment, ReplicaConfig config) {
+        this.environment = environment;
+        this.config = config;
+        String replicaId = config.replicaId();
+        KeySet initialKeySet = config.getInitialKeySet();
+        stages = Stages.create(environment);
+        store = environment.openStateStore();
+        executor = BlockExecutor.load(store);
+        links = new GroupMesh(environment, config.organizationId(), replicaId, initialKeySet);
+        log = new RaftReplicatedLog(environment, links, replicaId, initialKeySet);
+        clock = new GroupClock(environment, links, replicaId, initialKeySet);
+        transfers = new BlockTransferClient(environment, links, links::getConnectedReplicaIds);
+        BlockArchive archive = BlockArchive.open(environment.openDisk("archive"));
+        repair = new ArchiveRepair(archive, stages.archive(), transfers);
+        history = new ArchivedHistory(
+                archive, stages.archive(), repair, executor.getLoadedChainState(), log::setArchivedHeight);
+        checkpoints = new CheckpointWriter(stages, store, history);
+        peers = new PeerStreams(
+                environment,
+                config.organizationId(),
+                replicaId,
+                config.federation(),
+                links,
+                history,
+                store,
+                config.signingKeys());
+        BlockSigner signer = new BlockSigner(config);
+        certifier = new Certifier(links, signer, executor.getLoadedHeight(), this::publishBlock);
+        proposer = new BlockProposer(environment, stages.propose(), config, log, clock, peers, executor);
+        pipeline = new ExecutionPipeline(
+                stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, this::onSealed);
+        router = new CommandRouter(environment, stages.publish(), this::forwardCommands);
+        waiters = new HeightWaiters(environment, executor.getLoadedHeight());
+        readiness = new Readiness(config, stages.publish(), log, clock, history, signer);
+        addListener(peers);
+    }
+
+    public ReplicaConfig getConfig() {
+        return config;
+    }
+
+    public StateReader getStateReader() {
+        return store;
+    }
+
+    /** Returns the state at the loaded checkpoint, from which listeners continue. Use it only before {@link #start}. */
+    public StateQueries getLoadedQueries() {
+        return executor.getQueries();
+    }
+
+    /** Call it before {@link #start}. A {@link Projection} is also stored with each checkpoint. */
+    public void addListener(BlockListener listener) {
+        listeners.add(listener);
+        if (listener instanceof Projection projection) {
+            checkpoints.addProjection(projection);
+        }
+    }
+
+    public void start() {
+        SerialExecutor transferExecutor = environment.createExecutor("transfer");
+        BlockTransferServer transferServer = new BlockTransferServer(links, history, log);
+        registerHandler(
+                GroupChannel.CERTIFICATION,
+                BlockSignature.parser(),
+                stages.publish(),
+                (_, signature) -> certifier.onSignature(signature));
+        registerHandler(GroupChannel.COMMANDS, CommandTraffic.parser(), stages.propose(), this::onCommandTraffic);
+        registerHandler(
+                GroupChannel.BLOCK_TRANSFER, TransferTraffic.parser(), transferExecutor, (senderId, traffic) -> {
+                    if (traffic.hasRequest()) {
+                        transferServer.serve(senderId, traffic.getRequest());
+                    } else {
+                        onTransferResponse(traffic.getResponse());
+                    }
+                });
+
+        ChainState loadedState = executor.getLoadedChainState();
+        environment.getNetwork().setFederation(loadedState == null ? config.federation() : getFederation(loadedState));
+        if (loadedState != null) {
+            applyKeySet(loadedState.getKeySet());
+        }
+        log.start(new LogListener());
+        history.start();
+        repair.start();
+        clock.start();
+        peers.start();
+        pipeline.start();
+        environment
+                .getNetwork()
+                .listen(connection -> connection.getRemoteOrganizationId().equals(config.organizationId())
+                        ? links.accept(connection)
+                        : peers.accept(connection));
+        links.start();
+        stages.publish().repeat(TICK_INTERVAL, this::onTick);
+    }
+
+    @Override
+    public String getOrganizationId() {
+        return config.organizationId();
+    }
+
+    @Override
+    public CompletableFuture<List<CommandResult>> submit(Caller caller, List<Command> commands) {
+        return readiness.isCaughtUp() ? router.submit(caller, commands) : readiness.createRefusal();
+    }
+
+    @Override
+    public <T> CompletableFuture<T> read(boolean stale, Function<StateQueries, T> query) {
+        if (!readiness.isCaughtUp()) {
+            return readiness.createRefusal();
+        }
+        record Observation<T>(T result, long height) {}
+        // The fold runs ahead of certification, so the result is held until the state that it observed is certified.
+        return (stale ? CompletableFuture.completedFuture(0L) : log.getReadHeight())
+                .thenComposeAsync(waiters::waitForHeight, stages.publish())
+                .thenApplyAsync(
+                        _ -> new Observation<>(query.apply(executor.getQueries()), pipeline.getExecutedHeight()),
+                        stages.fold())
+                .thenComposeAsync(
+                        observation ->
+                                waiters.waitForHeight(observation.height()).thenApply(_ -> observation.result()),
+                        stages.publish());
+    }
+
+    @Override
+    public ReplicaStatus getStatus() {
+        return readiness.describe().addAllPeers(peers.getPeerStatuses()).build();
+    }
+
+    @Override
+    public boolean isReachable(String organizationId) {
+        return organizationId.equals(config.organizationId()) || peers.isReachable(organizationId);
+    }
+
+    @Override
+    public CompletableFuture<Void> declareDiskIntact(Caller caller, String reason) {
+        log.declareDiskIntact();
+        OperatorAction action = OperatorAction.newBuilder()
+                .setReplicaId(config.replicaId())
+                .setAction("declare-disk-intact")
+                .setReason(reason)
+                .build();
+        return router.submit(
+                        caller,
+                        List.of(Command.newBuilder()
+                                .setRecordOperatorAction(action)
+                                .build()))
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public BlockHistory getHistory() {
+        return history;
+    }
+
+    private <T> void registerHandler(
+            GroupChannel channel, Parser<T> parser, SerialExecutor handlerExecutor, BiConsumer<String, T> handler) {
+        links.register(channel, (senderId, bytes) -> {
+            T message = GroupMessages.parse(parser, senderId, bytes);
+            if (message != null) {
+                handlerExecutor.execute(() -> handler.accept(senderId, message));
+            }
+        });
+    }
+
+    private void onSealed(SealedBlock block) {
+        stages.propose()
+                .execute(() ->
+                        proposer.onSealed(block.getHeight(), block.getOutput().nextTimerMillis()));
+    }
+
+    private void publishBlock(SealedBlock sealed, Certificate certificate) {
+        ChainState previousState = history.getChainState();
+        ChainState state = sealed.getChainState();
+        CertifiedBlock block = new CertifiedBlock(
+                sealed,
+                certificate,
+                sealed.toArchived(certificate),
+                sealed.createProofs(certificate, history.getKeyHistory(config.organizationId())));
+        history.append(block, pipeline::onArchived);
+        stages.propose().execute(() -> proposer.onCertified(state));
+        if (sealed.getHeader().hasNextKeySet()) {
+            applyKeySet(state.getKeySet());
+        }
+        if (previousState == null
+                || getFederation(previousState).getOrganizationsCount()
+                        != getFederation(state).getOrganizationsCount()) {
+            environment.getNetwork().setFederation(getFederation(state));
+        }
+        router.onCertified(block);
+        listeners.forEach(listener -> listener.onCertified(block));
+        Checkpoint checkpoint = sealed.getCheckpoint();
+        if (checkpoint != null) {
+            checkpoints.write(checkpoint);
+        }
+        waiters.onPublished(block.height());
+        readiness.onPublished(block.height());
+    }
+
+    private static Federation getFederation(ChainState state) {
+        return state.getInboxState().getFederation();
+    }
+
+    private void applyKeySet(KeySet keySet) {
+        links.setKeySet(keySet);
+        log.setKeySet(keySet);
+        clock.setKeySet(keySet);
+    }
+
+    private void onTick() {
+        router.expireRequests();
+        waiters.expireWaiters();
+        readiness.probeLeader();
+        if (certifier.isWaiting() && history.getCertifiedHeight() == heightAtLastTick) {
+            certifier.repeatSignatures();
+            requestCertificates(history.getCertifiedHeight() + 1);
+        }
+        heightAtLastTick = history.getCertifiedHeight();
+    }
+
+    private void requestCertificates(long firstHeight) {
+        transfers.request(TransferPurpose.TRANSFER_PURPOSE_CERTIFY, firstHeight, MAX_CERTIFICATE_FETCH_COUNT);
+    }
+
+    private void onTransferResponse(TransferResponse response) {
+        transfers.onResponse(response);
+        switch (response.getRequest().getPurpose()) {
+            case TRANSFER_PURPOSE_CERTIFY -> stages.publish().execute(() -> offerCertificates(response));
+            case TRANSFER_PURPOSE_EXECUTE -> pipeline.onFetchResponse(response);
+            case TRANSFER_PURPOSE_REPAIR -> repair.onResponse(response);
+            case TRANSFER_PURPOSE_UNSPECIFIED, UNRECOGNIZED -> {}
+        }
+    }
+
+    private void offerCertificates(TransferResponse response) {
+        long height = response.getRequest().getFirstHeight();
+        for (ArchivedBlock block : response.getBlocksList()) {
+            certifier.offerCertificate(height++, block.getCertificate());
+        }
+        if (response.getBlocksCount() > 0 && certifier.needsCertificate(height)) {
+            requestCertificates(height);
+        }
+    }
+
+    private void forwardCommands(String leaderId, ForwardedBatches batches) {
+        sendCommandTraffic(
+                leaderId, CommandTraffic.newBuilder().setForwarded(batches).build());
+    }
+
+    private void sendCommandTraffic(String replicaId, CommandTraffic traffic) {
+        if (replicaId.equals(config.replicaId())) {
+            stages.propose().execute(() -> onCommandTraffic(replicaId, traffic));
+        } else {
+            links.send(replicaId, GroupChannel.COMMANDS, traffic.toByteString());
+        }
+    }
+
+    private void onCommandTraffic(String senderId, CommandTraffic traffic) {
+        if (traffic.hasRefused()) {
+            stages.publish().execute(() -> router.onRefused(traffic.getRefused()));
+        } else if (!proposer.offerCommands(traffic.getForwarded())) {
+            RefusedBatches refused = RefusedBatches.newBuilder()
+                    .setOrigin(traffic.getForwarded().getOrigin())
+                    .addAllRequestNumbers(traffic.getForwarded().getRequestNumbersList())
+                    .build();
+            sendCommandTraffic(
+                    senderId, CommandTraffic.newBuilder().setRefused(refused).build());
+        }
+    }
+
+    private final class LogListener implements ReplicatedLog.Listener {
+        @Override
+        public void onCommitted(long height) {
+            pipeline.onCommitted(height);
+        }
+
+        @Override
+        public void onLeaderChanged(long term, @Nullable String leaderId) {
+            stages.propose().execute(() -> proposer.onLeaderChanged(term));
+            stages.publish().execute(() -> {
+                router.onLeaderChanged(term, leaderId);
+                readiness.probeLeader();
+            });
+        }
+
+        @Override
+        public void onLeading(long term, long committedHeight) {
+            stages.propose().execute(() -> proposer.onLeading(term, committedHeight));
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.troth.node.replica;
+
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+
+/** The stages of a replica's pipeline, in the order in which a block passes them. */
+record Stages(
+        SerialExecutor propose,
+        SerialExecutor prepare,
+        SerialExecutor fold,
+        SerialExecutor seal,
+        SerialExecutor publish,
+        SerialExecutor archive,
+        SerialExecutor checkpoint) {
+    static Stages create(Environment environment) {
+        return new Stages(
+                environment.createExecutor("propose"),
+                environment.createExecutor("prepare"),
+                environment.createExecutor("fold"),
+                environment.createExecutor("seal"),
+                environment.createExecutor("publish"),
+                environment.createExecutor("archive"),
+                environment.createExecutor("checkpoint"));
+    }
+}
