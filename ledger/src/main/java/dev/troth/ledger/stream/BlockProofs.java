@@ -1,11 +1,10 @@
 package dev.troth.ledger.stream;
 
-import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.hash.LeafHasher;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BatchProof;
-import dev.troth.proto.Block;
+import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.MessageProof;
@@ -13,14 +12,11 @@ import dev.troth.proto.Receipt;
 import dev.troth.proto.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +51,7 @@ public final class BlockProofs {
         this.keyHistoryOfOrganization = keyHistoryOfOrganization;
         String ownId = Certificates.getTrustedHeader(certificate).getOrganizationId();
         if (heads.findBatch(ownId) >= 0) {
-            Slice slice =
-                    Slices.build(ownId, List.of(), ownId, heads, certificate, keyHistoryOfOrganization.apply(ownId));
+            Slice slice = Slices.build(ownId, List.of(), ownId, heads, certificate, getKeyHistory(certificate));
             slices.add(new HashedSlice(slice, ownBatch == null ? null : List.of(ownBatch)));
         }
     }
@@ -78,11 +73,8 @@ public final class BlockProofs {
     /** Hashes only the slices that receipts are asked of. */
     public static BlockProofs fromArchive(
             ArchivedBlock archived, Function<String, List<Certificate>> keyHistoryOfOrganization) {
-        Block block = Protobufs.parseTrusted(Block.parser(), archived.getBlock(), "archived block");
-        Set<Integer> rejectedIndexes = new HashSet<>(archived.getRejectedSliceIndexesList());
-        List<HashedSlice> accepted = IntStream.range(0, block.getSlicesCount())
-                .filter(index -> !rejectedIndexes.contains(index))
-                .mapToObj(index -> new HashedSlice(block.getSlices(index), null))
+        List<HashedSlice> accepted = Slices.listAccepted(archived).stream()
+                .map(slice -> new HashedSlice(slice, null))
                 .toList();
         return new BlockProofs(
                 accepted,
@@ -140,9 +132,16 @@ public final class BlockProofs {
                 .setPreviousHash(first.start().getChainHash())
                 .setHeadProof(slice.getHeadProof())
                 .setCertificate(slice.getCertificate())
-                .addAllKeyHistory(Slices.selectKeyHistory(
-                        keyHistoryOfOrganization.apply(slice.getSender()), slice.getCertificate()));
+                .addAllKeyHistory(getKeyHistory(slice.getCertificate()));
         remaining.forEach(batch -> proof.addBatches(batch.digest()));
         return new ProvenBatch(first, new LeafHasher(first.batch().getSaltSeed()), proof.build());
+    }
+
+    /** Skips the lookup for epoch 0, because without a state store it costs a scan of the archive. */
+    private List<Certificate> getKeyHistory(Certificate certificate) {
+        BlockHeader header = Certificates.getTrustedHeader(certificate);
+        return header.getKeyEpoch() == 0
+                ? List.of()
+                : Slices.selectKeyHistory(keyHistoryOfOrganization.apply(header.getOrganizationId()), certificate);
     }
 }

@@ -1,8 +1,10 @@
 package dev.troth.ledger.stream;
 
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.MessageBatch;
@@ -10,6 +12,8 @@ import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Assembles slices from stored batches. It hashes no message. */
 public final class Slices {
@@ -72,6 +76,16 @@ public final class Slices {
             sequence += batch.getBatch().getMessagesCount();
         }
         return slice.build();
+    }
+
+    /** Returns the slices of {@code archived} that delivered messages, in order. */
+    public static List<Slice> listAccepted(ArchivedBlock archived) {
+        Block block = Protobufs.parseTrusted(Block.parser(), archived.getBlock(), "archived block");
+        Set<Integer> rejectedIndexes = Set.copyOf(archived.getRejectedSliceIndexesList());
+        return IntStream.range(0, block.getSlicesCount())
+                .filter(index -> !rejectedIndexes.contains(index))
+                .mapToObj(block::getSlices)
+                .toList();
     }
 
     /** Returns the sequence number that follows the last message of {@code slice}. */

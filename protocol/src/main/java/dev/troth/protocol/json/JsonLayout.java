@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.ProtocolMessageEnum;
 import dev.troth.proto.JsonForm;
 import dev.troth.proto.OptionsProto;
 import java.util.Collection;
@@ -42,6 +43,11 @@ public final class JsonLayout {
     public static String getEnumName(EnumValueDescriptor value) {
         String zeroName = value.getType().getValues().getFirst().getName();
         return value.getName().substring(zeroName.length() - ZERO_VALUE_SUFFIX.length());
+    }
+
+    /** Returns the name that JSON uses, or the empty string for an unspecified value. */
+    public static String formatEnum(ProtocolMessageEnum value) {
+        return value.getNumber() == 0 ? "" : getEnumName(value.getValueDescriptor());
     }
 
     /** Returns the values that JSON may name: all but {@code TYPE_UNSPECIFIED}. */

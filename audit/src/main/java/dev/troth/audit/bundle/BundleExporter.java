@@ -1,0 +1,100 @@
+package dev.troth.audit.bundle;
+
+import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.hash.EventHasher;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.ledger.stream.BlockProofs;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.AuditBundle;
+import dev.troth.proto.BatchProof;
+import dev.troth.proto.Block;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.BundleBlock;
+import dev.troth.proto.BundleEvent;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.MessageLocation;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+
+/**
+ * Writes a round's bundle from its home's blocks. It follows {@code previous_height}, so it reads only the blocks that
+ * hold an event of the round, and holds one at a time.
+ */
+public final class BundleExporter {
+    private final LongFunction<ArchivedBlock> readBlock;
+    private final Function<String, List<Certificate>> getKeyHistory;
+
+    /** {@code getKeyHistory} returns the certificates that end an organization's key epochs, the home's included. */
+    public BundleExporter(LongFunction<ArchivedBlock> readBlock, Function<String, List<Certificate>> getKeyHistory) {
+        this.readBlock = readBlock;
+        this.getKeyHistory = getKeyHistory;
+    }
+
+    /** Writes the round's log up to the block at {@code lastEventHeight}, which must hold one of its events. */
+    public void export(String roundId, long lastEventHeight, OutputStream output) throws IOException {
+        // Concatenated messages parse as one, and these parts are in field order, so the result is canonical.
+        BundleFormat.FIRST_LINE.writeTo(output);
+        AuditBundle.newBuilder().setRoundId(roundId).build().writeTo(output);
+        RoundEventFilter filter = new RoundEventFilter(roundId);
+        SortedMap<String, Long> lastEpochs = new TreeMap<>();
+        for (long height = lastEventHeight; height > 0; ) {
+            ArchivedBlock archived = readBlock.apply(height);
+            List<RoundEventFilter.Match> matches = filter.findEvents(archived);
+            if (matches.isEmpty() || matches.getFirst().event().getPreviousHeight() >= height) {
+                throw new InvariantViolation("the log of round " + roundId + " does not continue at height=" + height);
+            }
+            BundleBlock block = proveEvents(archived, matches);
+            recordEpoch(block.getCertificate(), lastEpochs);
+            block.getBatchesList().forEach(batch -> recordEpoch(batch.getCertificate(), lastEpochs));
+            AuditBundle.newBuilder().addBlocks(block).build().writeTo(output);
+            height = matches.getFirst().event().getPreviousHeight();
+        }
+        AuditBundle.Builder keys = AuditBundle.newBuilder();
+        lastEpochs.forEach((organizationId, epoch) -> keys.addKeyHistoriesBuilder()
+                .setOrganizationId(organizationId)
+                .addAllEpochEnds(getKeyHistory.apply(organizationId).subList(0, Math.toIntExact(epoch))));
+        keys.build().writeTo(output);
+    }
+
+    private BundleBlock proveEvents(ArchivedBlock archived, List<RoundEventFilter.Match> matches) {
+        Block inputs = Protobufs.parseTrusted(Block.parser(), archived.getBlock(), "archived block");
+        EventHasher hasher = new EventHasher(inputs.getSaltSeed());
+        BlockProofs proofs = BlockProofs.fromArchive(archived, getKeyHistory);
+        BundleBlock.Builder block = BundleBlock.newBuilder()
+                .setCertificate(archived.getCertificate())
+                .setLastEventProof(hasher.buildTree(archived.getEventsList())
+                        .getProof(matches.getLast().indexInBlock()));
+        Map<BatchProof, Integer> batchIndexes = new LinkedHashMap<>();
+        for (RoundEventFilter.Match match : matches) {
+            BundleEvent.Builder event = BundleEvent.newBuilder()
+                    .setEvent(archived.getEvents(match.indexInBlock()))
+                    .setSalt(hasher.getSalt(match.indexInBlock()));
+            if (match.event().getRound().hasCause()) {
+                MessageLocation cause = match.event().getRound().getCause();
+                event.setCause(proofs.getMessageProof(cause))
+                        .setBatchIndex(
+                                batchIndexes.computeIfAbsent(proofs.getBatchProof(cause), _ -> batchIndexes.size()));
+            }
+            block.addEvents(event);
+        }
+        batchIndexes
+                .keySet()
+                .forEach(batch -> block.addBatches(batch.toBuilder().clearKeyHistory()));
+        return block.build();
+    }
+
+    private static void recordEpoch(Certificate certificate, Map<String, Long> lastEpochs) {
+        BlockHeader header = Certificates.getTrustedHeader(certificate);
+        if (header.getKeyEpoch() > 0) {
+            lastEpochs.merge(header.getOrganizationId(), header.getKeyEpoch(), Math::max);
+        }
+    }
+}

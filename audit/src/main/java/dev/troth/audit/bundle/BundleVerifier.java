@@ -1,0 +1,136 @@
+package dev.troth.audit.bundle;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.round.RoundReplay;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.hash.LeafHasher;
+import dev.troth.ledger.hash.MerkleTree;
+import dev.troth.ledger.stream.VerifiedBatch;
+import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.AuditBundle;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.BundleBlock;
+import dev.troth.proto.BundleEvent;
+import dev.troth.proto.Event;
+import dev.troth.proto.Federation;
+import dev.troth.proto.MessageLocation;
+import dev.troth.proto.StreamMessage;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Verifies a bundle with the federation file alone: its certificates, its hash chain, its messages and its decisions. */
+public final class BundleVerifier {
+    private final String roundId;
+    private final List<VerifiedRound.CertifiedEvent> events = new ArrayList<>();
+    private final Map<MessageLocation, StreamMessage> causes = new HashMap<>();
+    private final Map<String, Long> lastSequenceBySender = new HashMap<>();
+    private Event previousEvent = Event.getDefaultInstance();
+    private ByteString previousHash = ByteString.EMPTY;
+
+    private BundleVerifier(String roundId) {
+        this.roundId = roundId;
+    }
+
+    /** The result may be a prefix of the round's log; see {@link VerifiedRound#isSettled}. */
+    public static VerifiedRound verify(Federation federation, ByteString file) throws VerificationException {
+        AuditBundle bundle = BundleFormat.decode(file);
+        if (!Identifiers.isValidId(bundle.getRoundId()) || bundle.getBlocksCount() == 0) {
+            throw new VerificationException("the bundle has a malformed round_id or no blocks");
+        }
+        List<BundleCertificates> certificates = BundleCertificates.verifyAll(federation, bundle);
+        BundleVerifier verifier = new BundleVerifier(bundle.getRoundId());
+        int certificateCount = 0;
+        for (int index = bundle.getBlocksCount() - 1; index >= 0; index--) {
+            verifier.appendBlock(bundle.getBlocks(index), certificates.get(index));
+            certificateCount += 1 + bundle.getBlocks(index).getBatchesCount();
+        }
+        List<Event> log = verifier.events.stream()
+                .map(VerifiedRound.CertifiedEvent::event)
+                .toList();
+        RoundReplay.replay(bundle.getRoundId(), log, verifier.causes::get);
+        return new VerifiedRound(bundle.getRoundId(), List.copyOf(verifier.events), certificateCount);
+    }
+
+    private void appendBlock(BundleBlock block, BundleCertificates certificates) throws VerificationException {
+        BlockHeader header = certificates.header();
+        String subject = "the block at height " + header.getHeight();
+        if (header.getRulesVersion() != BlockExecutor.RULES_VERSION) {
+            throw new VerificationException(subject + " has rules_version " + header.getRulesVersion()
+                    + ", and this release executes only version " + BlockExecutor.RULES_VERSION);
+        }
+        if (header.getHeight() <= previousEvent.getHeight() || header.getTimeMillis() < previousEvent.getTimeMillis()) {
+            throw new VerificationException(
+                    subject + " is not later than the one at height " + previousEvent.getHeight());
+        }
+        if (block.getEventsCount() == 0) {
+            throw new VerificationException(subject + " lists no event");
+        }
+        BitSet usedBatches = new BitSet();
+        for (BundleEvent entry : block.getEventsList()) {
+            Event event = appendEvent(entry, header);
+            if (event.getRound().hasCause()) {
+                verifyCause(entry, event, certificates.batches());
+                usedBatches.set(entry.getBatchIndex());
+            } else if (entry.hasCause() || entry.getBatchIndex() != 0) {
+                throw createFailure(event, "has a message attached, but no cause");
+            }
+        }
+        if (usedBatches.cardinality() != block.getBatchesCount()) {
+            throw new VerificationException(subject + " lists a batch that caused no event");
+        }
+        if (!MerkleTree.computeRoot(previousHash, block.getLastEventProof()).equals(header.getEventsRoot())) {
+            throw createFailure(previousEvent, "does not hash to the events_root at height " + header.getHeight());
+        }
+    }
+
+    private Event appendEvent(BundleEvent entry, BlockHeader header) throws VerificationException {
+        long expectedSequence = previousEvent.getSequence() + 1;
+        Event event = Protobufs.parse(Event.parser(), entry.getEvent(), "event " + expectedSequence);
+        if (!event.hasRound() || !event.getActorId().equals(roundId)) {
+            throw createFailure(event, "is not an event of round " + roundId);
+        }
+        if (event.getSequence() != expectedSequence) {
+            throw createFailure(
+                    event, "is where event " + expectedSequence + " belongs: an event is missing or out of order");
+        }
+        if (!event.getPreviousHash().equals(previousHash) || event.getPreviousHeight() != previousEvent.getHeight()) {
+            throw createFailure(event, "does not continue the hash chain of the event before it");
+        }
+        if (event.getHeight() != header.getHeight() || event.getTimeMillis() != header.getTimeMillis()) {
+            throw createFailure(
+                    event, "does not have the height and time of the block at height " + header.getHeight());
+        }
+        events.add(new VerifiedRound.CertifiedEvent(event, header));
+        previousEvent = event;
+        previousHash = LeafHasher.hashDisclosedLeaf(entry.getSalt(), entry.getEvent());
+        return event;
+    }
+
+    private void verifyCause(BundleEvent entry, Event event, List<VerifiedBatch> batches) throws VerificationException {
+        if (!entry.hasCause() || entry.getBatchIndex() < 0 || entry.getBatchIndex() >= batches.size()) {
+            throw createFailure(event, "lacks the proof of the message that caused it");
+        }
+        VerifiedMessage message = batches.get(entry.getBatchIndex()).verifyMessage(entry.getCause());
+        MessageLocation cause = event.getRound().getCause();
+        if (!message.sender().equals(cause.getSender())
+                || !message.receiver().equals(Identifiers.getOrganizationId(roundId))
+                || message.sequence() != cause.getSequence()) {
+            throw createFailure(event, "has the proof of another message than its cause");
+        }
+        Long lastSequence = lastSequenceBySender.put(message.sender(), message.sequence());
+        if (lastSequence != null && lastSequence >= message.sequence()) {
+            throw createFailure(event, "takes a message from " + message.sender() + " twice or out of stream order");
+        }
+        causes.put(cause.toBuilder().setHeight(event.getHeight()).build(), message.message());
+    }
+
+    private static VerificationException createFailure(Event event, String reason) {
+        return new VerificationException("event " + event.getSequence() + " " + reason);
+    }
+}

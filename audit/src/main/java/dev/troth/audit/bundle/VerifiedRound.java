@@ -1,0 +1,38 @@
+package dev.troth.audit.bundle;
+
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Event;
+import dev.troth.proto.RoundDecided;
+import dev.troth.proto.RoundEvent;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A round's log from its first event, certified by its home and reproduced by re-execution.
+ *
+ * <p>No proof shows that a log has no later event. Once a round is settled, a later event can only refuse a late
+ * request or report an agent's response, so a settled log holds everything that bears on the outcome.
+ *
+ * @param certificateCount the certificates of the home's blocks and of the participants' batches
+ */
+public record VerifiedRound(String roundId, List<CertifiedEvent> events, int certificateCount) {
+    public record CertifiedEvent(Event event, BlockHeader header) {}
+
+    /** Returns null if the log ends before the decision. */
+    public @Nullable RoundDecided findDecision() {
+        return streamRoundEvents()
+                .filter(RoundEvent::hasDecided)
+                .map(RoundEvent::getDecided)
+                .findFirst()
+                .orElse(null);
+    }
+
+    public boolean isSettled() {
+        return streamRoundEvents().anyMatch(RoundEvent::hasSettled);
+    }
+
+    private Stream<RoundEvent> streamRoundEvents() {
+        return events.stream().map(certified -> certified.event().getRound());
+    }
+}

@@ -1,0 +1,2 @@
+/** Exports one round's log with its proofs, and verifies it offline. */
+package dev.troth.audit.bundle;

@@ -1,0 +1,197 @@
+package dev.troth.audit.crosslog;
+
+import dev.troth.audit.replay.ArchiveReplay;
+import dev.troth.core.block.ChainState;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Organization;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the replayed logs of a whole federation. The archives may end at different times: an outcome that was in flight
+ * when one of them ended is counted as pending, and is neither proven nor a violation.
+ */
+public final class CrossLogAudit {
+    /** {@code pendingCount} counts the (round, organization) pairs whose outcome is in only one of the two logs. */
+    public record Report(long decidedRoundCount, long effectCount, long pendingCount, List<Violation> violations) {}
+
+    private record Entry(OrganizationLog log, ChainState end, LongFunction<ArchivedBlock> readBlock) {
+        /** Returns the height up to which this organization has received the blocks of {@code senderId}. */
+        long getReceivedHeight(String senderId) {
+            if (senderId.equals(log.organizationId)) {
+                return end.getHeight();
+            }
+            Certificate certificate = end.getInboxState().getLastCertificate(senderId);
+            return certificate == null
+                    ? 0
+                    : Certificates.getTrustedHeader(certificate).getHeight();
+        }
+    }
+
+    private final SortedMap<String, Entry> entries = new TreeMap<>();
+    private final List<Violation> violations = new ArrayList<>();
+    private long decidedRoundCount;
+    private long effectCount;
+    private long pendingCount;
+
+    /** Adds an organization whose archive {@link ArchiveReplay} has replayed up to {@code end}. */
+    public void addLog(OrganizationLog log, ChainState end, LongFunction<ArchivedBlock> readBlock)
+            throws VerificationException {
+        if (entries.put(log.organizationId, new Entry(log, end, readBlock)) != null) {
+            throw new VerificationException("two archives belong to " + log.organizationId);
+        }
+    }
+
+    /** Call it once, after adding a log for every organization of {@code federation}. */
+    public Report check(Federation federation) throws VerificationException {
+        for (Organization organization : federation.getOrganizationsList()) {
+            if (!entries.containsKey(organization.getId())) {
+                throw new VerificationException("the audit needs the archive of " + organization.getId() + " too");
+            }
+        }
+        for (Entry entry : entries.values()) {
+            violations.addAll(entry.log().violations);
+            entries.values().forEach(sender -> checkSameLog(sender, entry));
+            entry.log().homeRounds.forEach((roundId, round) -> checkRoundOfHome(roundId, round));
+            entry.log().appliedOutcomes.forEach((roundId, summary) -> checkAppliedOutcome(entry, roundId, summary));
+            entry.log().pledges.forEach((pledgeId, pledge) -> checkPledgeOfOwner(entry, pledgeId, pledge));
+        }
+        return new Report(decidedRoundCount, effectCount, pendingCount, List.copyOf(violations));
+    }
+
+    /** One header suffices: it covers the stream's hash chain, and so every message that the receiver has accepted. */
+    private void checkSameLog(Entry sender, Entry receiver) {
+        String senderId = sender.log().organizationId;
+        Certificate accepted = receiver.end().getInboxState().getLastCertificate(senderId);
+        long height = receiver.getReceivedHeight(senderId);
+        if (accepted != null
+                && height <= sender.end().getHeight()
+                && !accepted.getHeader()
+                        .equals(sender.readBlock()
+                                .apply(height)
+                                .getCertificate()
+                                .getHeader())) {
+            report(
+                    Promise.ONE_LOG,
+                    senderId + " certified one header at height " + height + " in its archive and another to "
+                            + receiver.log().organizationId);
+        }
+    }
+
+    /** From the home's side: each organization that has received the outcome has applied it. */
+    private void checkRoundOfHome(String roundId, HomeRound round) {
+        if (round.decisions.isEmpty()) {
+            return;
+        }
+        decidedRoundCount++;
+        if (round.decisions.size() > 1) {
+            report(Promise.ONE_OUTCOME, "round " + roundId + " was decided " + round.decisions.size() + " times");
+        }
+        HomeRound.Decision decision = round.decisions.getFirst();
+        String homeId = Identifiers.getOrganizationId(roundId);
+        Set<String> receiverIds = new HashSet<>();
+        for (String memberId : round.audience) {
+            Entry member = getEntry(memberId);
+            if (member.getReceivedHeight(homeId) < decision.height()) {
+                pendingCount++;
+                continue;
+            }
+            receiverIds.add(memberId);
+            if (!member.log().appliedOutcomes.containsKey(roundId)) {
+                report(
+                        Promise.ONE_OUTCOME,
+                        memberId + " received the outcome of round " + roundId + " and did not apply it");
+            }
+        }
+        decision.pledges().forEach((pledgeId, expected) -> {
+            if (receiverIds.contains(Identifiers.getOrganizationId(pledgeId)) && expected.committedKw() > 0) {
+                checkEffect(roundId, round, pledgeId, expected);
+            }
+        });
+    }
+
+    private void checkEffect(String roundId, HomeRound round, String pledgeId, HomeRound.Resolution expected) {
+        Entry owner = getEntry(Identifiers.getOrganizationId(pledgeId));
+        OrganizationLog.LocalPledge pledge = owner.log().pledges.get(pledgeId);
+        boolean due = !expected.deferred()
+                || owner.getReceivedHeight(Identifiers.getOrganizationId(roundId))
+                        >= round.activationHeights.getOrDefault(pledgeId, Long.MAX_VALUE);
+        if (pledge == null
+                || !pledge.roundId.equals(roundId)
+                || pledge.resolution == null
+                || pledge.resolution.getCommittedKw() != expected.committedKw()
+                || (due && pledge.issuedKw != expected.committedKw())) {
+            report(
+                    Promise.ATOMIC_EFFECTS,
+                    "round " + roundId + " committed " + expected.committedKw() + " kW of pledge " + pledgeId
+                            + ", and its owner's log lacks that effect");
+        } else {
+            effectCount++;
+        }
+    }
+
+    /** From a member's side: what it applied is what the home decided. */
+    private void checkAppliedOutcome(Entry member, String roundId, OutcomeSummary applied) {
+        HomeRound.Decision decision = findDecision(roundId);
+        if (decision == null && isAheadOfHome(member, roundId)) {
+            pendingCount++;
+        } else if (decision == null || !decision.summary().equals(applied)) {
+            report(
+                    Promise.ONE_OUTCOME,
+                    member.log().organizationId + " applied an outcome of round " + roundId
+                            + " that its home did not log");
+        }
+    }
+
+    /** From an owner's side: each commitment and effect is one that the home decided. */
+    private void checkPledgeOfOwner(Entry owner, String pledgeId, OrganizationLog.LocalPledge pledge) {
+        long loggedKw = Math.max(pledge.issuedKw, pledge.resolution == null ? 0 : pledge.resolution.getCommittedKw());
+        HomeRound.Decision decision = findDecision(pledge.roundId);
+        if (loggedKw == 0 || (decision == null && isAheadOfHome(owner, pledge.roundId))) {
+            return;
+        }
+        HomeRound.Resolution expected =
+                decision == null ? null : decision.pledges().get(pledgeId);
+        if (expected == null || expected.committedKw() != loggedKw) {
+            report(
+                    Promise.ATOMIC_EFFECTS,
+                    "pledge " + pledgeId + " took effect with " + loggedKw + " kW, which round " + pledge.roundId
+                            + " did not commit");
+        }
+    }
+
+    private HomeRound.@Nullable Decision findDecision(String roundId) {
+        HomeRound round = getEntry(Identifiers.getOrganizationId(roundId))
+                .log()
+                .homeRounds
+                .get(roundId);
+        return round == null || round.decisions.isEmpty() ? null : round.decisions.getFirst();
+    }
+
+    private boolean isAheadOfHome(Entry member, String roundId) {
+        String homeId = Identifiers.getOrganizationId(roundId);
+        return member.getReceivedHeight(homeId) > getEntry(homeId).end().getHeight();
+    }
+
+    /** A replay admits only organizations of the federation file, and {@link #check} requires all of those. */
+    private Entry getEntry(String organizationId) {
+        return Objects.requireNonNull(entries.get(organizationId), organizationId);
+    }
+
+    private void report(Promise promise, String description) {
+        violations.add(new Violation(promise, description));
+    }
+}

@@ -1,0 +1,71 @@
+package dev.troth.audit.crosslog;
+
+import dev.troth.audit.PledgeOutcome;
+import dev.troth.proto.Dispositions;
+import dev.troth.proto.Offer;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundOpened;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a round's home has logged about it. */
+final class HomeRound {
+    /** {@code height} is that of the home's block that sent the outcome. */
+    record Decision(OutcomeSummary summary, long height, Map<String, Resolution> pledges) {}
+
+    /** The outcome of one pledge. */
+    record Resolution(long committedKw, boolean deferred) {}
+
+    private record AcceptedOffer(String pledgeId, long kw) {}
+
+    final List<String> audience;
+
+    /** A pledge's number is its index plus 1. */
+    private final List<AcceptedOffer> offers = new ArrayList<>();
+
+    final List<Decision> decisions = new ArrayList<>();
+
+    /** The height of the home's block that activated a deferred effect, by pledge id. */
+    final Map<String, Long> activationHeights = new HashMap<>();
+
+    HomeRound(RoundOpened opened) {
+        audience = opened.getAudienceList();
+    }
+
+    void applyEvent(RoundEvent event, long height) {
+        if (event.getOfferAnswered().hasNumber()) {
+            Offer offer = event.getOfferAnswered().getOffer();
+            offers.add(new AcceptedOffer(
+                    Identifiers.join(event.getCause().getSender(), offer.getName()),
+                    offer.getTerms().getKw()));
+        } else if (event.hasDecided()) {
+            decisions.add(new Decision(
+                    event.getDecided().getSummary(),
+                    height,
+                    resolvePledges(event.getDecided().getDispositions())));
+        } else if (event.hasActivated()) {
+            event.getActivated().getNumbersList().forEach(number -> activationHeights.put(getPledgeId(number), height));
+        }
+    }
+
+    private Map<String, Resolution> resolvePledges(Dispositions dispositions) {
+        Map<String, Resolution> pledges = new LinkedHashMap<>();
+        for (PledgeOutcome outcome : PledgeOutcome.listAll(dispositions)) {
+            long pledgedKw = offers.get(outcome.number() - 1).kw();
+            pledges.put(
+                    getPledgeId(outcome.number()),
+                    new Resolution(
+                            outcome.getCommittedKw(pledgedKw), outcome.detail().getDeferred()));
+        }
+        return pledges;
+    }
+
+    private String getPledgeId(int number) {
+        return offers.get(number - 1).pledgeId();
+    }
+}

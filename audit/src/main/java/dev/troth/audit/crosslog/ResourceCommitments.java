@@ -1,0 +1,92 @@
+package dev.troth.audit.crosslog;
+
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.Window;
+import dev.troth.protocol.json.Times;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One resource's committed power over time, recomputed without the escrow actor's code. */
+final class ResourceCommitments {
+    private record TermsChange(ResourceTerms terms, long timeMillis) {}
+
+    /** A step function: the committed kW from each key to the next. */
+    private final NavigableMap<Long, Long> committedKw = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
+    private final List<TermsChange> changes = new ArrayList<>();
+
+    void changeTerms(ResourceTerms terms, long timeMillis) {
+        changes.add(new TermsChange(terms, timeMillis));
+    }
+
+    void add(Window window, long kw) {
+        splitAt(window.getStartMillis());
+        splitAt(window.getEndMillis());
+        committedKw.subMap(window.getStartMillis(), window.getEndMillis()).replaceAll((_, total) -> total + kw);
+    }
+
+    /** Describes the first instant of {@code window} at which commitments exceed the capacity, or returns null. */
+    @Nullable
+    String findExcess(Window window) {
+        SortedSet<Long> instants = new TreeSet<>(committedKw
+                .subMap(window.getStartMillis(), window.getEndMillis())
+                .keySet());
+        for (TermsChange change : listChangesSince(window.getStartMillis())) {
+            instants.add(change.timeMillis());
+            for (CapacityStep step : change.terms().getScheduleList()) {
+                instants.add(step.getWindow().getStartMillis());
+                instants.add(step.getWindow().getEndMillis());
+            }
+        }
+        for (long timeMillis : instants.subSet(window.getStartMillis(), window.getEndMillis())) {
+            if (getCommittedKw(timeMillis) > getCapacityKw(timeMillis)) {
+                return getCommittedKw(timeMillis) + " kW of a capacity of " + getCapacityKw(timeMillis) + " kW at "
+                        + Times.formatTime(timeMillis);
+            }
+        }
+        return null;
+    }
+
+    /** Lowering the capacity does not apply to the past, so an instant has the greatest capacity stated for it since. */
+    private long getCapacityKw(long timeMillis) {
+        return listChangesSince(timeMillis).stream()
+                .mapToLong(change -> getCapacityKw(change.terms(), timeMillis))
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns the terms that were in force at {@code timeMillis}, and all later ones. */
+    private List<TermsChange> listChangesSince(long timeMillis) {
+        int index = Math.max(0, changes.size() - 1);
+        while (index > 0 && changes.get(index).timeMillis() > timeMillis) {
+            index--;
+        }
+        return changes.subList(index, changes.size());
+    }
+
+    private static long getCapacityKw(ResourceTerms terms, long timeMillis) {
+        for (CapacityStep step : terms.getScheduleList()) {
+            if (step.getWindow().getStartMillis() <= timeMillis
+                    && timeMillis < step.getWindow().getEndMillis()) {
+                return step.getCapacityKw();
+            }
+        }
+        return terms.getCapacityKw();
+    }
+
+    private long getCommittedKw(long timeMillis) {
+        return Objects.requireNonNull(committedKw.floorEntry(timeMillis)).getValue();
+    }
+
+    private void splitAt(long timeMillis) {
+        committedKw.put(timeMillis, getCommittedKw(timeMillis));
+    }
+}

@@ -1,0 +1,2 @@
+/** Checks the promises that span organizations, over all of their replayed logs. */
+package dev.troth.audit.crosslog;

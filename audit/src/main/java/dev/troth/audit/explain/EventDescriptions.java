@@ -1,0 +1,152 @@
+package dev.troth.audit.explain;
+
+import static dev.troth.protocol.json.JsonLayout.formatEnum;
+
+import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Offer;
+import dev.troth.proto.OfferAnswered;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.PledgeAnswer;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.StreamMessage;
+import dev.troth.proto.TakenVote;
+import dev.troth.proto.Votes;
+import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.json.Json;
+import dev.troth.protocol.json.Times;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
+/** One line of English for each event or certified message of a round. */
+public final class EventDescriptions {
+    private static final int MAX_LISTED_PLEDGES = 5;
+
+    private final IntFunction<String> getPledgeId;
+
+    EventDescriptions(IntFunction<String> getPledgeId) {
+        this.getPledgeId = getPledgeId;
+    }
+
+    public static String describeOutcome(OutcomeSummary summary) {
+        return switch (summary.getAbortReason()) {
+            case ABORT_REASON_UNSPECIFIED -> "finalized with " + summary.getCommittedKw() + " kW";
+            case ABORT_REASON_TARGET_NOT_MET -> "aborted " + summary.getShortfallKw() + " kW short of its target";
+            case ABORT_REASON_CANCELLED -> "aborted on cancellation";
+            case ABORT_REASON_EXPIRED -> "aborted undecided at its decide_by time";
+            case UNRECOGNIZED -> "aborted with abort_reason " + summary.getAbortReasonValue();
+        };
+    }
+
+    /** Describes what a receipt proves. */
+    public static String describeMessage(VerifiedMessage verified) {
+        StreamMessage message = verified.message();
+        String round = "round " + Identifiers.join(verified.sender(), message.getRoundName());
+        if (message.hasPledgeAnswer()) {
+            PledgeAnswer answer = message.getPledgeAnswer();
+            String pledge = describePledge(Identifiers.join(verified.receiver(), answer.getName()), answer.getTerms());
+            String time = " at " + Times.formatTime(answer.getTimeMillis());
+            return answer.hasNumber()
+                    ? round + " accepted " + pledge + time
+                    : round + " refused " + pledge + time + ": "
+                            + answer.getRefusal().getMessage();
+        }
+        return message.hasOutcome()
+                ? round + " " + describeOutcome(message.getOutcome().getSummary())
+                : verified.sender() + " sent " + Json.print(message) + " to " + verified.receiver();
+    }
+
+    String describeEvent(RoundEvent event) {
+        return switch (event.getKindCase()) {
+            case OPENED ->
+                describeCaller(event.getOpened().getOpener()) + " opened the round for "
+                        + event.getOpened().getTerms().getTargetKw() + " kW";
+            case OFFER_ANSWERED -> describeOffer(event.getCause().getSender(), event.getOfferAnswered());
+            case WITHDRAW_ANSWERED ->
+                "asked to withdraw "
+                        + getPledgeId.apply(event.getWithdrawAnswered().getNumber())
+                        + describeAnswer(
+                                event.getWithdrawAnswered().hasRefusal(),
+                                event.getWithdrawAnswered().getRefusal());
+            case ATTEMPT_STARTED ->
+                "started closing attempt " + event.getAttemptStarted().getAttempt() + " with grace "
+                        + Times.formatDuration(event.getAttemptStarted().getGraceMillis());
+            case VOTES_REQUESTED ->
+                "asked for votes on " + listPledges(event.getVotesRequested().getNumbersList());
+            case VOTES_RECEIVED -> describeVotes(event.getVotesReceived());
+            case RECALL_RECEIVED ->
+                "recalled the locks of " + listPledges(event.getRecallReceived().getNumbersList());
+            case LOCKS_RELEASED ->
+                "released the locks of " + listPledges(event.getLocksReleased().getNumbersList());
+            case GRACE_RESTARTED -> "restarted the grace period after a leader change or a jump in block time";
+            case GRACE_ELAPSED -> "the grace period elapsed";
+            case PARKED -> "parked the round until the votes show that it could finalize";
+            case DECIDED ->
+                describeOutcome(event.getDecided().getSummary())
+                        + (event.getDecided().hasCancelledBy()
+                                ? " by " + describeCaller(event.getDecided().getCancelledBy())
+                                : "");
+            case APPLIED ->
+                "logged effects for " + listPledges(event.getApplied().getCommittedList()) + " and releases for "
+                        + listPledges(event.getApplied().getReleasedList());
+            case ACTIVATED ->
+                "activated the deferred effects of "
+                        + listPledges(event.getActivated().getNumbersList());
+            case SETTLED -> "every participant has applied the outcome";
+            case EFFECT_REPORTED ->
+                "reported the effect of "
+                        + getPledgeId.apply(event.getEffectReported().getNumber()) + " as "
+                        + formatEnum(event.getEffectReported().getResponse());
+            case KIND_NOT_SET -> throw new InvariantViolation("a verified event has no kind");
+        };
+    }
+
+    private static String describeOffer(String sender, OfferAnswered answered) {
+        Offer offer = answered.getOffer();
+        return "offered " + describePledge(Identifiers.join(sender, offer.getName()), offer.getTerms())
+                + describeAnswer(answered.hasRefusal(), answered.getRefusal());
+    }
+
+    private static String describePledge(String id, PledgeTerms terms) {
+        return "pledge " + id + " (" + terms.getKw() + " kW of " + terms.getResource() + ", "
+                + formatEnum(terms.getEscrow()) + ")";
+    }
+
+    private static String describeAnswer(boolean refused, ApiError refusal) {
+        return refused ? ": refused with " + formatEnum(refusal.getCode()) : ": accepted";
+    }
+
+    private static String describeCaller(Caller caller) {
+        return caller.getSubject() + " (token " + caller.getTokenName() + ")";
+    }
+
+    private String describeVotes(Votes votes) {
+        Map<String, List<Integer>> numbersByVote = new LinkedHashMap<>();
+        numbersByVote.put("READY", votes.getReadyList());
+        numbersByVote.put("BUSY", votes.getBusyList());
+        numbersByVote.put("IDLE", votes.getIdleList());
+        numbersByVote.put(
+                "TAKEN", votes.getTakenList().stream().map(TakenVote::getNumber).toList());
+        return numbersByVote.entrySet().stream()
+                .filter(vote -> !vote.getValue().isEmpty())
+                .map(vote -> vote.getKey() + " on " + listPledges(vote.getValue()))
+                .collect(Collectors.joining("; ", "voted ", ""));
+    }
+
+    private String listPledges(List<Integer> numbers) {
+        String listed = numbers.stream()
+                .limit(MAX_LISTED_PLEDGES)
+                .map(getPledgeId::apply)
+                .collect(Collectors.joining(", "));
+        if (numbers.size() > MAX_LISTED_PLEDGES) {
+            return listed + " and " + (numbers.size() - MAX_LISTED_PLEDGES) + " more";
+        }
+        return numbers.isEmpty() ? "no pledge" : listed;
+    }
+}

@@ -1,0 +1,99 @@
+package dev.troth.audit.explain;
+
+import static dev.troth.protocol.json.JsonLayout.formatEnum;
+
+import dev.troth.proto.PledgeExplanation;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundExplanation;
+import dev.troth.proto.TimelineEntry;
+import dev.troth.protocol.json.Json;
+import dev.troth.protocol.json.Times;
+import java.io.IOException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+
+/** Writes an explanation's two tables as RFC 4180 CSV. */
+public final class ExplanationCsv {
+    /** A spreadsheet evaluates a cell that starts with one of these. Ids may start with '-', and subjects are free text. */
+    private static final String FORMULA_STARTS = "=+-@\t\r";
+
+    private ExplanationCsv() {}
+
+    public static void writePledges(RoundExplanation explanation, Appendable output) throws IOException {
+        CSVPrinter csv = CSVFormat.RFC4180.print(output);
+        csv.printRecord(
+                "round_id",
+                "pledge_id",
+                "resource",
+                "kw",
+                "escrow",
+                "condition",
+                "price_per_mwh",
+                "answered_at",
+                "refusal",
+                "disposition",
+                "committed_kw",
+                "reason",
+                "applied_at",
+                "effect_response");
+        for (PledgeExplanation pledge : explanation.getPledgesList()) {
+            PledgeTerms terms = pledge.getTerms();
+            printRow(
+                    csv,
+                    explanation.getRoundId(),
+                    pledge.getId(),
+                    terms.getResource(),
+                    terms.getKw(),
+                    formatEnum(terms.getEscrow()),
+                    terms.hasCondition() ? Json.print(terms.getCondition()) : "",
+                    terms.getPricePerMwh(),
+                    formatTime(pledge.getAnsweredAtMillis()),
+                    formatEnum(pledge.getRefusal().getCode()),
+                    formatEnum(pledge.getDisposition()),
+                    pledge.getCommittedKw(),
+                    pledge.getReason(),
+                    formatTime(pledge.getAppliedAtMillis()),
+                    formatEnum(pledge.getEffectResponse()));
+        }
+    }
+
+    public static void writeTimeline(RoundExplanation explanation, Appendable output) throws IOException {
+        CSVPrinter csv = CSVFormat.RFC4180.print(output);
+        csv.printRecord(
+                "round_id",
+                "sequence",
+                "time",
+                "height",
+                "key_epoch",
+                "rules_version",
+                "organization_id",
+                "kind",
+                "description");
+        for (TimelineEntry entry : explanation.getTimelineList()) {
+            printRow(
+                    csv,
+                    explanation.getRoundId(),
+                    entry.getSequence(),
+                    formatTime(entry.getTimeMillis()),
+                    entry.getHeight(),
+                    entry.getKeyEpoch(),
+                    entry.getRulesVersion(),
+                    entry.getOrganizationId(),
+                    entry.getKind(),
+                    entry.getDescription());
+        }
+    }
+
+    private static void printRow(CSVPrinter csv, Object... cells) throws IOException {
+        for (Object cell : cells) {
+            boolean isFormula =
+                    cell instanceof String text && !text.isEmpty() && FORMULA_STARTS.indexOf(text.charAt(0)) >= 0;
+            csv.print(isFormula ? "'" + cell : cell);
+        }
+        csv.println();
+    }
+
+    private static String formatTime(long millis) {
+        return millis == 0 ? "" : Times.formatTime(millis);
+    }
+}

@@ -1,0 +1,98 @@
+package dev.troth.audit.receipt;
+
+import com.google.protobuf.Message;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.stream.Receipts;
+import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.Federation;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeAnswer;
+import dev.troth.proto.Receipt;
+import dev.troth.proto.Round;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.json.Json;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Verifies a receipt alone, or a pledge or round response together with what it claims about its receipt. */
+public final class ReceiptFiles {
+    private ReceiptFiles() {}
+
+    /** Only the result is proven. A response's other fields, such as a pledge's disposition, are not. */
+    public static VerifiedMessage verify(Federation federation, byte[] json) throws VerificationException {
+        List<String> errors = new ArrayList<>();
+        Pledge.Builder pledge = Pledge.newBuilder();
+        if (tryParse(json, pledge, "a pledge response", errors)) {
+            return verifyPledge(federation, pledge.build());
+        }
+        Round.Builder round = Round.newBuilder();
+        if (tryParse(json, round, "a round response", errors)) {
+            return verifyRound(federation, round.build());
+        }
+        Receipt.Builder receipt = Receipt.newBuilder();
+        if (tryParse(json, receipt, "a receipt", errors)) {
+            return Receipts.verify(federation, receipt.build());
+        }
+        throw new VerificationException("the file is not a bundle, " + String.join(", ", errors));
+    }
+
+    private static boolean tryParse(byte[] json, Message.Builder builder, String description, List<String> errors) {
+        try {
+            Json.parse(json, builder);
+            return true;
+        } catch (ApiException e) {
+            errors.add("nor " + description + " (" + e.getMessage() + ")");
+            return false;
+        }
+    }
+
+    private static VerifiedMessage verifyPledge(Federation federation, Pledge pledge) throws VerificationException {
+        if (!pledge.hasReceipt()) {
+            throw new VerificationException(
+                    "the response has no receipt; a pledge gets one when the round's home answers");
+        }
+        VerifiedMessage verified = Receipts.verify(federation, pledge.getReceipt());
+        PledgeAnswer answer = verified.message().getPledgeAnswer();
+        checkClaim(
+                "id",
+                verified.message().hasPledgeAnswer()
+                        && pledge.getId().equals(Identifiers.join(verified.receiver(), answer.getName())));
+        checkClaim("round_id", pledge.getRoundId().equals(getRoundId(verified)));
+        checkClaim(
+                "status",
+                switch (pledge.getStatus()) {
+                    case PLEDGE_STATUS_ACCEPTED, PLEDGE_STATUS_WITHDRAWN -> answer.hasNumber();
+                    case PLEDGE_STATUS_REFUSED -> answer.hasRefusal();
+                    case PLEDGE_STATUS_PENDING, PLEDGE_STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
+                });
+        checkClaim("resource, kw, escrow, condition or price", pledge.getTerms().equals(answer.getTerms()));
+        return verified;
+    }
+
+    private static VerifiedMessage verifyRound(Federation federation, Round round) throws VerificationException {
+        if (!round.hasReceipt()) {
+            throw new VerificationException("the response has no receipt; a round gets one with its outcome");
+        }
+        VerifiedMessage verified = Receipts.verify(federation, round.getReceipt());
+        OutcomeSummary summary = verified.message().getOutcome().getSummary();
+        checkClaim("id", verified.message().hasOutcome() && round.getId().equals(getRoundId(verified)));
+        checkClaim("status", round.getStatus() == summary.getStatus());
+        checkClaim("committed_kw", round.getCommittedKw() == summary.getCommittedKw());
+        checkClaim("abort_reason", round.getAbortReasonValue() == summary.getAbortReasonValue());
+        checkClaim("shortfall_kw", round.getShortfallKw() == summary.getShortfallKw());
+        checkClaim("decided_at", round.getDecidedAtMillis() == summary.getDecidedAtMillis());
+        return verified;
+    }
+
+    private static String getRoundId(VerifiedMessage fromHome) {
+        return Identifiers.join(fromHome.sender(), fromHome.message().getRoundName());
+    }
+
+    private static void checkClaim(String field, boolean matches) throws VerificationException {
+        if (!matches) {
+            throw new VerificationException("the response's " + field + " differs from what its receipt certifies");
+        }
+    }
+}

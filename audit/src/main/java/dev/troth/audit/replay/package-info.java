@@ -1,0 +1,2 @@
+/** Re-executes an organization's archive from genesis. */
+package dev.troth.audit.replay;

@@ -1,0 +1,273 @@
+package dev.troth.audit.bundle;
+
+import static dev.troth.audit.ScriptedFederation.ABORTED_ROUND;
+import static dev.troth.audit.ScriptedFederation.CANCELLED_ROUND;
+import static dev.troth.audit.ScriptedFederation.FINALIZED_ROUND;
+import static dev.troth.audit.ScriptedFederation.OPEN_ROUND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.troth.audit.ScriptedFederation;
+import dev.troth.audit.ScriptedOrganization;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.ledger.hash.LeafHasher;
+import dev.troth.ledger.hash.MerkleTree;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.proto.AuditBundle;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.BundleBlock;
+import dev.troth.proto.BundleEvent;
+import dev.troth.proto.BundleKeyHistory;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.Event;
+import dev.troth.proto.Federation;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BundleVerifierTest {
+    private static final ScriptedFederation HISTORY = ScriptedFederation.run();
+    private static final Federation FEDERATION = HISTORY.getFederation();
+    private static final ByteString FILE = HISTORY.exportRound(FINALIZED_ROUND);
+
+    private AuditBundle bundle;
+
+    @BeforeEach
+    void decodeBundle() throws VerificationException {
+        bundle = BundleFormat.decode(FILE);
+    }
+
+    @Test
+    void recomputesEachOutcomeAcrossKeyRotations() throws Exception {
+        VerifiedRound finalized = BundleVerifier.verify(FEDERATION, FILE);
+        assertThat(finalized.findDecision().getSummary().getCommittedKw()).isEqualTo(110);
+        assertThat(finalized.isSettled()).isTrue();
+        assertThat(bundle.getKeyHistoriesList())
+                .extracting(BundleKeyHistory::getOrganizationId)
+                .containsExactly("a", "b");
+        assertThat(verifyRound(ABORTED_ROUND).findDecision().getSummary().getShortfallKw())
+                .isEqualTo(70);
+        assertThat(verifyRound(CANCELLED_ROUND).findDecision().hasCancelledBy()).isTrue();
+        assertThat(verifyRound(OPEN_ROUND).findDecision()).isNull();
+        assertThat(verifyRound(OPEN_ROUND).isSettled()).isFalse();
+    }
+
+    @Test
+    void disclosesNothingOfTheRoundsThatShareItsBlocks() {
+        assertThat(FILE.toString(StandardCharsets.ISO_8859_1))
+                .contains("regretted")
+                .doesNotContain("tomorrow", "neighbor-in-batch", "cancelled-round", "released");
+    }
+
+    @Test
+    void exportsTheSameBytesFromTheArchiveAlone(@TempDir Path directory) throws IOException {
+        try (BlockArchive archive = BlockArchive.open(new LocalDisk(directory))) {
+            HISTORY.a.getBlocks().forEach(archive::append);
+            ArchiveExporter exporter = new ArchiveExporter(archive);
+            ByteString.Output output = ByteString.newOutput();
+            exporter.export(FINALIZED_ROUND, exporter.findLastEventHeight(FINALIZED_ROUND), output);
+
+            assertThat(output.toByteString()).isEqualTo(FILE);
+            assertThat(exporter.findLastEventHeight(ABORTED_ROUND)).isZero();
+        }
+    }
+
+    @Test
+    void rejectsAChangeToAnyByte() {
+        IntStream.range(0, FILE.size()).parallel().forEach(position -> {
+            byte[] altered = FILE.toByteArray();
+            altered[position] ^= (byte) (1 << (position % 8));
+            assertThatThrownBy(
+                            () -> BundleVerifier.verify(FEDERATION, ByteString.copyFrom(altered)), "byte %d", position)
+                    .isInstanceOf(VerificationException.class);
+        });
+    }
+
+    @Test
+    void rejectsATruncatedOrExtendedFile() {
+        for (int size = 0; size < FILE.size(); size++) {
+            assertRejected(FILE.substring(0, size), "");
+        }
+        assertRejected(FILE.concat(ByteString.fromHex("7801")), "unknown fields");
+        assertRejected(ByteString.copyFromUtf8("troth-bundle 2\n"), "format version");
+    }
+
+    @Test
+    void rejectsTheRemovalOfAnyEvent() {
+        for (int blockIndex = 0; blockIndex < bundle.getBlocksCount(); blockIndex++) {
+            for (int index = 0; index < bundle.getBlocks(blockIndex).getEventsCount(); index++) {
+                AuditBundle.Builder altered = bundle.toBuilder();
+                altered.getBlocksBuilder(blockIndex).removeEvents(index);
+                assertRejected(altered, "");
+            }
+        }
+    }
+
+    @Test
+    void rejectsTheRemovalOfABlockOrReportsThePrefixAsUnsettled() throws Exception {
+        for (int blockIndex = 1; blockIndex < bundle.getBlocksCount(); blockIndex++) {
+            assertRejected(bundle.toBuilder().removeBlocks(blockIndex), "an event is missing");
+        }
+        // The latest block holds an agent's response, and the one before it settles the round.
+        AuditBundle prefix = bundle.toBuilder().removeBlocks(0).removeBlocks(0).build();
+        assertThat(BundleVerifier.verify(FEDERATION, BundleFormat.encode(prefix))
+                        .isSettled())
+                .isFalse();
+    }
+
+    @Test
+    void rejectsReorderedEventsAndBlocks() {
+        for (int blockIndex = 0; blockIndex < bundle.getBlocksCount(); blockIndex++) {
+            BundleBlock block = bundle.getBlocks(blockIndex);
+            for (int index = 1; index < block.getEventsCount(); index++) {
+                var swapped = block.toBuilder()
+                        .setEvents(index - 1, block.getEvents(index))
+                        .setEvents(index, block.getEvents(index - 1));
+                assertRejected(bundle.toBuilder().setBlocks(blockIndex, swapped), "out of order");
+            }
+        }
+        assertRejected(
+                bundle.toBuilder().setBlocks(0, bundle.getBlocks(1)).setBlocks(1, bundle.getBlocks(0)), "out of order");
+    }
+
+    @Test
+    void rejectsAMinorityOfSignaturesInAnyCertificate() {
+        assertEachAlteredCertificateIsRejected(certificate -> certificate.removeSignatures(0), "required signatures");
+    }
+
+    @Test
+    void rejectsARepeatedSignerInAnyCertificate() {
+        assertEachAlteredCertificateIsRejected(
+                certificate -> certificate.setSignatures(0, certificate.getSignatures(1)), "is repeated");
+    }
+
+    @Test
+    void rejectsAnotherOrganizationsKeysInAnyCertificate() {
+        assertEachAlteredCertificateIsRejected(
+                certificate -> {
+                    ScriptedOrganization other = Certificates.getTrustedHeader(certificate.build())
+                                    .getOrganizationId()
+                                    .equals("c")
+                            ? HISTORY.d
+                            : HISTORY.c;
+                    Certificate foreign = other.certify(
+                            certificate.getHeader(), other.getPublicPart().getKeySet());
+                    for (int index = 0;
+                            index < Math.min(certificate.getSignaturesCount(), foreign.getSignaturesCount());
+                            index++) {
+                        certificate.setSignatures(index, foreign.getSignatures(index));
+                    }
+                },
+                "does not verify");
+    }
+
+    @Test
+    void rejectsAnotherRoundsCertificateOrId() throws Exception {
+        Certificate other = BundleFormat.decode(HISTORY.exportRound(CANCELLED_ROUND))
+                .getBlocks(0)
+                .getCertificate();
+        assertEachAlteredCertificateIsRejected(
+                certificate -> certificate.clear().mergeFrom(other), "");
+        assertRejected(bundle.toBuilder().setRoundId(CANCELLED_ROUND), "is not an event of round");
+    }
+
+    @Test
+    void rejectsAMissingKeyHistoryOrAnotherFederation() {
+        assertRejected(bundle.toBuilder().removeKeyHistories(1), "the key history ends at epoch 0");
+        assertThatThrownBy(() -> BundleVerifier.verify(
+                        FEDERATION.toBuilder().setId("other").build(), FILE))
+                .hasMessageContaining("federation_id");
+        assertThatThrownBy(() -> BundleVerifier.verify(
+                        FEDERATION.toBuilder().removeOrganizations(3).build(), FILE))
+                .hasMessageContaining("no organization \"d\"");
+    }
+
+    @Test
+    void rejectsAWrongOutcomeThatTheHomeCertified() throws Exception {
+        int blockIndex = 0;
+        while (bundle.getBlocks(blockIndex).getEventsList().stream()
+                .noneMatch(entry -> parseEvent(entry).getRound().hasDecided())) {
+            blockIndex++;
+        }
+        AuditBundle.Builder forged = bundle.toBuilder()
+                .clearBlocks()
+                .addAllBlocks(bundle.getBlocksList().subList(blockIndex, bundle.getBlocksCount()));
+        BundleBlock.Builder block = forged.getBlocksBuilder(0);
+        while (!parseLastEvent(block.build()).getRound().hasDecided()) {
+            block.removeEvents(block.getEventsCount() - 1);
+        }
+        Event.Builder event = parseLastEvent(block.build()).toBuilder();
+        event.getRoundBuilder().getDecidedBuilder().getSummaryBuilder().setCommittedKw(150);
+        BundleEvent.Builder entry = block.getEventsBuilder(block.getEventsCount() - 1)
+                .setEvent(event.build().toByteString());
+        ByteString root = MerkleTree.computeRoot(
+                LeafHasher.hashDisclosedLeaf(entry.getSalt(), entry.getEvent()), block.getLastEventProof());
+        BlockHeader header = Certificates.getTrustedHeader(block.getCertificate()).toBuilder()
+                .setEventsRoot(root)
+                .build();
+        block.setCertificate(HISTORY.a.certify(
+                header.toByteString(), HISTORY.a.getChainState().getKeySet()));
+        Set<Integer> usedBatches = new HashSet<>();
+        block.getEventsList().stream()
+                .filter(BundleEvent::hasCause)
+                .forEach(kept -> usedBatches.add(kept.getBatchIndex()));
+        while (block.getBatchesCount() > usedBatches.size()) {
+            block.removeBatches(block.getBatchesCount() - 1);
+        }
+
+        assertRejected(forged, "kind=DECIDED of round a:evening-peak does not re-execute");
+    }
+
+    private void assertEachAlteredCertificateIsRejected(Consumer<Certificate.Builder> alter, String reason) {
+        for (int index = 0; index < listCertificates(bundle.toBuilder()).size(); index++) {
+            AuditBundle.Builder altered = bundle.toBuilder();
+            alter.accept(listCertificates(altered).get(index));
+            assertRejected(altered, reason);
+        }
+    }
+
+    private static List<Certificate.Builder> listCertificates(AuditBundle.Builder bundle) {
+        List<Certificate.Builder> certificates = new ArrayList<>();
+        for (BundleBlock.Builder block : bundle.getBlocksBuilderList()) {
+            certificates.add(block.getCertificateBuilder());
+            block.getBatchesBuilderList().forEach(batch -> certificates.add(batch.getCertificateBuilder()));
+        }
+        bundle.getKeyHistoriesBuilderList().forEach(history -> certificates.addAll(history.getEpochEndsBuilderList()));
+        return certificates;
+    }
+
+    private static Event parseLastEvent(BundleBlock block) {
+        return parseEvent(block.getEventsList().getLast());
+    }
+
+    private static Event parseEvent(BundleEvent entry) {
+        return Protobufs.parseTrusted(Event.parser(), entry.getEvent(), "event");
+    }
+
+    private static VerifiedRound verifyRound(String roundId) throws VerificationException {
+        return BundleVerifier.verify(FEDERATION, HISTORY.exportRound(roundId));
+    }
+
+    private static void assertRejected(AuditBundle.Builder altered, String reason) {
+        assertRejected(BundleFormat.encode(altered.build()), reason);
+    }
+
+    private static void assertRejected(ByteString file, String reason) {
+        assertThatThrownBy(() -> BundleVerifier.verify(FEDERATION, file))
+                .isInstanceOf(VerificationException.class)
+                .hasMessageContaining(reason);
+    }
+}

@@ -1,0 +1,161 @@
+package dev.troth.audit.crosslog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.audit.ScriptedFederation;
+import dev.troth.audit.ScriptedOrganization;
+import dev.troth.audit.replay.ArchiveReplay;
+import dev.troth.core.store.MemoryStateStore;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.Event;
+import dev.troth.proto.RoundStatus;
+import dev.troth.protocol.json.Times;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+
+/** Each fault is planted in the events that one organization's replay reports. */
+class CrossLogAuditTest {
+    private static final ScriptedFederation HISTORY = ScriptedFederation.run();
+
+    private final Map<String, Integer> lastHeights = new HashMap<>();
+    private final Map<String, Consumer<Event.Builder>> faults = new HashMap<>();
+    private final Map<String, LongFunction<ArchivedBlock>> otherArchives = new HashMap<>();
+
+    @Test
+    void provesACorrectHistory() throws Exception {
+        assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(3, 3, 0, List.of()));
+    }
+
+    @Test
+    void findsNoViolationWhereverOneArchiveEnds() throws Exception {
+        long pendingCount = 0;
+        for (ScriptedOrganization organization : HISTORY.getOrganizations()) {
+            for (int height = 1; height <= organization.getBlocks().size(); height++) {
+                lastHeights.put(organization.getId(), height);
+                CrossLogAudit.Report report = runAudit();
+                assertThat(report.violations()).isEmpty();
+                pendingCount += report.pendingCount();
+            }
+        }
+        assertThat(pendingCount).isPositive();
+    }
+
+    @Test
+    void findsASplitOutcome() throws Exception {
+        faults.put("d", event -> {
+            if (event.getParticipation().hasOutcomeApplied()) {
+                event.getParticipationBuilder().getOutcomeAppliedBuilder().setStatus(RoundStatus.ROUND_STATUS_ABORTED);
+            }
+        });
+        assertViolation(Promise.ONE_OUTCOME, "d applied an outcome of round a:evening-peak that its home did not log");
+    }
+
+    @Test
+    void findsAnOutcomeThatWasReceivedAndIgnored() throws Exception {
+        faults.put("d", event -> {
+            if (event.getActorId().equals(ScriptedFederation.ABORTED_ROUND)) {
+                event.clearKind();
+            }
+        });
+        assertViolation(Promise.ONE_OUTCOME, "d received the outcome of round b:rival-round and did not apply it");
+    }
+
+    @Test
+    void findsAMissingEffect() throws Exception {
+        faults.put("b", event -> {
+            if (event.getEscrow().hasEffectIssued()) {
+                event.clearKind();
+            }
+        });
+        assertViolation(
+                Promise.ATOMIC_EFFECTS, "committed 30 kW of pledge b:second, and its owner's log lacks that effect");
+    }
+
+    @Test
+    void findsAnEffectOfAnAbortedRoundAndItsDoubleCount() throws Exception {
+        faults.put("c", event -> {
+            if (event.getEscrow().hasResolved()
+                    && event.getEscrow().getPledgeName().equals("shared-again")) {
+                event.getEscrowBuilder()
+                        .getResolvedBuilder()
+                        .setDisposition(Disposition.DISPOSITION_COMMITTED)
+                        .setCommittedKw(70);
+            }
+        });
+        assertThat(runAudit().violations())
+                .containsExactly(
+                        new Violation(
+                                Promise.NO_DOUBLE_COUNT,
+                                "with pledge c:shared-again to round b:rival-round, resource c:battery"
+                                        + " has committed 140 kW of a capacity of 100 kW at "
+                                        + Times.formatTime(1_798_768_800_000L)),
+                        new Violation(
+                                Promise.ATOMIC_EFFECTS,
+                                "pledge c:shared-again took effect with 70 kW, which round b:rival-round did not commit"));
+    }
+
+    @Test
+    void findsACommitmentAboveOneStepOfTheSchedule() throws Exception {
+        faults.put("c", event -> {
+            if (event.getEscrow().hasResourcePut()) {
+                event.getEscrowBuilder()
+                        .getResourcePutBuilder()
+                        .getTermsBuilder()
+                        .addScheduleBuilder()
+                        .setCapacityKw(69)
+                        .getWindowBuilder()
+                        .setStartMillis(1_798_770_000_000L)
+                        .setEndMillis(1_798_770_000_001L);
+            }
+        });
+        assertViolation(Promise.NO_DOUBLE_COUNT, "70 kW of a capacity of 69 kW");
+    }
+
+    @Test
+    void findsAnArchiveThatIsNotTheLogThatPeersReceived() throws Exception {
+        otherArchives.put("d", _ -> HISTORY.d.readBlock(1));
+        assertThat(runAudit().violations()).isNotEmpty().allMatch(violation -> violation.promise() == Promise.ONE_LOG);
+    }
+
+    @Test
+    void needsEveryOrganizationsArchive() {
+        assertThatThrownBy(() -> new CrossLogAudit().check(HISTORY.getFederation()))
+                .hasMessageContaining("needs the archive of a");
+    }
+
+    private void assertViolation(Promise promise, String description) throws VerificationException {
+        assertThat(runAudit().violations()).singleElement().satisfies(violation -> {
+            assertThat(violation.promise()).isEqualTo(promise);
+            assertThat(violation.description()).contains(description);
+        });
+    }
+
+    private CrossLogAudit.Report runAudit() throws VerificationException {
+        CrossLogAudit audit = new CrossLogAudit();
+        for (ScriptedOrganization organization : HISTORY.getOrganizations()) {
+            String id = organization.getId();
+            OrganizationLog log = new OrganizationLog(id);
+            int lastHeight =
+                    lastHeights.getOrDefault(id, organization.getBlocks().size());
+            ArchiveReplay.Result result = ArchiveReplay.replay(
+                    HISTORY.getFederation(),
+                    organization::readBlock,
+                    lastHeight,
+                    new MemoryStateStore(),
+                    block -> block.getOutput().events().forEach(logged -> {
+                        Event.Builder event = logged.event().toBuilder();
+                        faults.getOrDefault(id, _ -> {}).accept(event);
+                        log.addEvent(event.build());
+                    }));
+            audit.addLog(log, result.chainState(), otherArchives.getOrDefault(id, organization::readBlock));
+        }
+        return audit.check(HISTORY.getFederation());
+    }
+}
