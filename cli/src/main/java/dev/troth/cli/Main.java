@@ -1,6 +1,7 @@
 package dev.troth.cli;
 
 import dev.troth.cli.admin.TokenCommand;
+import dev.troth.cli.bench.BenchCommand;
 import dev.troth.cli.cluster.ClusterCommand;
 import dev.troth.cli.common.Durations;
 import dev.troth.cli.common.ExitStatus;
@@ -50,6 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             EffectsCommand.class,
             RespondCommand.class,
             TokenCommand.class,
+            BenchCommand.class,
         })
 public final class Main {
     @Option(

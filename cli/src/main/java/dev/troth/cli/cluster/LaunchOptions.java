@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The JVM options of a cluster's replicas. They are stored, so that later starts use them too. */
-final class LaunchOptions {
+public final class LaunchOptions {
     @Option(
             names = "--heap",
             paramLabel = "SIZE",
@@ -30,7 +30,7 @@ final class LaunchOptions {
     @Nullable
     Duration minBlockInterval;
 
-    void applyTo(Cluster cluster) {
+    public void applyTo(Cluster cluster) {
         LaunchSettings.Builder settings = cluster.getLaunchSettings().toBuilder();
         if (heap != null) {
             settings.setHeap(heap);

@@ -52,7 +52,9 @@ final class EscrowModel {
                         .setStartMillis(block.getTimeMillis())
                         .setEndMillis(Long.MAX_VALUE)
                         .build();
+                resource.declined.forEach(pledge -> resource.claim(pledge.window, -pledge.claimedKw));
                 checkLimits(resource, future, "a change of terms");
+                resource.declined.forEach(pledge -> resource.claim(pledge.window, pledge.claimedKw));
             }
             case RECORDED -> applyRecorded(resourceId, event, block);
             case REFUSED -> {
@@ -97,7 +99,7 @@ final class EscrowModel {
             case EFFECT_RESPONDED -> {
                 pledge.effectResponse = event.getEffectResponded().getResponse();
                 if (pledge.effectResponse == EffectResponse.EFFECT_RESPONSE_DECLINED) {
-                    pledge.setClaimedKw(0);
+                    pledge.resource.declined.add(pledge);
                 }
             }
             default -> throw new IllegalArgumentException("unsupported escrow event " + event.getKindCase());
@@ -148,7 +150,7 @@ final class EscrowModel {
         pledge.number = answer.getNumber();
         if (pledge.predecessor != null) {
             applyWithdrawal(name, pledge.predecessor);
-            claim(name, pledge, pledge.shared ? 0 : pledge.kw);
+            pledge.setClaimedKw(pledge.shared ? 0 : pledge.kw);
         }
     }
 

@@ -23,21 +23,28 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class HistoryChecker {
     private final Federation federation;
+    private final boolean replay;
     private final long settledByMillis;
 
     /** {@code federation} lists every organization that took part, with its initial keys. */
     public HistoryChecker(Federation federation) {
-        this(federation, Long.MIN_VALUE);
+        this(federation, false, Long.MIN_VALUE);
     }
 
-    private HistoryChecker(Federation federation, long settledByMillis) {
+    private HistoryChecker(Federation federation, boolean replay, long settledByMillis) {
         this.federation = federation;
+        this.replay = replay;
         this.settledByMillis = settledByMillis;
+    }
+
+    /** Also re-executes each log from genesis, which proves that its events are the certified ones. */
+    public HistoryChecker withReplay() {
+        return new HistoryChecker(federation, true, settledByMillis);
     }
 
     /** Also requires that rounds due by {@code timeMillis} are settled, and pledges sent by then are answered. */
     public HistoryChecker withSettledBy(long timeMillis) {
-        return new HistoryChecker(federation, timeMillis);
+        return new HistoryChecker(federation, replay, timeMillis);
     }
 
     /**
@@ -83,10 +90,15 @@ public final class HistoryChecker {
             Organization organization, List<ReplicaLog> logs, OrganizationModel model, Violations violations) {
         ChainChecker chain =
                 new ChainChecker(federation.getId(), organization.getId(), organization.getKeySet(), violations);
+        LogReplay logReplay = replay ? new LogReplay() : null;
         long height = 1;
         try {
             for (ArchivedBlock block : logs.getFirst().blocks()) {
                 model.apply(chain.append(block), block);
+                if (logReplay != null && !logReplay.reproduces(block)) {
+                    violations.add(Check.VERIFIABLE_LOG, "the replay of %s differs at block %d", model.id, height);
+                    logReplay = null;
+                }
                 height++;
             }
             for (ReplicaLog log : logs.subList(1, logs.size())) {

@@ -20,6 +20,9 @@ final class ResourceModel {
     /** The replacements that the home has not answered. */
     final List<LocalPledge> pendingReplacements = new ArrayList<>();
 
+    /** They stay consumed, but do not prevent a lower capacity. */
+    final List<LocalPledge> declined = new ArrayList<>();
+
     private final StepFunction claimedKw = new StepFunction();
     private StepFunction scheduleOffsetKw = new StepFunction();
     private ResourceTerms terms = ResourceTerms.getDefaultInstance();

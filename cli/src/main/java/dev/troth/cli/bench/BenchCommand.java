@@ -1,0 +1,16 @@
+package dev.troth.cli.bench;
+
+import picocli.CommandLine.Command;
+
+/** Groups the benchmarks. */
+@Command(
+        name = "bench",
+        description = "Measure a workload and check its history. The last line of output is JSON.",
+        subcommands = {
+            SteadyCommand.class,
+            StampedeCommand.class,
+            AlignedCommand.class,
+            GridlockCommand.class,
+            FailoverCommand.class
+        })
+public final class BenchCommand {}

@@ -1,0 +1,139 @@
+package dev.troth.cli.bench;
+
+import static dev.troth.cli.bench.Ranges.MAX_SECONDS;
+import static dev.troth.cli.bench.Ranges.requireInRange;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.troth.cli.cluster.LaunchOptions;
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.node.deployment.Cluster;
+import dev.troth.node.deployment.ClusterMonitor;
+import dev.troth.node.deployment.ClusterOrganization;
+import dev.troth.node.deployment.ClusterSpec;
+import dev.troth.node.deployment.DeploymentException;
+import dev.troth.node.deployment.TemporaryCluster;
+import dev.troth.testkit.load.Benchmark;
+import dev.troth.testkit.load.LoadOptions;
+import dev.troth.testkit.workload.Traffic;
+import dev.troth.testkit.workload.Workload;
+import io.vertx.core.json.JsonObject;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs the workload of a subclass on a temporary or an existing cluster. */
+abstract class WorkloadCommand implements Callable<Integer> {
+    private static final List<String> NEW_CLUSTER_OPTIONS =
+            List.of("--organizations", "--replicas", "--heap", "--jvm-option", "--min-block-interval");
+
+    @Spec
+    @SuppressWarnings("NullAway.Init") // Picocli injects it.
+    CommandSpec spec;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIRECTORY",
+            description = "Use this running cluster, on any hosts. Default: a temporary local one.")
+    @Nullable
+    Path directory;
+
+    @Option(names = "--organizations", paramLabel = "N", description = "Default: 4.")
+    int organizationCount = 4;
+
+    @Option(
+            names = "--replicas",
+            paramLabel = "R",
+            split = ",",
+            description = "Replicas per organization, 3 to 5. A list such as 3,4,5 repeats. Default: 3.")
+    @Nullable
+    List<Integer> replicaCounts;
+
+    @Mixin
+    LaunchOptions launchOptions = new LaunchOptions();
+
+    @Option(names = "--warmup", paramLabel = "S", description = "Seconds of load before the measurement. Default: 4.")
+    int warmupSeconds = 4;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
+    long seed = 1;
+
+    @Option(names = "--round-size", paramLabel = "N", description = "The mean number of pledges a round. Default: 40.")
+    int meanRoundSize = 40;
+
+    @Option(
+            names = "--grid",
+            description = "Use the grid data set, with neighbor conditions, shared pledges and a token for each agent.")
+    boolean grid;
+
+    @Mixin
+    SenderOptions senderOptions = new SenderOptions();
+
+    private final long startNanos = System.nanoTime();
+
+    abstract int getPledgesPerSecond();
+
+    abstract Workload createWorkload(Traffic traffic);
+
+    @Override
+    public Integer call() throws IOException {
+        if (directory != null) {
+            for (String option : NEW_CLUSTER_OPTIONS) {
+                if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
+                    throw new IllegalArgumentException(option + " describes a new cluster, so it contradicts --dir");
+                }
+            }
+            return runOn(Cluster.open(directory), /* temporary= */ false);
+        }
+        ClusterSpec shape = new ClusterSpec(organizationCount, requireNonNullElse(replicaCounts, List.of(3)));
+        try (TemporaryCluster temporary = TemporaryCluster.create(shape)) {
+            launchOptions.applyTo(temporary.getCluster());
+            return runOn(temporary.getCluster(), /* temporary= */ true);
+        }
+    }
+
+    private int runOn(Cluster cluster, boolean temporary) {
+        Workload workload = createWorkload(new Traffic(
+                cluster.getOrganizations().stream().map(ClusterOrganization::id).toList(),
+                getPledgesPerSecond(),
+                requireInRange("--round-size", meanRoundSize, 2, 50_000),
+                Duration.ofSeconds(requireInRange("--warmup", warmupSeconds, 0, MAX_SECONDS)),
+                grid,
+                seed));
+        LoadOptions options =
+                senderOptions.toLoadOptions(grid, workload.pledges().size());
+        if (temporary) {
+            printProgress("starting " + cluster.getReplicas().size() + " replicas in " + cluster.getDirectory());
+            cluster.start();
+        }
+        JsonObject report;
+        try {
+            report = new Benchmark(cluster, workload, options, this::printProgress).run();
+        } finally {
+            if (temporary) {
+                printFailedReplicas(cluster);
+            }
+        }
+        spec.commandLine().getOut().println(report.encode());
+        return report.getBoolean("correct") ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+    }
+
+    /** The logs of a temporary cluster are about to be deleted. */
+    private void printFailedReplicas(Cluster cluster) {
+        try (ClusterMonitor monitor = new ClusterMonitor(cluster)) {
+            monitor.awaitReady(cluster.getReplicas(), Duration.ZERO);
+        } catch (DeploymentException exception) {
+            printProgress(exception.toString());
+        }
+    }
+
+    private void printProgress(String line) {
+        spec.commandLine().getErr().printf("%6.1f s  %s%n", (System.nanoTime() - startNanos) / 1e9, line);
+    }
+}

@@ -1,0 +1,123 @@
+package dev.troth.testkit.load;
+
+import dev.troth.client.PledgeResponse;
+import dev.troth.node.deployment.Cluster;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.json.Json;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Sends each pledge as JSON over pooled HTTP/1.1 connections. A retry goes to the next replica. */
+final class HttpSender implements PledgeSender {
+    private static final int EVENT_LOOP_COUNT = 4;
+    private static final int MAX_CONNECTIONS_PER_REPLICA = 256;
+    private static final long RETRY_DELAY_MILLIS = 50;
+    /** Longer than the server holds a request before it answers PENDING. */
+    private static final long ATTEMPT_TIMEOUT_MILLIS = 7_000;
+
+    private final List<List<String>> urlsByOrganization;
+    private final List<String> tokensByResource;
+    private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
+    private final HttpClient client;
+    private final LongAdder resendCount = new LongAdder();
+
+    HttpSender(Cluster cluster, List<String> tokensByResource) {
+        this.urlsByOrganization = cluster.getOrganizations().stream()
+                .map(organization -> organization.getUrls())
+                .toList();
+        this.tokensByResource = tokensByResource;
+        this.client = vertx.createHttpClient(
+                new HttpClientOptions()
+                        .setSsl(true)
+                        .setTrustOptions(new PemTrustOptions()
+                                .addCertPath(cluster.getCaFile().toString())),
+                new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS_PER_REPLICA).setEventLoopSize(EVENT_LOOP_COUNT));
+    }
+
+    @Override
+    public CompletableFuture<PledgeResponse> submit(
+            int organizationIndex, int resourceIndex, SubmitPledgeRequest request) {
+        Submission submission = new Submission(organizationIndex, resourceIndex, request);
+        submission.sendAttempt(resourceIndex);
+        return submission.result;
+    }
+
+    @Override
+    public OptionalLong getResendCount() {
+        return OptionalLong.of(resendCount.sum());
+    }
+
+    @Override
+    public void close() {
+        vertx.close().await();
+    }
+
+    private static Future<PledgeResponse> readResponse(HttpClientResponse response) {
+        return response.body()
+                .map(body -> response.statusCode() / 100 == 2
+                        ? PledgeSender.toResponse(
+                                Json.parse(body.getBytes(), Pledge.newBuilder()).build())
+                        : PledgeSender.toResponse(Json.parse(body.getBytes(), ApiError.newBuilder())
+                                .build()));
+    }
+
+    private final class Submission {
+        final CompletableFuture<PledgeResponse> result = new CompletableFuture<>();
+        private final List<String> urls;
+        private final String token;
+        private final SubmitPledgeRequest request;
+        private final long startNanos = System.nanoTime();
+
+        Submission(int organizationIndex, int resourceIndex, SubmitPledgeRequest request) {
+            this.urls = urlsByOrganization.get(organizationIndex);
+            this.token = tokensByResource.get(resourceIndex);
+            this.request = request;
+        }
+
+        void sendAttempt(int urlIndex) {
+            RequestOptions options = new RequestOptions()
+                    .setMethod(HttpMethod.PUT)
+                    .setAbsoluteURI(urls.get(urlIndex % urls.size()) + "/v1/rounds/" + request.getRoundId()
+                            + "/pledges/" + request.getName())
+                    .setIdleTimeout(ATTEMPT_TIMEOUT_MILLIS)
+                    .putHeader("Authorization", "Bearer " + token)
+                    .putHeader("Content-Type", "application/json");
+            client.request(options)
+                    .compose(call -> call.send(Buffer.buffer(Json.printUtf8(request.getTerms())))
+                            .compose(HttpSender::readResponse))
+                    .otherwise(failure -> PledgeSender.toResponse(
+                            ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, failure.toString())))
+                    .onSuccess(response -> handleResponse(response, urlIndex));
+        }
+
+        private void handleResponse(PledgeResponse response, int urlIndex) {
+            ApiError error = response.error();
+            boolean unknown =
+                    error == null ? response.status() == PledgeStatus.PLEDGE_STATUS_PENDING : error.getRetryable();
+            if (unknown && System.nanoTime() - startNanos < ClusterClients.REQUEST_TIMEOUT.toNanos()) {
+                resendCount.increment();
+                vertx.setTimer(RETRY_DELAY_MILLIS, _ -> sendAttempt(urlIndex + 1));
+            } else {
+                result.complete(response);
+            }
+        }
+    }
+}

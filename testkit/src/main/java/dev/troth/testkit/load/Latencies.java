@@ -1,0 +1,35 @@
+package dev.troth.testkit.load;
+
+import io.vertx.core.json.JsonObject;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Exact percentiles, by the nearest-rank method. */
+final class Latencies {
+    private final long[] sortedNanos;
+
+    Latencies(LongStream nanos) {
+        sortedNanos = nanos.toArray();
+        Arrays.parallelSort(sortedNanos);
+    }
+
+    /** Rounds to 0.1 ms. */
+    static double toMillis(long nanos) {
+        return Math.round(nanos / 1e5) / 10.0;
+    }
+
+    /** Returns null if there are no values. */
+    @Nullable
+    Double getPercentileMillis(double fraction) {
+        return sortedNanos.length == 0
+                ? null
+                : toMillis(sortedNanos[(int) Math.ceil(fraction * sortedNanos.length) - 1]);
+    }
+
+    void writeTo(JsonObject json, String prefix) {
+        json.put(prefix + "_p50_ms", getPercentileMillis(0.5))
+                .put(prefix + "_p99_ms", getPercentileMillis(0.99))
+                .put(prefix + "_max_ms", getPercentileMillis(1));
+    }
+}

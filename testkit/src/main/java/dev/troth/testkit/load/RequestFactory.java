@@ -1,0 +1,125 @@
+package dev.troth.testkit.load;
+
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.Condition;
+import dev.troth.proto.ConditionList;
+import dev.troth.proto.Escrow;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Window;
+import dev.troth.protocol.Identifiers;
+import dev.troth.testkit.workload.PlannedPledge;
+import dev.troth.testkit.workload.PlannedResource;
+import dev.troth.testkit.workload.PlannedRound;
+import dev.troth.testkit.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Turns a workload into API requests. Every name has the run's prefix, so that runs can share a cluster. */
+final class RequestFactory {
+    private static final long WINDOW_MILLIS = Duration.ofMinutes(15).toMillis();
+    private static final long OPEN_ROUND_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
+
+    private final Workload workload;
+    private final String prefix;
+    private final long firstWindowMillis;
+    private final List<String> resourceIds;
+    private final List<String> roundIds;
+
+    RequestFactory(Workload workload, List<String> organizationIds, long nowMillis) {
+        this.workload = workload;
+        this.prefix = Long.toString(nowMillis / 1_000, Character.MAX_RADIX) + "-";
+        this.firstWindowMillis = Math.ceilDiv(nowMillis + OPEN_ROUND_LIFETIME_MILLIS, WINDOW_MILLIS) * WINDOW_MILLIS;
+        this.resourceIds = workload.resources().stream()
+                .map(resource ->
+                        Identifiers.join(organizationIds.get(resource.organizationIndex()), prefix + resource.name()))
+                .toList();
+        this.roundIds = IntStream.range(0, workload.rounds().size())
+                .mapToObj(index -> Identifiers.join(
+                        organizationIds.get(workload.rounds().get(index).homeIndex()), prefix + "r" + index))
+                .toList();
+    }
+
+    List<String> getRoundIds() {
+        return roundIds;
+    }
+
+    /** An agent has the name of its one resource. */
+    String getAgentName(int resourceIndex) {
+        return Identifiers.getName(resourceIds.get(resourceIndex));
+    }
+
+    PutResourceRequest createResourceRequest(int resourceIndex) {
+        PlannedResource resource = workload.resources().get(resourceIndex);
+        ResourceTerms.Builder terms = ResourceTerms.newBuilder()
+                .setCapacityKw(resource.capacityKw())
+                .setZone(resource.zone())
+                .addAgents(getAgentName(resourceIndex));
+        resource.capacityKwByWindow()
+                .forEach((windowIndex, kw) -> terms.addSchedule(CapacityStep.newBuilder()
+                        .setWindow(createWindow(windowIndex))
+                        .setCapacityKw(kw)));
+        return PutResourceRequest.newBuilder()
+                .setName(Identifiers.getName(resourceIds.get(resourceIndex)))
+                .setTerms(terms)
+                .build();
+    }
+
+    OpenRoundRequest createRoundRequest(int roundIndex, RunClock clock) {
+        PlannedRound round = workload.rounds().get(roundIndex);
+        return createRoundRequest(
+                Identifiers.getName(roundIds.get(roundIndex)),
+                round.targetKw(),
+                clock.toEpochMillis(round.deadlineNanos()),
+                round.windowIndex());
+    }
+
+    /** Returns a round that stays open for a day. The deadlines differ, so that the rounds never close together. */
+    OpenRoundRequest createLongLivedRoundRequest(int index) {
+        return createRoundRequest(prefix + "open" + index, 800_000, firstWindowMillis - 1 - index, 0);
+    }
+
+    SubmitPledgeRequest createPledgeRequest(int pledgeIndex) {
+        PlannedPledge pledge = workload.pledges().get(pledgeIndex);
+        PledgeTerms.Builder terms = PledgeTerms.newBuilder()
+                .setResource(resourceIds.get(pledge.resourceIndex()))
+                .setKw(pledge.kw())
+                .setEscrow(pledge.shared() ? Escrow.ESCROW_SHARED : Escrow.ESCROW_FIRM);
+        if (pledge.neighborIndex() != PlannedPledge.NO_NEIGHBOR) {
+            long targetKw = workload.rounds().get(pledge.roundIndex()).targetKw();
+            terms.setCondition(Condition.newBuilder()
+                    .setAllOf(ConditionList.newBuilder()
+                            .addConditions(Condition.newBuilder().setTotalAtLeastKw(targetKw))
+                            .addConditions(Condition.newBuilder()
+                                    .setRequiresResource(resourceIds.get(pledge.neighborIndex())))));
+        }
+        return SubmitPledgeRequest.newBuilder()
+                .setRoundId(roundIds.get(pledge.roundIndex()))
+                .setName(prefix + "p" + pledgeIndex)
+                .setTerms(terms)
+                .build();
+    }
+
+    private OpenRoundRequest createRoundRequest(String name, long targetKw, long deadlineMillis, int windowIndex) {
+        return OpenRoundRequest.newBuilder()
+                .setName(name)
+                .setTerms(RoundTerms.newBuilder()
+                        .setTargetKw(targetKw)
+                        .setDeadlineMillis(deadlineMillis)
+                        .setWindow(createWindow(windowIndex)))
+                .build();
+    }
+
+    private Window createWindow(int windowIndex) {
+        long startMillis = firstWindowMillis + windowIndex * WINDOW_MILLIS;
+        return Window.newBuilder()
+                .setStartMillis(startMillis)
+                .setEndMillis(startMillis + WINDOW_MILLIS)
+                .build();
+    }
+}

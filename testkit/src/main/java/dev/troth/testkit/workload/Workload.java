@@ -1,0 +1,39 @@
+package dev.troth.testkit.workload;
+
+import dev.troth.testkit.fault.Fault;
+import java.util.List;
+
+/**
+ * Everything that one benchmark run sends and injects.
+ *
+ * @param pledges ascending by send time; those from {@code measureStartNanos} on are measured
+ * @param faults ascending by start time, and not overlapping
+ * @param primaryGroup the rounds that the headline latency describes
+ */
+public record Workload(
+        String name,
+        List<PlannedResource> resources,
+        List<PlannedRound> rounds,
+        List<PlannedPledge> pledges,
+        List<Fault> faults,
+        long measureStartNanos,
+        long measureEndNanos,
+        PlannedRound.Group primaryGroup) {
+
+    public Workload withFaults(String newName, List<Fault> newFaults) {
+        return new Workload(
+                newName, resources, rounds, pledges, newFaults, measureStartNanos, measureEndNanos, primaryGroup);
+    }
+
+    public int getOrganizationIndex(PlannedPledge pledge) {
+        return resources.get(pledge.resourceIndex()).organizationIndex();
+    }
+
+    public boolean isMeasured(PlannedRound round) {
+        return round.deadlineNanos() >= measureStartNanos && round.deadlineNanos() <= measureEndNanos;
+    }
+
+    public long getLastDeadlineNanos() {
+        return rounds.stream().mapToLong(PlannedRound::deadlineNanos).max().orElse(0);
+    }
+}
