@@ -2,6 +2,7 @@ package dev.troth.protocol;
 
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.random.RandomGenerator;
 
 /** Generates the secrets of bearer tokens. */
 public final class TokenSecrets {
@@ -10,10 +11,14 @@ public final class TokenSecrets {
 
     private TokenSecrets() {}
 
-    /** The prefix lets secret scanners recognize a leaked token. */
     public static String generate() {
+        return generate(RANDOM);
+    }
+
+    /** The prefix lets secret scanners recognize a leaked token. */
+    public static String generate(RandomGenerator random) {
         byte[] secret = new byte[SECRET_BYTES];
-        RANDOM.nextBytes(secret);
+        random.nextBytes(secret);
         return "troth_" + HexFormat.of().formatHex(secret);
     }
 }

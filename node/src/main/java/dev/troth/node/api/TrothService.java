@@ -7,13 +7,12 @@ import static dev.troth.node.api.AdmissionControl.REQUEST_COST;
 
 import dev.troth.core.block.ChainState;
 import dev.troth.core.block.LoggedEvent;
-import dev.troth.core.store.StateReader;
 import dev.troth.core.validation.Limits;
 import dev.troth.core.validation.Validation;
 import dev.troth.core.view.CommandResult;
 import dev.troth.node.api.feed.EffectFeed;
-import dev.troth.node.replica.BlockListener;
 import dev.troth.node.replica.CertifiedBlock;
+import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
@@ -42,7 +41,6 @@ import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.PutResourceRequest;
-import dev.troth.proto.RegisterToken;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
@@ -58,7 +56,6 @@ import dev.troth.protocol.json.InputErrors;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
 /**
  * The client API of one replica, with one method for each RPC of {@code api.proto}. Any thread may call it. A future
@@ -67,6 +64,7 @@ import java.util.function.Consumer;
 public final class TrothService {
     private static final long ADMISSION_CAPACITY_BYTES = 128 << 20;
 
+    private final Environment environment;
     private final ReplicaService replica;
     private final SerialExecutor executor;
     private final AdmissionControl admission = new AdmissionControl(ADMISSION_CAPACITY_BYTES);
@@ -78,18 +76,15 @@ public final class TrothService {
     private final ArchiveReads archiveReads;
     private final OutcomeSubscriptions outcomes;
 
-    /** Registers listeners, so call it before the replica starts. */
-    public TrothService(
-            Environment environment,
-            ReplicaService replica,
-            StateReader store,
-            RegisterToken configuredAdmin,
-            Consumer<BlockListener> addListener) {
+    /** Registers listeners with {@code replica}, so call it before {@link Replica#start}. */
+    public TrothService(Environment environment, Replica replica) {
+        this.environment = environment;
         this.replica = replica;
         executor = environment.createExecutor("api");
         Executor queryExecutor = environment.createExecutor("api-query");
-        TokenTable tokens = new TokenTable(store, configuredAdmin);
-        EffectFeed feed = new EffectFeed(store);
+        TokenTable tokens =
+                new TokenTable(replica.getStateReader(), replica.getConfig().adminToken());
+        EffectFeed feed = new EffectFeed(replica.getStateReader());
         access = new AccessControl(replica, tokens, admission);
         roundWaiters = new WaitRegistry(environment, executor);
         ReceiptReader receipts = new ReceiptReader(replica, environment.createExecutor("api-receipts"));
@@ -99,9 +94,9 @@ public final class TrothService {
         archiveReads = new ArchiveReads(replica, environment.createExecutor("api-archive"));
         outcomes = new OutcomeSubscriptions(executor);
         // The projections come first, so that a request that a block wakes finds them up to date.
-        addListener.accept(tokens);
-        addListener.accept(feed);
-        addListener.accept(block -> executor.execute(() -> onCertified(block)));
+        replica.addListener(tokens);
+        replica.addListener(feed);
+        replica.addListener(block -> executor.execute(() -> onCertified(block)));
     }
 
     /** Returns the holder of a bearer token. The future is already complete if this replica knows the token. */
@@ -186,7 +181,8 @@ public final class TrothService {
     }
 
     public CompletableFuture<Token> createToken(Caller caller, CreateTokenRequest request) {
-        String secret = request.getSecret().isEmpty() ? TokenSecrets.generate() : request.getSecret();
+        String secret =
+                request.getSecret().isEmpty() ? TokenSecrets.generate(environment.getRandom()) : request.getSecret();
         return access.runCommand(
                         caller,
                         Permission.ADMINISTER,

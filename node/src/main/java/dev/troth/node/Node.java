@@ -1,0 +1,85 @@
+package dev.troth.node;
+
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.node.api.TrothService;
+import dev.troth.node.api.server.ApiServer;
+import dev.troth.node.process.ProcessEnvironment;
+import dev.troth.node.replica.Replica;
+import dev.troth.node.replica.ReplicaConfig;
+import dev.troth.node.tls.TlsIdentity;
+import dev.troth.proto.Federation;
+import dev.troth.proto.NodeConfig;
+import dev.troth.protocol.json.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica as a process. It has no shutdown path: stopping it is a crash, from which every start recovers. */
+public final class Node {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+    private Node() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+        try {
+            run(Path.of(arguments[0]));
+        } catch (IOException | RuntimeException exception) {
+            LOGGER.error("The replica cannot start", exception);
+            // Threads that were already started would keep the process alive.
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    /** Starts the replica that {@code configFile} describes, and blocks until the process ends. */
+    public static void run(Path configFile) throws IOException, InterruptedException {
+        NodeConfig config = Json.readFile(configFile, NodeConfig.newBuilder()).build();
+        TlsIdentity identity = new TlsIdentity(
+                Files.readString(configFile.resolveSibling(config.getTlsCertificateFile())),
+                Files.readString(configFile.resolveSibling(config.getTlsKeyFile())));
+        Path keyDirectory = configFile.resolveSibling(config.getSigningKeyDirectory());
+        ReplicaConfig replicaConfig = new ReplicaConfig(
+                Json.readFile(configFile.resolveSibling(config.getFederationFile()), Federation.newBuilder())
+                        .build(),
+                config.getOrganizationId(),
+                config.getReplicaId(),
+                () -> readSigningKeys(keyDirectory),
+                config.getAdminToken(),
+                config.getMinBlockIntervalMillis() > 0
+                        ? Duration.ofMillis(config.getMinBlockIntervalMillis())
+                        : ReplicaConfig.DEFAULT_MIN_BLOCK_INTERVAL);
+        ProcessEnvironment environment = new ProcessEnvironment(
+                configFile.resolveSibling(config.getDataDirectory()), identity, config.getPeerListenAddress());
+        Replica replica = new Replica(environment, replicaConfig);
+        TrothService service = new TrothService(environment, replica);
+        replica.start();
+        try (ApiServer _ = ApiServer.start(service, identity, config.getApiListenAddress())) {
+            LOGGER.info(
+                    "Started: organization={} replica={} api={}",
+                    config.getOrganizationId(),
+                    config.getReplicaId(),
+                    config.getApiListenAddress());
+            new CountDownLatch(1).await();
+        }
+    }
+
+    private static List<SigningKey> readSigningKeys(Path directory) {
+        try (Stream<Path> files = Files.list(directory)) {
+            List<SigningKey> keys = new ArrayList<>();
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".pem")).toList()) {
+                keys.add(SigningKey.fromPem(Files.readString(file)));
+            }
+            return keys;
+        } catch (IOException exception) {
+            throw new UncheckedIOException("Cannot read signing_key_directory=" + directory, exception);
+        }
+    }
+}
