@@ -85,7 +85,9 @@ final class HttpCall {
 
     void send(int status, String contentType, Buffer body) {
         // Discards an unread body, so that the connection can carry the next request.
-        request.handler(null).resume();
+        if (!request.isEnded()) {
+            request.handler(null).resume();
+        }
         HttpServerResponse response = routing.response();
         if (!response.closed()) {
             Requests.addBlockTime(service, response.headers());
