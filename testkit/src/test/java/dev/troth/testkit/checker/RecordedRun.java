@@ -1,0 +1,258 @@
+package dev.troth.testkit.checker;
+
+import static dev.troth.proto.Escrow.ESCROW_SHARED;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.Protobufs;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.CancelRoundRequest;
+import dev.troth.proto.Command;
+import dev.troth.proto.Condition;
+import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.Event;
+import dev.troth.proto.MessageLocation;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Receipt;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Window;
+import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.protocol.Identifiers;
+import dev.troth.testkit.history.History;
+import dev.troth.testkit.history.ReplicaLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * The logs of a correct run that uses every feature that the checker knows, and the means to plant bugs in them. All
+ * rounds live at {@code home}. Organization {@code west} is paused while {@code home:outage} closes.
+ */
+final class RecordedRun {
+    static final long START_MILLIS = 1_800_000_000_000L;
+    static final long DEADLINE_MILLIS = START_MILLIS + 1_000;
+    static final long OUTAGE_DEADLINE_MILLIS = START_MILLIS + 3_000;
+
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final Window WINDOW = Window.newBuilder()
+            .setStartMillis(START_MILLIS + HOUR_MILLIS)
+            .setEndMillis(START_MILLIS + 2 * HOUR_MILLIS)
+            .build();
+
+    final History history = new History();
+    final List<ReplicaLog> otherReplicas = new ArrayList<>();
+
+    private final InProcessFederation federation = new InProcessFederation(START_MILLIS, "home", "east", "west");
+    private final Map<String, SubmitPledgeRequest> requestsById = new HashMap<>();
+    private final Map<String, List<ArchivedBlock>> logs = new TreeMap<>();
+
+    RecordedRun() {
+        List.of("home:plant", "east:plant", "west:plant").forEach(id -> putResource(id, createResource(1_000)));
+        putResource("east:contended", createResource(40));
+        putResource(
+                "east:battery",
+                createResource(100)
+                        .addEnergyBudgets(
+                                EnergyBudget.newBuilder().setPeriod(WINDOW).setEnergyKwh(30)));
+        recordConditionalRound();
+        recordContendedRounds();
+        recordCappedRound();
+        recordCancelledRound();
+        recordOutageRound();
+
+        federation.advanceTo(DEADLINE_MILLIS);
+        pledge("home:main", "east:late", createPledge("east:plant", 10));
+        federation.pause("west");
+        federation.advanceTo(OUTAGE_DEADLINE_MILLIS + 4_000);
+        federation.resume("west");
+        List.of("home", "east", "west").forEach(id -> logs.put(id, new ArrayList<>(federation.getBlocks(id))));
+    }
+
+    HistoryChecker createChecker() {
+        return new HistoryChecker(federation.getFederation()).withSettledBy(federation.getTimeMillis());
+    }
+
+    List<ReplicaLog> getLogs() {
+        List<ReplicaLog> result = new ArrayList<>();
+        logs.forEach((id, blocks) -> result.add(new ReplicaLog(id, "replica-0", blocks)));
+        result.addAll(otherReplicas);
+        return result;
+    }
+
+    /** The list may be changed. */
+    List<ArchivedBlock> getBlocks(String organizationId) {
+        return logs.get(organizationId);
+    }
+
+    SubmitPledgeRequest getRequest(String pledgeId) {
+        return requestsById.get(pledgeId);
+    }
+
+    Receipt getReceipt(String pledgeId) {
+        String organizationId = Identifiers.getOrganizationId(pledgeId);
+        Event answer = findEvent(
+                organizationId,
+                event -> event.getEscrow().hasAnswered()
+                        && event.getEscrow().getPledgeName().equals(Identifiers.getName(pledgeId)));
+        return federation.getReceipt(
+                organizationId,
+                MessageLocation.newBuilder()
+                        .setSender("home")
+                        .setSequence(answer.getEscrow().getAnswered().getSequence())
+                        .setHeight(answer.getHeight())
+                        .build());
+    }
+
+    Event findEvent(String organizationId, Predicate<Event> filter) {
+        return logs.get(organizationId).stream()
+                .flatMap(block -> block.getEventsList().stream())
+                .map(RecordedRun::parseEvent)
+                .filter(filter)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    void editEvent(String organizationId, Predicate<Event> filter, Consumer<Event.Builder> edit) {
+        replaceEvent(organizationId, filter, event -> {
+            Event.Builder builder = event.toBuilder();
+            edit.accept(builder);
+            return List.of(builder.build());
+        });
+    }
+
+    /** Replaces the first matching event, and renumbers the actors' logs as a buggy replica would have. */
+    void replaceEvent(String organizationId, Predicate<Event> filter, Function<Event, List<Event>> replacement) {
+        Event target = findEvent(organizationId, filter);
+        Map<String, Long> eventCounts = new HashMap<>();
+        logs.get(organizationId).replaceAll(block -> {
+            ArchivedBlock.Builder edited = block.toBuilder().clearEvents();
+            for (ByteString bytes : block.getEventsList()) {
+                Event original = parseEvent(bytes);
+                for (Event event : original.equals(target) ? replacement.apply(original) : List.of(original)) {
+                    long sequence = eventCounts.merge(event.getKindCase() + event.getActorId(), 1L, Long::sum);
+                    edited.addEvents(
+                            event.toBuilder().setSequence(sequence).build().toByteString());
+                }
+            }
+            return edited.build();
+        });
+    }
+
+    /** Numbers 1 and 2 depend on each other, 3 is unmet, 4 is withdrawn, 6 replaces 5, and 7 uses the battery. */
+    private void recordConditionalRound() {
+        openRound("main", createRound(100, DEADLINE_MILLIS));
+        pledge("home:main", "east:a", createPledge("east:plant", 60).setCondition(requirePledge("west:b")));
+        pledge("home:main", "west:b", createPledge("west:plant", 50).setCondition(requirePledge("east:a")));
+        pledge("home:main", "home:unmet", createPledge("home:plant", 10).setCondition(requirePledge("west:absent")));
+        pledge("home:main", "east:withdrawn", createPledge("east:plant", 10));
+        federation.submit(
+                "east",
+                Command.newBuilder()
+                        .setWithdrawPledge(WithdrawPledgeRequest.newBuilder()
+                                .setRoundId("home:main")
+                                .setName("withdrawn")));
+        pledge("home:main", "west:old", createPledge("west:plant", 10));
+        pledge("home:main", "west:new", createPledge("west:plant", 20).setReplaces("west:old"));
+        pledge("home:main", "east:stored", createPledge("east:battery", 30));
+    }
+
+    private void recordContendedRounds() {
+        for (String name : List.of("first", "second")) {
+            openRound(name, createRound(40, DEADLINE_MILLIS));
+            pledge(
+                    "home:" + name,
+                    "east:" + name,
+                    createPledge("east:contended", 40).setEscrow(ESCROW_SHARED));
+        }
+    }
+
+    /** Calls all 40 kW of number 1 and 20 kW of number 2, and releases number 3. */
+    private void recordCappedRound() {
+        openRound("capped", createRound(50, DEADLINE_MILLIS).setCapKw(60));
+        pledge("home:capped", "east:cheap", createPledge("east:plant", 40).setPricePerMwh(1));
+        pledge(
+                "home:capped",
+                "east:divisible",
+                createPledge("east:plant", 40).setMinKw(15).setPricePerMwh(2));
+        pledge("home:capped", "west:expensive", createPledge("west:plant", 40).setPricePerMwh(3));
+    }
+
+    private void recordCancelledRound() {
+        openRound("cancelled", createRound(10, DEADLINE_MILLIS));
+        pledge("home:cancelled", "east:released", createPledge("east:plant", 10));
+        federation.submit(
+                "home",
+                Command.newBuilder()
+                        .setCancelRound(CancelRoundRequest.newBuilder().setRoundId("home:cancelled")));
+    }
+
+    /** Number 3 rests on the paused organization, so its effect is deferred. */
+    private void recordOutageRound() {
+        openRound("outage", createRound(50, OUTAGE_DEADLINE_MILLIS));
+        pledge("home:outage", "home:carrier", createPledge("home:plant", 50));
+        pledge("home:outage", "west:silent", createPledge("west:plant", 10));
+        pledge(
+                "home:outage",
+                "east:waiting",
+                createPledge("east:plant", 10).setCondition(requirePledge("west:silent")));
+    }
+
+    private void putResource(String id, ResourceTerms.Builder terms) {
+        federation.submit(
+                Identifiers.getOrganizationId(id),
+                Command.newBuilder()
+                        .setPutResource(PutResourceRequest.newBuilder()
+                                .setName(Identifiers.getName(id))
+                                .setTerms(terms)));
+    }
+
+    private void openRound(String name, RoundTerms.Builder terms) {
+        federation.submit(
+                "home",
+                Command.newBuilder()
+                        .setOpenRound(
+                                OpenRoundRequest.newBuilder().setName(name).setTerms(terms)));
+    }
+
+    private void pledge(String roundId, String pledgeId, PledgeTerms.Builder terms) {
+        SubmitPledgeRequest request = SubmitPledgeRequest.newBuilder()
+                .setRoundId(roundId)
+                .setName(Identifiers.getName(pledgeId))
+                .setTerms(terms)
+                .build();
+        requestsById.put(pledgeId, request);
+        federation.submit(
+                Identifiers.getOrganizationId(pledgeId), Command.newBuilder().setSubmitPledge(request));
+    }
+
+    private static ResourceTerms.Builder createResource(long capacityKw) {
+        return ResourceTerms.newBuilder().setCapacityKw(capacityKw);
+    }
+
+    private static RoundTerms.Builder createRound(long targetKw, long deadlineMillis) {
+        return RoundTerms.newBuilder()
+                .setTargetKw(targetKw)
+                .setDeadlineMillis(deadlineMillis)
+                .setWindow(WINDOW);
+    }
+
+    private static PledgeTerms.Builder createPledge(String resourceId, long kw) {
+        return PledgeTerms.newBuilder().setResource(resourceId).setKw(kw);
+    }
+
+    private static Condition requirePledge(String pledgeId) {
+        return Condition.newBuilder().setRequiresPledge(pledgeId).build();
+    }
+
+    private static Event parseEvent(ByteString bytes) {
+        return Protobufs.parseTrusted(Event.parser(), bytes, "event");
+    }
+}

@@ -1,0 +1,86 @@
+package dev.troth.testkit.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.troth.testkit.fault.Fault;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WorkloadsTest {
+    private static final Duration DURATION = Duration.ofSeconds(10);
+
+    @Test
+    void theSeedDeterminesTheWorkload() {
+        Workload workload = Workloads.createSteady(createTraffic(500, true, 1), DURATION);
+
+        assertThat(Workloads.createSteady(createTraffic(500, true, 1), DURATION))
+                .isEqualTo(workload);
+        assertThat(Workloads.createSteady(createTraffic(500, true, 2), DURATION))
+                .isNotEqualTo(workload);
+    }
+
+    @Test
+    void steadyTrafficHasTheRequestedRateAndAZipfSkew() {
+        Workload workload = Workloads.createSteady(createTraffic(10_000, false, 1), DURATION);
+        List<PlannedPledge> measured = selectMeasured(workload);
+
+        assertThat(workload.pledges()).isSortedAccordingTo(Comparator.comparingLong(PlannedPledge::sendNanos));
+        assertThat(measured.size()).isCloseTo(100_000, withinPercentage(1));
+        double busiestShare = measured.stream()
+                        .filter(pledge -> workload.getOrganizationIndex(pledge) == 0)
+                        .count()
+                / (double) measured.size();
+        assertThat(busiestShare).isCloseTo(1 / (1 + 1 / 2.0 + 1 / 3.0 + 1 / 4.0), within(0.01));
+    }
+
+    @Test
+    void aStampedeStartsAfterTheWarmUpRoundsHaveClosed() {
+        Workload workload = Workloads.createStampede(createTraffic(500, false, 1), 3_000, 20);
+        int stampedeIndex = workload.rounds().size() - 1;
+
+        assertThat(workload.rounds().subList(0, stampedeIndex)).noneMatch(workload::isMeasured);
+        assertThat(selectMeasured(workload))
+                .hasSize(3_020)
+                .allMatch(pledge -> pledge.roundIndex() == stampedeIndex)
+                .filteredOn(pledge -> pledge.sendNanos() >= workload.getLastDeadlineNanos())
+                .hasSize(20);
+    }
+
+    @Test
+    void alignedRoundsShareOneMeasuredDeadline() {
+        Workload workload = Workloads.createAligned(createTraffic(500, false, 1), DURATION, 100, 1_000);
+
+        assertThat(workload.rounds())
+                .filteredOn(round -> round.group() == PlannedRound.Group.ALIGNED)
+                .hasSize(100)
+                .extracting(PlannedRound::deadlineNanos)
+                .containsOnly(workload.measureStartNanos() + DURATION.toNanos() / 2);
+    }
+
+    @Test
+    void faultsRotateOverTheOrganizationsAndNeverOverlap() {
+        Workload workload = Workloads.createSteady(createTraffic(100, false, 1), DURATION);
+        Duration interval = Duration.ofSeconds(2);
+
+        assertThat(Workloads.scheduleFaults(workload, 4, Fault.Kind.KILL_LEADER, interval, Duration.ofSeconds(1)))
+                .extracting(Fault::organizationIndex)
+                .containsExactly(0, 1, 2, 3, 0);
+        assertThatThrownBy(() -> Workloads.scheduleFaults(workload, 4, Fault.Kind.KILL_LEADER, interval, interval))
+                .hasMessageContaining("must be shorter than the fault interval");
+    }
+
+    private static Traffic createTraffic(int pledgesPerSecond, boolean grid, long seed) {
+        return new Traffic(List.of("a", "b", "c", "d"), pledgesPerSecond, 40, Duration.ofSeconds(1), grid, seed);
+    }
+
+    private static List<PlannedPledge> selectMeasured(Workload workload) {
+        return workload.pledges().stream()
+                .filter(pledge -> pledge.sendNanos() >= workload.measureStartNanos())
+                .toList();
+    }
+}
