@@ -18,6 +18,7 @@ import dev.troth.cli.round.RoundsCommand;
 import dev.troth.cli.round.ShowCommand;
 import dev.troth.cli.round.WatchCommand;
 import dev.troth.cli.round.WithdrawCommand;
+import dev.troth.cli.simulation.SimulateCommand;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.protocol.ApiException;
 import java.io.IOException;
@@ -52,6 +53,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RespondCommand.class,
             TokenCommand.class,
             BenchCommand.class,
+            SimulateCommand.class,
         })
 public final class Main {
     @Option(

@@ -46,7 +46,7 @@ public final class RocksStateStore implements StateStore {
     private final Cache cache = new LRUCache(CACHE_BYTES, 2);
     private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final Options options = createOptions(cache, filter);
-    private final WriteOptions writeOptions = new WriteOptions().setSync(true).setMemtableInsertHintPerBatch(true);
+    private final WriteOptions writeOptions = new WriteOptions().setSync(true);
     private final RocksDB database;
 
     /** Operations hold the read lock, because a native call on a closed database crashes the JVM. */
@@ -126,10 +126,11 @@ public final class RocksStateStore implements StateStore {
                 .setFilterPolicy(filter)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
+                // A batched lookup then probes many keys per partition (journal/state-store.md).
+                .setMetadataBlockSize(64 << 10)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
-                .setPinTopLevelIndexAndFilter(true)
-                .setPinL0FilterAndIndexBlocksInCache(false);
+                .setPinTopLevelIndexAndFilter(true);
         return new Options()
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(table)

@@ -82,7 +82,7 @@ public final class Replica implements ReplicaService {
         store = environment.openStateStore();
         executor = BlockExecutor.load(store);
         links = new GroupMesh(environment, config.organizationId(), replicaId, initialKeySet);
-        log = new RaftReplicatedLog(environment, links, replicaId, initialKeySet);
+        log = new RaftReplicatedLog(environment, links, replicaId, initialKeySet, config.logOptions());
         clock = new GroupClock(environment, links, replicaId, initialKeySet);
         transfers = new BlockTransferClient(environment, links, links::getConnectedReplicaIds);
         BlockArchive archive = BlockArchive.open(environment.openDisk("archive"));

@@ -1,6 +1,7 @@
 package dev.troth.node.replica;
 
 import dev.troth.ledger.key.SigningKey;
+import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Organization;
@@ -21,8 +22,20 @@ public record ReplicaConfig(
         String replicaId,
         Supplier<List<SigningKey>> signingKeys,
         RegisterToken adminToken,
-        Duration minBlockInterval) {
+        Duration minBlockInterval,
+        LogOptions logOptions) {
     public static final Duration DEFAULT_MIN_BLOCK_INTERVAL = Duration.ofMillis(5);
+
+    /** Uses the default sizes for the Raft log. */
+    public ReplicaConfig(
+            Federation federation,
+            String organizationId,
+            String replicaId,
+            Supplier<List<SigningKey>> signingKeys,
+            RegisterToken adminToken,
+            Duration minBlockInterval) {
+        this(federation, organizationId, replicaId, signingKeys, adminToken, minBlockInterval, LogOptions.DEFAULT);
+    }
 
     KeySet getInitialKeySet() {
         return federation.getOrganizationsList().stream()

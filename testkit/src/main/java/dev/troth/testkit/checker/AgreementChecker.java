@@ -12,16 +12,19 @@ import static dev.troth.testkit.checker.Check.ONE_OUTCOME;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.Vote;
+import java.util.Set;
 
 /** Compares the logs of different organizations. */
 final class AgreementChecker {
     private final FederationModel federation;
+    private final Set<String> faultyIds;
     private final long settledByMillis;
     private final Violations violations;
 
     /** Work that was due at or before {@code settledByMillis} must be complete. */
-    AgreementChecker(FederationModel federation, long settledByMillis, Violations violations) {
+    AgreementChecker(FederationModel federation, Set<String> faultyIds, long settledByMillis, Violations violations) {
         this.federation = federation;
+        this.faultyIds = faultyIds;
         this.settledByMillis = settledByMillis;
         this.violations = violations;
     }
@@ -54,7 +57,7 @@ final class AgreementChecker {
         }
         for (String organizationId : round.audience) {
             Participation participation = federation.findParticipation(organizationId, round.id);
-            if (participation == null || participation.outcome == null) {
+            if (!faultyIds.contains(organizationId) && (participation == null || participation.outcome == null)) {
                 violations.add(LIVENESS, "%s has not applied the outcome of %s", organizationId, round.id);
             }
         }

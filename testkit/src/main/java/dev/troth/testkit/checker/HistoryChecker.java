@@ -12,6 +12,7 @@ import dev.troth.testkit.history.History;
 import dev.troth.testkit.history.ReplicaLog;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -25,13 +26,15 @@ public final class HistoryChecker {
     private final Federation federation;
     private final boolean replay;
     private final long settledByMillis;
+    private final Set<String> faultyIds;
 
     /** {@code federation} lists every organization that took part, with its initial keys. */
     public HistoryChecker(Federation federation) {
-        this(federation, false, Long.MIN_VALUE);
+        this(federation, false, Long.MIN_VALUE, Set.of());
     }
 
-    private HistoryChecker(Federation federation, boolean replay, long settledByMillis) {
+    private HistoryChecker(Federation federation, boolean replay, long settledByMillis, Set<String> faultyIds) {
+        this.faultyIds = faultyIds;
         this.federation = federation;
         this.replay = replay;
         this.settledByMillis = settledByMillis;
@@ -39,12 +42,20 @@ public final class HistoryChecker {
 
     /** Also re-executes each log from genesis, which proves that its events are the certified ones. */
     public HistoryChecker withReplay() {
-        return new HistoryChecker(federation, true, settledByMillis);
+        return new HistoryChecker(federation, true, settledByMillis, faultyIds);
     }
 
     /** Also requires that rounds due by {@code timeMillis} are settled, and pledges sent by then are answered. */
     public HistoryChecker withSettledBy(long timeMillis) {
-        return new HistoryChecker(federation, replay, timeMillis);
+        return new HistoryChecker(federation, replay, timeMillis, faultyIds);
+    }
+
+    /**
+     * Exempts an organization that does not follow the protocol: it has no log, and others may reject its messages.
+     * Whatever they accept from it is still a violation.
+     */
+    public HistoryChecker withFaultyOrganization(String organizationId) {
+        return new HistoryChecker(federation, replay, settledByMillis, Set.of(organizationId));
     }
 
     /**
@@ -59,18 +70,21 @@ public final class HistoryChecker {
                 logs.stream().collect(groupingBy(ReplicaLog::organizationId));
         Map<String, OrganizationModel> organizations = new ConcurrentHashMap<>();
         LongAdder blockCount = new LongAdder();
-        federation.getOrganizationsList().parallelStream().forEach(organization -> {
-            List<ReplicaLog> replicaLogs = logsByOrganization.get(organization.getId());
-            if (replicaLogs == null) {
-                throw new IllegalArgumentException("logs has no entry for organization " + organization.getId());
-            }
-            OrganizationModel model = new OrganizationModel(organization.getId(), violations);
-            blockCount.add(readLogs(organization, replicaLogs, model, violations));
-            organizations.put(organization.getId(), model);
-        });
+        federation.getOrganizationsList().parallelStream()
+                .filter(organization -> !faultyIds.contains(organization.getId()))
+                .forEach(organization -> {
+                    List<ReplicaLog> replicaLogs = logsByOrganization.get(organization.getId());
+                    if (replicaLogs == null) {
+                        throw new IllegalArgumentException(
+                                "logs has no entry for organization " + organization.getId());
+                    }
+                    OrganizationModel model = new OrganizationModel(organization.getId(), faultyIds, violations);
+                    blockCount.add(readLogs(organization, replicaLogs, model, violations));
+                    organizations.put(organization.getId(), model);
+                });
 
         FederationModel model = new FederationModel(organizations);
-        new AgreementChecker(model, settledByMillis, violations).check();
+        new AgreementChecker(model, faultyIds, settledByMillis, violations).check();
         ReceiptChecker receipts = new ReceiptChecker(federation, violations);
         history.visitInParallel(new ObservationChecker(model, receipts, violations)::check);
         return new CheckReport(

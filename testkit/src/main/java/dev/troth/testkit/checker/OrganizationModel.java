@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** Reads one organization's log, checks what can be checked from it alone, and keeps the facts for the other checks. */
 final class OrganizationModel {
@@ -28,13 +29,15 @@ final class OrganizationModel {
     final Map<String, Participation> participations = new HashMap<>();
     final EscrowModel escrow;
 
+    private final Set<String> faultyIds;
     private final Violations violations;
     private final Map<Event.KindCase, Map<String, Long>> eventCountsByActor = new EnumMap<>(Event.KindCase.class);
     private final Map<String, Long> sentCountsByReceiver = new HashMap<>();
     private final Map<String, InboundStream> inboundStreams = new HashMap<>();
 
-    OrganizationModel(String id, Violations violations) {
+    OrganizationModel(String id, Set<String> faultyIds, Violations violations) {
         this.id = id;
+        this.faultyIds = faultyIds;
         this.violations = violations;
         this.escrow = new EscrowModel(id, participations, violations);
     }
@@ -137,8 +140,11 @@ final class OrganizationModel {
         }
     }
 
-    /** Every organization in a checked run follows the protocol, so a rejected message is a bug on one side. */
+    /** Unless its sender is known to be faulty, a rejected message is a bug on one side. */
     private void reportInvalidMessage(InvalidMessage message) {
+        if (faultyIds.contains(message.getLocation().getSender())) {
+            return;
+        }
         violations.add(
                 CORRECT_ANSWERS,
                 "%s rejected message %d from %s: %s",

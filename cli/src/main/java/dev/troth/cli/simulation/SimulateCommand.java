@@ -1,0 +1,123 @@
+package dev.troth.cli.simulation;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.testkit.simulation.SimulationFailure;
+import dev.troth.testkit.simulation.federation.Scenario;
+import dev.troth.testkit.simulation.federation.SeedRunner;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Runs many seeds in parallel, or one seed with its timeline. */
+@CommandLine.Command(
+        name = "simulate",
+        description = "Run whole federations with faults in a deterministic simulation, and check every guarantee.")
+public final class SimulateCommand implements Callable<Integer> {
+    private static final int PROGRESS_INTERVAL = 500;
+
+    @Spec
+    @SuppressWarnings("NullAway.Init") // Set by picocli.
+    CommandSpec spec;
+
+    @Option(names = "--seed", paramLabel = "SEED", description = "Run only this seed, and print its faults and logs.")
+    @Nullable
+    Long seed;
+
+    @Option(names = "--seeds", paramLabel = "COUNT", description = "The number of seeds. Default: ${DEFAULT-VALUE}.")
+    int seedCount = 100;
+
+    @Option(names = "--first-seed", paramLabel = "SEED", description = "Default: ${DEFAULT-VALUE}.")
+    long firstSeed = 1;
+
+    @Option(names = "--threads", paramLabel = "COUNT", description = "Default: one per core.")
+    int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = "--max-failures",
+            paramLabel = "COUNT",
+            description = "Stop after this many failed seeds. Default: ${DEFAULT-VALUE}.")
+    int maxFailureCount = 10;
+
+    @Option(names = "--coverage", description = "Print how often each fault, event and refusal occurred.")
+    boolean printsCoverage;
+
+    @Override
+    public Integer call() {
+        requirePositive("--seeds", seedCount);
+        requirePositive("--threads", threadCount);
+        requirePositive("--max-failures", maxFailureCount);
+        PrintWriter out = spec.commandLine().getOut();
+        return seed == null ? runSeeds(out) : runSeed(seed, out);
+    }
+
+    private int runSeed(long selectedSeed, PrintWriter out) {
+        try {
+            Scenario.Result result = Scenario.run(selectedSeed, out::println);
+            printCoverage(result.counters(), out);
+            out.printf("passed=1 failed=0 trace_hash=%016x%n", result.traceHash());
+            return ExitStatus.SUCCESS;
+        } catch (SimulationFailure failure) {
+            failure.printStackTrace(out);
+            out.flush();
+            return ExitStatus.FAILURE;
+        }
+    }
+
+    private int runSeeds(PrintWriter out) {
+        disableLogging();
+        long startNanos = System.nanoTime();
+        var summary =
+                SeedRunner.runSeeds(firstSeed, seedCount, threadCount, maxFailureCount, new SeedRunner.Listener() {
+                    private int passedCount;
+
+                    @Override
+                    public void onPassed(long passedSeed) {
+                        if (++passedCount % PROGRESS_INTERVAL == 0) {
+                            spec.commandLine().getErr().println(passedCount + " of " + seedCount + " seeds passed");
+                        }
+                    }
+
+                    @Override
+                    public void onFailed(long failedSeed, SimulationFailure failure) {
+                        out.println("FAILED " + failure.getMessage());
+                        out.println("  reproduce with: troth simulate --seed " + failedSeed);
+                    }
+                });
+        printCoverage(summary.counters(), out);
+        out.printf(
+                "passed=%s failed=%s trace_hash=%016x seconds=%s%n",
+                summary.passedCount(),
+                summary.failures().size(),
+                summary.traceHash(),
+                Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
+        return summary.failures().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+    }
+
+    private void printCoverage(Map<String, Long> counters, PrintWriter out) {
+        if (printsCoverage) {
+            counters.forEach((name, count) -> out.printf("%12s  %s%n", count, name));
+        }
+    }
+
+    private void requirePositive(String optionName, int value) {
+        if (value < 1) {
+            throw new ParameterException(spec.commandLine(), optionName + " must be at least 1, but is " + value);
+        }
+    }
+
+    /** Every run injects faults, so its replicas log warnings that mean nothing by themselves. */
+    private static void disableLogging() {
+        var loggers = (LoggerContext) LoggerFactory.getILoggerFactory();
+        loggers.getLoggerList().forEach(logger -> logger.setLevel(Level.OFF));
+    }
+}

@@ -1,0 +1,41 @@
+# Tuning the state store
+
+## Problem
+
+A busy replica writes one sorted batch of about 200,000 rows every 2 s, and looks up each new pledge name, which is
+nearly always absent. The budget for a pledge is about 12 µs of CPU on each replica, so a few microseconds in RocksDB
+matter. Names are kept for ever, so the store's memory must not grow with their number. One machine must also hold 200
+idle replicas.
+
+## Measurement
+
+A throwaway loop wrote 30 batches of 200,000 rows (24 B random key, 120 B value of which 40 B were random), and after each
+batch looked up 100,000 absent keys, 500 to a call. All variants used universal compaction, LZ4, 32 MiB memtables, a
+128 MiB cache and 12 filter bits a key. The seven ran once, at the same time, on a shared 32-core machine. The figures are
+for the last 2 million of the 6 million rows; background CPU is over the whole run.
+
+| Variant | Write, µs a row | Background, µs a row | Absent key, µs |
+| --- | --- | --- | --- |
+| Write batch, filters in the cache, 4 KiB partitions | 1.85 | 2.08 | 5.74 |
+| The same without the per-batch insert hint | 1.91 | 2.03 | 6.41 |
+| **Write batch, filters in the cache, 64 KiB partitions** | 1.98 | 2.06 | 3.28 |
+| Write batch, whole filters outside the cache | 2.11 | 2.09 | 1.83 |
+| Ingested SST files, 4 KiB partitions | 1.38 | 1.45 | 8.88 |
+| Ingested SST files, 256 KiB partitions | 1.41 | 1.53 | 5.65 |
+| Ingested SST files, whole filters outside the cache | 1.28 | 1.45 | 4.84 |
+
+Opening an empty store added 25 MiB of RSS in every variant.
+
+## Wrong guesses
+
+- I expected the insert hint to make a sorted batch much cheaper. The difference is within the noise, so it is off.
+- I expected ingestion to win, because it skips the write-ahead log and the memtable. It saved 1.1 to 1.4 µs a row and
+  cost about 3 µs a lookup. I did not find out why. It also requires sorted, distinct keys from the caller.
+
+## Decision
+
+Filters and indexes are in the cache, in 64 KiB partitions. Whole filters outside the cache are 1.5 µs faster a lookup,
+but hold 1.5 B of memory for every key ever written, without a bound. By arithmetic, the filters outgrow the cache at about
+85 million rows, after which lookups read partitions from the page cache. That regime was not measured.
+
+Each write is synced. That is one `fsync` every 2 s, and it bounds the replay after a power loss.

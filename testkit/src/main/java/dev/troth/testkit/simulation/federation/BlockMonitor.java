@@ -1,0 +1,101 @@
+package dev.troth.testkit.simulation.federation;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.key.KeySets;
+import dev.troth.node.replica.BlockListener;
+import dev.troth.node.replica.CertifiedBlock;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
+import dev.troth.proto.RoundEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Watches every block as any replica publishes it. The final logs cannot show a block that was certified and then lost,
+ * or one that was published too early, so those checks are made here.
+ */
+final class BlockMonitor implements BlockListener {
+    /** The largest error of a clock that is not faulty. */
+    static final int MAX_SKEW_MILLIS = 50;
+
+    /** Skew, and the error of reading another replica's clock over a slow link. */
+    private static final int MAX_BLOCK_TIME_LEAD_MILLIS = 1_000;
+
+    private final RunContext context;
+    private final Map<String, List<ByteString>> headersByOrganization = new HashMap<>();
+    private final SortedSet<String> unsettledRoundIds = new TreeSet<>();
+    private long lastBlockMillis;
+
+    BlockMonitor(RunContext context) {
+        this.context = context;
+    }
+
+    @Override
+    public void onCertified(CertifiedBlock block) {
+        BlockHeader header = block.sealed().getHeader();
+        String description = "block " + header.getHeight() + " of " + header.getOrganizationId();
+        if (block.certificate().getSignaturesCount()
+                < KeySets.getQuorum(block.sealed().getSigningKeySet())) {
+            throw context.createFailure(description + " was published before a majority had signed it");
+        }
+        List<ByteString> headers = getHeaders(header.getOrganizationId());
+        if (header.getHeight() <= headers.size()) {
+            if (!headers.get((int) header.getHeight() - 1).equals(block.sealed().getHeaderBytes())) {
+                throw context.createFailure(description + " was certified with two different headers");
+            }
+            return;
+        }
+        lastBlockMillis = context.getSimulation().getWallMillis();
+        if (header.getTimeMillis() > lastBlockMillis + MAX_BLOCK_TIME_LEAD_MILLIS) {
+            throw context.createFailure(
+                    description + " is " + (header.getTimeMillis() - lastBlockMillis) + " ms ahead of the true time");
+        }
+        headers.add(block.sealed().getHeaderBytes());
+        context.incrementCounter("block");
+        block.output().events().forEach(logged -> observeEvent(logged.event()));
+    }
+
+    /** Returns the header of every block that any replica of the organization has published, from height 1. */
+    List<ByteString> getHeaders(String organizationId) {
+        return headersByOrganization.computeIfAbsent(organizationId, _ -> new ArrayList<>());
+    }
+
+    SortedSet<String> getUnsettledRoundIds() {
+        return unsettledRoundIds;
+    }
+
+    long getIdleMillis() {
+        return context.getSimulation().getWallMillis() - lastBlockMillis;
+    }
+
+    private void observeEvent(Event event) {
+        RoundEvent round = event.getRound();
+        if (round.hasOpened()) {
+            unsettledRoundIds.add(event.getActorId());
+        } else if (round.hasSettled()) {
+            unsettledRoundIds.remove(event.getActorId());
+        }
+        context.incrementCounter("event." + classifyEvent(event));
+    }
+
+    private static String classifyEvent(Event event) {
+        EscrowEvent escrow = event.getEscrow();
+        if (escrow.hasResolved()) {
+            return escrow.getResolved().getDisposition().name();
+        } else if (escrow.hasLockChanged()) {
+            return escrow.getLockChanged().getState().name();
+        }
+        return switch (event.getKindCase()) {
+            case ROUND -> "round." + event.getRound().getKindCase();
+            case ESCROW -> "escrow." + escrow.getKindCase();
+            case PARTICIPATION -> "participation." + event.getParticipation().getKindCase();
+            case ORGANIZATION, KIND_NOT_SET ->
+                "organization." + event.getOrganization().getKindCase();
+        };
+    }
+}

@@ -1,0 +1,120 @@
+package dev.troth.testkit.simulation.federation;
+
+import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.DiskFile;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import dev.troth.testkit.simulation.SimulatedStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Disks that are slow, full, corrupt, empty or old. */
+record DiskFaults(
+        RunContext context, Choices choices, VictimSelector victims, DataLossBudget budget, NetworkFaults network) {
+    List<Fault> listFaults() {
+        return List.of(
+                new Fault("slow_disk", this::slowDisk),
+                new Fault("full_disk", this::fillDisk),
+                new Fault(
+                        "empty_disk",
+                        organization ->
+                                loseData(organization, victims.drawReplica(organization), SimulatedStorage::erase)),
+                new Fault("old_disk", this::rollBackDisk),
+                new Fault("empty_disk_beside_lagging_replica", this::eraseDiskBesideLaggingReplica),
+                new Fault("corrupt_raft_log", this::corruptRaftLog),
+                new Fault("corrupt_archive", this::corruptArchive));
+    }
+
+    private Runnable slowDisk(SimulatedOrganization organization) {
+        SimulatedStorage storage =
+                victims.drawReplica(organization).getMachine().getStorage();
+        storage.setSyncLatency(choices.drawDuration(10, 500));
+        return () -> storage.setSyncLatency(SimulatedStorage.DEFAULT_SYNC_LATENCY);
+    }
+
+    private Runnable fillDisk(SimulatedOrganization organization) {
+        List<SimulatedReplica> replicas = victims.drawReplicas(organization);
+        replicas.forEach(replica -> replica.getMachine().getStorage().setFull(true));
+        return () ->
+                replicas.forEach(replica -> replica.getMachine().getStorage().setFull(false));
+    }
+
+    /** Takes a snapshot now, and restarts the replica from it when the fault ends. */
+    private Runnable rollBackDisk(SimulatedOrganization organization) {
+        SimulatedReplica replica = victims.drawReplica(organization);
+        SimulatedStorage.Snapshot snapshot = replica.getMachine().getStorage().takeSnapshot();
+        return () -> {
+            Runnable restart = loseData(organization, replica, storage -> storage.restoreSnapshot(snapshot));
+            if (restart != null) {
+                restart.run();
+            }
+        };
+    }
+
+    /**
+     * One follower misses some blocks. Another then loses its disk just as the leader is cut off and the first returns.
+     * If those two elected a leader, it would lack committed blocks.
+     */
+    private Runnable eraseDiskBesideLaggingReplica(SimulatedOrganization organization) {
+        SimulatedReplica leader = organization.findLeader();
+        List<SimulatedReplica> followers = new ArrayList<>(organization.getReplicas());
+        followers.remove(leader);
+        Runnable reconnectLagging = network.isolateReplica(followers.getFirst());
+        return () -> {
+            Runnable restart = loseData(organization, followers.getLast(), SimulatedStorage::erase);
+            reconnectLagging.run();
+            if (restart != null) {
+                context.schedule(choices.drawDuration(1_000, 3_000), leader.beginOutage(SimulatedMachine::losePower));
+                restart.run();
+            }
+        };
+    }
+
+    private @Nullable Runnable corruptRaftLog(SimulatedOrganization organization) {
+        return loseData(organization, victims.drawReplica(organization), storage -> corruptFile(storage, "raft"));
+    }
+
+    /**
+     * Damage in an archive stays unnoticed until the block is read, so it is confined to one replica: otherwise every
+     * copy of a block could be lost.
+     */
+    private @Nullable Runnable corruptArchive(SimulatedOrganization organization) {
+        SimulatedReplica replica = organization.getReplicas().getFirst();
+        if (!replica.getId().equals("replica-1")) {
+            return null;
+        }
+        corruptFile(replica.getMachine().getStorage(), "archive");
+        return choices.drawChance(0.5) ? replica.beginOutage(SimulatedMachine::crash) : () -> {};
+    }
+
+    private @Nullable Runnable loseData(
+            SimulatedOrganization organization, SimulatedReplica replica, Consumer<SimulatedStorage> damage) {
+        if (replica.isDecommissioned() || !budget.tryAcquire(organization)) {
+            return null;
+        }
+        context.recordStep("data_loss", replica);
+        Runnable restart =
+                replica.beginOutage(choices.drawChance(0.5) ? SimulatedMachine::crash : SimulatedMachine::losePower);
+        damage.accept(replica.getMachine().getStorage());
+        budget.releaseWhenRecovered(organization, replica);
+        return restart;
+    }
+
+    /** Flips one bit, often near the end of a file, where corruption resembles a torn write. */
+    private void corruptFile(SimulatedStorage storage, String directoryName) {
+        Disk disk = storage.openDisk(directoryName);
+        if (disk.listFiles().isEmpty()) {
+            return;
+        }
+        String fileName = choices.drawElement(disk.listFiles());
+        try (DiskFile file = disk.open(fileName)) {
+            int size = (int) file.getSize();
+            if (size > 0) {
+                int position = choices.drawInt(choices.drawChance(0.3) ? Math.max(0, size - 512) : 0, size - 1);
+                context.recordStep("corrupt_byte", directoryName + "/" + fileName + " at " + position + " of " + size);
+                storage.corruptByte(directoryName, fileName, position);
+            }
+        }
+    }
+}

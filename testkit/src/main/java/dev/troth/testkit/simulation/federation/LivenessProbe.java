@@ -1,0 +1,96 @@
+package dev.troth.testkit.simulation.federation;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.Round;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.protocol.Identifiers;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * After healing, opens one round at each organization that needs a pledge from every organization, so that it can
+ * finalize only if every stream flows. A round that misses a pledge is followed by another.
+ */
+final class LivenessProbe {
+    private static final String RESOURCE_NAME = "probe";
+    private static final Duration OPEN_DURATION = Duration.ofMillis(1_500);
+    private static final Duration ANNOUNCEMENT_DELAY = Duration.ofMillis(300);
+
+    private final RunContext context;
+    private final List<OrganizationClient> clients;
+    private final SortedMap<String, String> lastResultsByHome = new TreeMap<>();
+    private int roundCount;
+
+    LivenessProbe(RunContext context, List<OrganizationClient> clients) {
+        this.context = context;
+        this.clients = clients;
+    }
+
+    void start() {
+        var terms = ResourceTerms.newBuilder()
+                .setCapacityKw(1_000_000)
+                .addAgents(TermsGenerator.AGENT_NAME)
+                .build();
+        for (OrganizationClient client : clients) {
+            lastResultsByHome.put(client.getOrganizationId(), "no answer");
+            client.putResource(RESOURCE_NAME, terms, () -> openRound(client));
+        }
+    }
+
+    /** Returns null once a round has finalized at every organization. */
+    @Nullable
+    String describeUnfinishedRounds() {
+        return lastResultsByHome.isEmpty() ? null : "no probe round has finalized at " + lastResultsByHome;
+    }
+
+    private void openRound(OrganizationClient home) {
+        String name = "probe-" + ++roundCount;
+        String roundId = Identifiers.join(home.getOrganizationId(), name);
+        var terms = RoundTerms.newBuilder()
+                .setTargetKw(clients.size())
+                .setDeadlineMillis(context.getSimulation().getWallMillis() + OPEN_DURATION.toMillis())
+                .setWindow(TermsGenerator.createWindow(0, 1))
+                .build();
+        home.openRound(name, terms, _ -> {});
+        context.schedule(ANNOUNCEMENT_DELAY, () -> clients.forEach(client -> submitPledge(client, roundId)));
+        context.schedule(OPEN_DURATION, () -> pollOutcome(home, roundId));
+    }
+
+    private void submitPledge(OrganizationClient client, String roundId) {
+        var request = SubmitPledgeRequest.newBuilder()
+                .setRoundId(roundId)
+                .setName("for-" + Identifiers.getName(roundId))
+                .setTerms(PledgeTerms.newBuilder()
+                        .setResource(Identifiers.join(client.getOrganizationId(), RESOURCE_NAME))
+                        .setKw(1))
+                .build();
+        client.submitPledge(request, reply -> {
+            if (reply instanceof Reply.Failure<Pledge>(ApiError error)) {
+                lastResultsByHome.replace(
+                        Identifiers.getOrganizationId(roundId), client.getOrganizationId() + ": " + error.getMessage());
+            }
+        });
+    }
+
+    private void pollOutcome(OrganizationClient home, String roundId) {
+        home.readRound(roundId, reply -> {
+            RoundStatus status = reply instanceof Reply.Success<Round>(Round round)
+                    ? round.getStatus()
+                    : RoundStatus.ROUND_STATUS_UNSPECIFIED;
+            switch (status) {
+                case ROUND_STATUS_FINALIZED -> lastResultsByHome.remove(home.getOrganizationId());
+                case ROUND_STATUS_OPEN, ROUND_STATUS_CLOSING ->
+                    context.schedule(ANNOUNCEMENT_DELAY, () -> pollOutcome(home, roundId));
+                case ROUND_STATUS_ABORTED, ROUND_STATUS_UNSPECIFIED, UNRECOGNIZED -> openRound(home);
+            }
+        });
+    }
+}

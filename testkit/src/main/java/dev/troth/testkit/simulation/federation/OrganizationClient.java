@@ -1,0 +1,236 @@
+package dev.troth.testkit.simulation.federation;
+
+import dev.troth.node.api.PledgeIntake;
+import dev.troth.node.api.TrothService;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.CancelRoundRequest;
+import dev.troth.proto.Effect;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.OutcomeBatch;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeBatch;
+import dev.troth.proto.PledgeResult;
+import dev.troth.proto.PledgeResultBatch;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Receipt;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.Role;
+import dev.troth.proto.Round;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.protocol.Identifiers;
+import dev.troth.testkit.history.History;
+import dev.troth.testkit.history.Observation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The operators and agents of one organization. Records every answer that they receive. */
+final class OrganizationClient {
+    private static final Caller OPERATOR = createCaller("operator", Role.ROLE_OPERATOR);
+    private static final Caller AGENT = createCaller(TermsGenerator.AGENT_NAME, Role.ROLE_AGENT);
+    private static final int MAX_ATTEMPT_COUNT = 8;
+
+    private final RunContext context;
+    private final Choices choices;
+    private final SimulatedOrganization organization;
+    private final History history;
+    private final ReadOrderChecker readOrder;
+    private final List<Effect> effects = new ArrayList<>();
+    private String effectCursor = "";
+
+    OrganizationClient(RunContext context, SimulatedOrganization organization, History history) {
+        this.context = context;
+        this.choices = context.createChoices();
+        this.organization = organization;
+        this.history = history;
+        this.readOrder = new ReadOrderChecker(context, organization.getId());
+    }
+
+    SimulatedOrganization getOrganization() {
+        return organization;
+    }
+
+    String getOrganizationId() {
+        return organization.getId();
+    }
+
+    void putResource(String name, ResourceTerms terms, Runnable onReply) {
+        var request =
+                PutResourceRequest.newBuilder().setName(name).setTerms(terms).build();
+        organization.callWithRetries(
+                Integer.MAX_VALUE,
+                service -> service.putResource(SimulatedOrganization.ADMIN, request),
+                _ -> onReply.run());
+    }
+
+    void openRound(String name, RoundTerms terms, Consumer<Reply<Round>> onReply) {
+        var request =
+                OpenRoundRequest.newBuilder().setName(name).setTerms(terms).build();
+        send(service -> service.openRound(OPERATOR, request), reply -> {
+            reply.ifSuccess(round -> history.record(new Observation.RoundOpened(round.getId(), terms)));
+            reply.ifSuccess(this::recordRound);
+            onReply.accept(reply);
+        });
+    }
+
+    void cancelRound(String roundId) {
+        var request = CancelRoundRequest.newBuilder().setRoundId(roundId).build();
+        send(service -> service.cancelRound(OPERATOR, request), reply -> reply.ifSuccess(this::recordRound));
+    }
+
+    void readRound(String roundId, Consumer<Reply<Round>> onReply) {
+        var request = GetRoundRequest.newBuilder()
+                .setRoundId(roundId)
+                .setStale(choices.drawChance(0.2))
+                .setWaitMillis(choices.drawChance(0.2) ? 1_000 : 0)
+                .build();
+        Consumer<Reply<Round>> checkOrder = readOrder.beginRead(roundId, ReadOrderChecker::getRank);
+        send(service -> service.getRound(OPERATOR, request), reply -> {
+            if (!request.getStale()) {
+                checkOrder.accept(reply);
+            }
+            reply.ifSuccess(this::recordRound);
+            onReply.accept(reply);
+        });
+    }
+
+    void submitPledge(SubmitPledgeRequest request, Consumer<Reply<Pledge>> onReply) {
+        send(service -> service.submitPledge(AGENT, request), reply -> {
+            history.record(
+                    switch (reply) {
+                        case Reply.Success(Pledge pledge) ->
+                            Observation.PledgeReply.of(getOrganizationId(), request, pledge);
+                        case Reply.Failure(ApiError error) ->
+                            Observation.PledgeReply.of(getOrganizationId(), request, error);
+                    });
+            reply.ifSuccess(this::recordPledge);
+            onReply.accept(reply);
+        });
+    }
+
+    /** Submits {@code requests} as one batch of a streaming call, and resends the whole batch if the call breaks. */
+    void streamPledges(List<SubmitPledgeRequest> requests) {
+        PledgeBatch batch = PledgeBatch.newBuilder().addAllPledges(requests).build();
+        send(
+                service -> new RecordingStream<PledgeResultBatch>(results -> recordResults(requests, results))
+                        .open(stream -> {
+                            PledgeIntake intake = service.streamPledges(AGENT, stream);
+                            intake.submit(batch);
+                            intake.finish();
+                        }),
+                _ -> {});
+    }
+
+    void withdrawPledge(String roundId, String name) {
+        var request = WithdrawPledgeRequest.newBuilder()
+                .setRoundId(roundId)
+                .setName(name)
+                .build();
+        send(service -> service.withdrawPledge(AGENT, request), reply -> reply.ifSuccess(this::recordPledge));
+    }
+
+    void readPledge(String roundId, String name) {
+        var request =
+                GetPledgeRequest.newBuilder().setRoundId(roundId).setName(name).build();
+        Consumer<Reply<Pledge>> checkOrder =
+                readOrder.beginRead(Identifiers.join(getOrganizationId(), name), ReadOrderChecker::getRank);
+        send(
+                service -> service.getPledge(AGENT, request),
+                checkOrder.andThen(reply -> reply.ifSuccess(this::recordPledge)));
+    }
+
+    /** Subscribes to outcomes at one replica, for as long as its process lives. */
+    void watchOutcomes() {
+        var stream = new RecordingStream<OutcomeBatch>(batch -> batch.getOutcomesList()
+                .forEach(outcome -> history.record(new Observation.OutcomeReport(getOrganizationId(), outcome))));
+        organization.call(service -> stream.open(output -> service.watchOutcomes(OPERATOR, output)), _ -> {});
+    }
+
+    /** Reads the effect feed from the cursor to its end, in small pages, each from any replica. */
+    void readEffects(boolean responds, Runnable onEnd) {
+        var request = ListEffectsRequest.newBuilder()
+                .setAfter(effectCursor)
+                .setLimit(choices.drawInt(1, 8))
+                .build();
+        organization.callUntilAccepted(service -> service.listEffects(AGENT, request), page -> {
+            // Another read may have advanced the cursor meanwhile.
+            if (request.getAfter().equals(effectCursor)) {
+                effectCursor = page.getNextCursor();
+                effects.addAll(page.getEffectsList());
+                choices.drawSubset(page.getEffectsList(), responds ? 0.3 : 0).forEach(this::respondToEffect);
+            }
+            if (page.getEffectsCount() == 0) {
+                onEnd.run();
+            } else {
+                readEffects(responds, onEnd);
+            }
+        });
+    }
+
+    /** Call it after {@link #readEffects} has passed the last effect. */
+    void recordCompleteFeed() {
+        history.record(new Observation.EffectFeedRead(getOrganizationId(), List.copyOf(effects), true));
+    }
+
+    private void respondToEffect(Effect effect) {
+        var request = RespondToEffectRequest.newBuilder()
+                .setEffectId(effect.getId())
+                .setResponse(
+                        choices.drawChance(0.3)
+                                ? EffectResponse.EFFECT_RESPONSE_DECLINED
+                                : EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
+                .build();
+        send(service -> service.respondToEffect(AGENT, request), reply -> reply.ifSuccess(this::recordPledge));
+    }
+
+    /** Some clients give up early, which leaves requests whose result nobody learns. */
+    private <T> void send(Function<TrothService, CompletableFuture<T>> request, Consumer<Reply<T>> onReply) {
+        context.incrementCounter("request");
+        organization.callWithRetries(choices.drawInt(1, MAX_ATTEMPT_COUNT), request, onReply);
+    }
+
+    private void recordRound(Round round) {
+        history.record(new Observation.RoundRead(getOrganizationId(), round));
+        readOrder.observeRank(round.getId(), ReadOrderChecker.getRank(round));
+    }
+
+    private void recordPledge(Pledge pledge) {
+        history.record(new Observation.PledgeRead(getOrganizationId(), pledge));
+        readOrder.observeRank(pledge.getId(), ReadOrderChecker.getRank(pledge));
+    }
+
+    private void recordResults(List<SubmitPledgeRequest> requests, PledgeResultBatch results) {
+        for (PledgeResult result : results.getResultsList()) {
+            Receipt receipt = result.hasMessageProof()
+                    ? Receipt.newBuilder()
+                            .setMessage(result.getMessageProof())
+                            .setBatch(results.getBatchProofs(result.getBatchProofIndex()))
+                            .build()
+                    : null;
+            history.record(new Observation.PledgeReply(
+                    getOrganizationId(),
+                    requests.get((int) result.getIndex()),
+                    result.getStatus(),
+                    result.getError().getCode(),
+                    receipt));
+        }
+    }
+
+    private static Caller createCaller(String name, Role role) {
+        return Caller.newBuilder()
+                .setTokenName(name)
+                .setSubject(name)
+                .setRole(role)
+                .build();
+    }
+}

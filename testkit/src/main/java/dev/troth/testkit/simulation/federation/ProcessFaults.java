@@ -1,0 +1,52 @@
+package dev.troth.testkit.simulation.federation;
+
+import dev.troth.testkit.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Crashes, power losses, pauses and clock steps. */
+record ProcessFaults(Choices choices, VictimSelector victims) {
+    List<Fault> listFaults() {
+        return List.of(
+                new Fault("crash", organization -> stopReplicas(organization, SimulatedMachine::crash)),
+                new Fault("power_loss", organization -> stopReplicas(organization, SimulatedMachine::losePower)),
+                new Fault("power_loss_during_write", this::losePowerDuringWrite),
+                new Fault("pause", this::pauseReplicas),
+                new Fault("clock_step", this::stepClock));
+    }
+
+    private Runnable stopReplicas(SimulatedOrganization organization, Consumer<SimulatedMachine> fault) {
+        return Fault.combineActions(victims.drawReplicas(organization).stream()
+                .map(replica -> replica.beginOutage(fault))
+                .toList());
+    }
+
+    /** The next start of a replica that is down is interrupted instead, which tests a crash during recovery. */
+    private Runnable losePowerDuringWrite(SimulatedOrganization organization) {
+        List<SimulatedReplica> replicas = victims.drawReplicas(organization);
+        replicas.forEach(replica -> replica.getMachine().getStorage().schedulePowerLoss(choices.drawInt(1, 20)));
+        return () -> replicas.forEach(replica -> {
+            replica.getMachine().getStorage().schedulePowerLoss(0);
+            replica.start();
+        });
+    }
+
+    private Runnable pauseReplicas(SimulatedOrganization organization) {
+        List<SimulatedReplica> replicas = victims.drawReplicas(organization);
+        replicas.forEach(replica -> replica.getMachine().pause());
+        return () -> replicas.forEach(replica -> replica.getMachine().resume());
+    }
+
+    /** The fault model allows one wrong clock in an organization. It is always that of the first replica. */
+    private @Nullable Runnable stepClock(SimulatedOrganization organization) {
+        SimulatedReplica replica = organization.getReplicas().getFirst();
+        if (!replica.getId().equals("replica-1")) {
+            return null;
+        }
+        Duration step = choices.drawDuration(1_000, Duration.ofHours(24).toMillis());
+        replica.getMachine().setClockOffset(choices.drawChance(0.5) ? step : step.negated());
+        return () -> replica.getMachine().setClockOffset(Duration.ZERO);
+    }
+}

@@ -1,0 +1,185 @@
+package dev.troth.testkit.simulation.federation;
+
+import dev.troth.ledger.key.KeySets;
+import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.Member;
+import dev.troth.proto.ReplicaRole;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The procedures that an administrator runs under load, one at a time in each organization. A procedure continues
+ * through other faults, and after they have healed, until it is complete.
+ */
+final class Reconfigurations {
+    /** How long an operator watches a recovery wait before ending it. */
+    private static final Duration OPERATOR_DELAY = Duration.ofSeconds(10);
+
+    private final RunContext context;
+    private final Choices choices;
+    private final SimulatedFederation federation;
+    private final Workload workload;
+    private final DataLossBudget budget;
+    private final SortedMap<String, String> proceduresByOrganization = new TreeMap<>();
+    private final Set<String> organizationsWithReplacement = new HashSet<>();
+    private boolean organizationAdded;
+
+    Reconfigurations(RunContext context, SimulatedFederation federation, Workload workload, DataLossBudget budget) {
+        this.context = context;
+        this.choices = context.createChoices();
+        this.federation = federation;
+        this.workload = workload;
+        this.budget = budget;
+    }
+
+    List<Fault> listFaults() {
+        return List.of(
+                createProcedure("rotate_keys", _ -> true, this::rotateKeys),
+                createProcedure(
+                        "add_replica",
+                        organization -> organization.getKeySet().getMembersCount() < KeySets.MAX_MEMBER_COUNT,
+                        this::addReplica),
+                createProcedure(
+                        "replace_replica",
+                        organization -> !organizationsWithReplacement.contains(organization.getId())
+                                && budget.tryAcquire(organization),
+                        this::replaceReplica),
+                createProcedure(
+                        "rolling_restart",
+                        _ -> true,
+                        (organization, onDone) -> restartInTurn(organization.getReplicas(), onDone)),
+                createProcedure("add_organization", _ -> !organizationAdded, (_, onDone) -> addOrganization(onDone)));
+    }
+
+    /** Returns null if no procedure is running. */
+    @Nullable
+    String describeUnfinishedProcedures() {
+        return proceduresByOrganization.isEmpty() ? null : "procedures are unfinished: " + proceduresByOrganization;
+    }
+
+    private Fault createProcedure(
+            String name,
+            Predicate<SimulatedOrganization> mayStart,
+            BiConsumer<SimulatedOrganization, Runnable> procedure) {
+        return new Fault(name, organization -> {
+            if (proceduresByOrganization.containsKey(organization.getId()) || !mayStart.test(organization)) {
+                return null;
+            }
+            proceduresByOrganization.put(organization.getId(), name);
+            procedure.accept(organization, () -> {
+                context.recordStep("completed." + name, organization);
+                proceduresByOrganization.remove(organization.getId());
+            });
+            return () -> {};
+        });
+    }
+
+    private void rotateKeys(SimulatedOrganization organization, Runnable onDone) {
+        KeySet.Builder next = organization.getKeySet().toBuilder();
+        for (Member.Builder member : next.getMembersBuilderList()) {
+            member.setPublicKey(organization.generateKey(member.getId()).getPublicKey());
+        }
+        changeKeySet(organization, next, onDone);
+    }
+
+    private void addReplica(SimulatedOrganization organization, Runnable onDone) {
+        Member member = organization.createNextMember();
+        SimulatedReplica added = organization.startReplica(member, federation.getFile());
+        changeKeySet(
+                organization,
+                organization.getKeySet().toBuilder().addMembers(member),
+                () -> context.scheduleWhen(() -> added.getStatus().getReady(), onDone));
+    }
+
+    /** The old replica has either died beforehand, or is switched off once the new one is ready. */
+    private void replaceReplica(SimulatedOrganization organization, Runnable onDone) {
+        organizationsWithReplacement.add(organization.getId());
+        SimulatedReplica retired = choices.drawElement(organization.getReplicas());
+        Member member = organization.createNextMember();
+        KeySet.Builder next = organization.getKeySet().toBuilder();
+        next.setMembers(
+                next.getMembersList().stream().map(Member::getId).toList().indexOf(retired.getId()), member);
+        SimulatedReplica added = organization.startReplica(member, federation.getFile());
+        if (choices.drawChance(0.5)) {
+            retired.decommission();
+            endRecoveryWaits(organization, added);
+        }
+        changeKeySet(
+                organization,
+                next,
+                () -> context.scheduleWhen(() -> added.getStatus().getReady(), () -> {
+                    retired.decommission();
+                    budget.releaseWhenRecovered(organization, added);
+                    onDone.run();
+                }));
+    }
+
+    /**
+     * While a member is dead, a restarted replica may be unable to prove that its disk is current, and waits for an
+     * operator. No other disk is lost during a replacement, so the declaration is true.
+     */
+    private void endRecoveryWaits(SimulatedOrganization organization, SimulatedReplica added) {
+        context.schedule(OPERATOR_DELAY, () -> {
+            if (!"replace_replica".equals(proceduresByOrganization.get(organization.getId()))) {
+                return;
+            }
+            var request = DeclareDiskIntactRequest.newBuilder()
+                    .setReason("a member is dead")
+                    .build();
+            for (SimulatedReplica replica : organization.getReplicas()) {
+                if (!replica.equals(added) && replica.getStatus().getRole() == ReplicaRole.REPLICA_ROLE_RECOVERING) {
+                    context.recordStep("operator.declare_disk_intact", replica);
+                    replica.call(service -> service.declareDiskIntact(SimulatedOrganization.ADMIN, request), _ -> {});
+                }
+            }
+            endRecoveryWaits(organization, added);
+        });
+    }
+
+    private void changeKeySet(SimulatedOrganization organization, KeySet.Builder members, Runnable onChanged) {
+        KeySet next = members.setEpoch(organization.getKeySet().getEpoch() + 1).build();
+        organization.callUntilAccepted(service -> service.changeKeySet(SimulatedOrganization.ADMIN, next), _ -> {
+            organization.setKeySet(next);
+            onChanged.run();
+        });
+    }
+
+    private void restartInTurn(List<SimulatedReplica> replicas, Runnable onDone) {
+        if (replicas.isEmpty()) {
+            onDone.run();
+            return;
+        }
+        SimulatedReplica replica = replicas.getFirst();
+        context.schedule(choices.drawDuration(10, 500), replica.beginOutage(SimulatedMachine::crash));
+        context.scheduleWhen(
+                () -> replica.getStatus().getReady(),
+                () -> restartInTurn(replicas.subList(1, replicas.size()), onDone));
+    }
+
+    /** The new organization works at once, while each existing one admits it at its own time. */
+    private void addOrganization(Runnable onDone) {
+        organizationAdded = true;
+        List<SimulatedOrganization> remaining = new ArrayList<>(federation.getOrganizations());
+        SimulatedOrganization added = federation.createOrganization();
+        federation.startOrganization(added);
+        workload.addOrganization(added);
+        for (SimulatedOrganization existing : remaining) {
+            context.schedule(
+                    choices.drawDuration(10, 3_000),
+                    () -> existing.callUntilAccepted(
+                            service -> service.addOrganization(SimulatedOrganization.ADMIN, added.getDescription()),
+                            _ -> remaining.remove(existing)));
+        }
+        context.scheduleWhen(remaining::isEmpty, onDone);
+    }
+}

@@ -1,0 +1,158 @@
+package dev.troth.testkit.simulation.federation;
+
+import dev.troth.testkit.checker.CheckReport;
+import dev.troth.testkit.checker.HistoryChecker;
+import dev.troth.testkit.history.History;
+import dev.troth.testkit.simulation.SimulatedNetwork;
+import dev.troth.testkit.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One seeded run: a federation under load and faults, then healing, then every check. */
+public final class Scenario {
+    /** The limit for each step of recovery once all faults have ended. */
+    private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final long IDLE_MILLIS = 1_500;
+
+    private final RunContext context;
+    private final Choices choices;
+    private final History history = new History();
+    private final BlockMonitor monitor;
+    private final SimulatedFederation federation;
+    private final Workload workload;
+    private final DataLossBudget budget;
+    private final Reconfigurations reconfigurations;
+    private final FaultyOrganization faultyOrganization;
+
+    /**
+     * The summary of a run that passed.
+     *
+     * @param counters how often each fault, event and refusal occurred
+     */
+    public record Result(long traceHash, long eventCount, SortedMap<String, Long> counters) {}
+
+    private Scenario(RunContext context) {
+        this.context = context;
+        this.choices = context.createChoices();
+        this.monitor = new BlockMonitor(context);
+        this.federation = new SimulatedFederation(context, monitor);
+        this.workload = new Workload(context, history);
+        this.budget = new DataLossBudget(context);
+        this.reconfigurations = new Reconfigurations(context, federation, workload, budget);
+        this.faultyOrganization = new FaultyOrganization(context, workload::getRoundIds);
+    }
+
+    /**
+     * Runs {@code seed}, and gives {@code timeline} one line for each fault and restart.
+     *
+     * @throws SimulationFailure if a check fails
+     */
+    public static Result run(long seed, Consumer<String> timeline) {
+        var context = new RunContext(seed, timeline);
+        try {
+            var scenario = new Scenario(context);
+            scenario.startFederation();
+            scenario.runWithFaults();
+            scenario.waitUntilRecovered();
+            scenario.checkHistory();
+        } catch (RuntimeException failure) {
+            throw context.createFailure("the run threw", failure);
+        }
+        Simulation simulation = context.getSimulation();
+        return new Result(simulation.getTraceHash(), simulation.getEventCount(), context.getCounters());
+    }
+
+    private void startFederation() {
+        context.getSimulation()
+                .getNetwork()
+                .setLatency(choices.drawDuration(1, 20).dividedBy(10), choices.drawDuration(1, 60));
+        for (int remaining = choices.drawElement(List.of(2, 3, 3, 3, 4)); remaining > 0; remaining--) {
+            federation.createOrganization();
+        }
+        if (choices.drawChance(0.15)) {
+            federation.listOrganization(faultyOrganization.getDescription());
+            faultyOrganization.start(federation.getFile());
+        }
+        federation.getOrganizations().forEach(federation::startOrganization);
+        federation.getOrganizations().forEach(workload::addOrganization);
+        // In the other runs, faults also hit the first election and the genesis block.
+        if (choices.drawChance(0.85)) {
+            context.runUntilClear(federation::describeUnreadyReplicas, LIVENESS_TIMEOUT);
+        }
+    }
+
+    /** A few runs are long enough for a partition to outlast TCP's timeout. */
+    private void runWithFaults() {
+        boolean isLong = choices.drawChance(0.03);
+        var schedule = new FaultSchedule(context, federation, listFaults(), Duration.ofSeconds(isLong ? 45 : 6));
+        workload.start();
+        schedule.start();
+        context.getSimulation().runFor(Duration.ofSeconds(isLong ? 50 : 12));
+        context.recordStep("healing", "");
+        workload.stop();
+        schedule.stop();
+    }
+
+    private List<Fault> listFaults() {
+        SimulatedNetwork network = context.getSimulation().getNetwork();
+        var victims = new VictimSelector(context, context.createChoices(), federation);
+        var networkFaults = new NetworkFaults(network, federation, context.createChoices(), victims);
+        var tamperer = new SliceTamperer(context);
+        network.setFrameInterceptor(tamperer);
+        return Stream.of(
+                        new ProcessFaults(context.createChoices(), victims).listFaults(),
+                        networkFaults.listFaults(),
+                        new DiskFaults(context, context.createChoices(), victims, budget, networkFaults).listFaults(),
+                        tamperer.listFaults(),
+                        reconfigurations.listFaults())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** The faulty organization keeps sending until the probe has passed: it must block no other stream. */
+    private void waitUntilRecovered() {
+        context.runUntilClear(this::describeUnfinishedRecovery, LIVENESS_TIMEOUT);
+        var probe = new LivenessProbe(context, workload.getClients());
+        probe.start();
+        context.runUntilClear(probe::describeUnfinishedRounds, LIVENESS_TIMEOUT);
+        faultyOrganization.stop();
+        context.runUntilClear(this::describeUnfinishedWork, LIVENESS_TIMEOUT);
+    }
+
+    private @Nullable String describeUnfinishedRecovery() {
+        String unready = federation.describeUnreadyReplicas();
+        return unready != null ? unready : reconfigurations.describeUnfinishedProcedures();
+    }
+
+    private @Nullable String describeUnfinishedWork() {
+        if (!monitor.getUnsettledRoundIds().isEmpty()) {
+            return "rounds are not settled: " + monitor.getUnsettledRoundIds();
+        }
+        return monitor.getIdleMillis() < IDLE_MILLIS ? "the federation still produces blocks" : null;
+    }
+
+    private void checkHistory() {
+        long settledByMillis = context.getSimulation().getWallMillis();
+        List<OrganizationClient> unread = new ArrayList<>(workload.getClients());
+        workload.getClients().forEach(client -> client.readEffects(false, () -> unread.remove(client)));
+        context.runUntilClear(() -> unread.isEmpty() ? null : "an effect feed is not readable", LIVENESS_TIMEOUT);
+        workload.getClients().forEach(OrganizationClient::recordCompleteFeed);
+
+        var logs = new FinalLogs(context, federation, monitor);
+        context.runUntilClear(logs::readMissingBlocks, LIVENESS_TIMEOUT);
+        HistoryChecker checker = new HistoryChecker(federation.getFile())
+                .withFaultyOrganization(FaultyOrganization.ID)
+                .withSettledBy(settledByMillis);
+        // Every replica has already executed every block, so one more replay is worth its cost only in some runs.
+        CheckReport report = (choices.drawChance(0.1) ? checker.withReplay() : checker).check(history, logs.listLogs());
+        if (!report.isCorrect()) {
+            throw context.createFailure(report.toString());
+        }
+    }
+}

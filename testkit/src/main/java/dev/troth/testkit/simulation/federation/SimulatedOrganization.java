@@ -1,0 +1,191 @@
+package dev.troth.testkit.simulation.federation;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.node.api.TrothService;
+import dev.troth.node.replica.BlockListener;
+import dev.troth.node.replica.ReplicaConfig;
+import dev.troth.node.replication.LogOptions;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Federation;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.Member;
+import dev.troth.proto.Organization;
+import dev.troth.proto.RegisterToken;
+import dev.troth.proto.ReplicaRole;
+import dev.troth.proto.Role;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** An organization's replicas and keys, and a client that fails over between the replicas. */
+final class SimulatedOrganization {
+    static final Caller ADMIN = Caller.newBuilder()
+            .setTokenName("admin")
+            .setRole(Role.ROLE_ADMIN)
+            .setSubject("admin")
+            .build();
+
+    /** Small enough that a few hundred blocks exercise snapshots, segment reuse and reads from the disk. */
+    private static final List<LogOptions> LOG_OPTIONS =
+            List.of(new LogOptions(16, 8 << 10, 2 << 10, 2 << 10), new LogOptions(64, 32 << 10, 64 << 10, 16 << 10));
+
+    private final RunContext context;
+    private final Choices choices;
+    private final BlockListener monitor;
+    private final Organization description;
+    private final LogOptions logOptions;
+    private final Duration minBlockInterval;
+    private final Map<String, List<SigningKey>> keysByReplica = new LinkedHashMap<>();
+    private final List<SimulatedReplica> replicas = new ArrayList<>();
+    private KeySet keySet;
+
+    SimulatedOrganization(RunContext context, String id, int replicaCount, BlockListener monitor) {
+        this.context = context;
+        this.choices = context.createChoices();
+        this.monitor = monitor;
+        this.logOptions = choices.drawElement(LOG_OPTIONS);
+        this.minBlockInterval = choices.drawDuration(2, 60);
+        KeySet.Builder members = KeySet.newBuilder();
+        for (int number = 1; number <= replicaCount; number++) {
+            members.addMembers(createMember(id, "replica-" + number, generateKey("replica-" + number)));
+        }
+        this.keySet = members.build();
+        this.description = createDescription(id, keySet);
+    }
+
+    static Member createMember(String organizationId, String replicaId, SigningKey key) {
+        String host = replicaId + "." + organizationId + ".invalid";
+        return Member.newBuilder()
+                .setId(replicaId)
+                .setPublicKey(key.getPublicKey())
+                .setPeerAddress(host + ":7001")
+                .setUrl("https://" + host + ":7000")
+                .build();
+    }
+
+    /** The simulated network authenticates machines itself, and never parses the CA certificate. */
+    static Organization createDescription(String id, KeySet keySet) {
+        return Organization.newBuilder()
+                .setId(id)
+                .setCaCertificate("-----BEGIN CERTIFICATE-----\n-----END CERTIFICATE-----\n")
+                .setKeySet(keySet)
+                .build();
+    }
+
+    String getId() {
+        return description.getId();
+    }
+
+    /** Returns the organization's entry in the federation file. */
+    Organization getDescription() {
+        return description;
+    }
+
+    KeySet getKeySet() {
+        return keySet;
+    }
+
+    void setKeySet(KeySet keySet) {
+        this.keySet = keySet;
+    }
+
+    /** Returns the replicas that have not been decommissioned. */
+    List<SimulatedReplica> getReplicas() {
+        return replicas.stream().filter(replica -> !replica.isDecommissioned()).toList();
+    }
+
+    List<SimulatedMachine> getMachines() {
+        return getReplicas().stream().map(SimulatedReplica::getMachine).toList();
+    }
+
+    /** Returns a replica that believes that it leads, or any replica if none does. */
+    SimulatedReplica findLeader() {
+        return getReplicas().stream()
+                .filter(replica -> replica.getStatus().getRole() == ReplicaRole.REPLICA_ROLE_LEADER)
+                .findFirst()
+                .orElseGet(() -> choices.drawElement(getReplicas()));
+    }
+
+    /** Adds a key to the replica's key directory. */
+    SigningKey generateKey(String replicaId) {
+        SigningKey key = SigningKey.generate(choices.random());
+        keysByReplica.computeIfAbsent(replicaId, _ -> new ArrayList<>()).add(key);
+        return key;
+    }
+
+    Member createNextMember() {
+        String replicaId = "replica-" + (keysByReplica.size() + 1);
+        return createMember(getId(), replicaId, generateKey(replicaId));
+    }
+
+    /** Provisions a machine with an empty disk, and starts {@code member} on it. */
+    SimulatedReplica startReplica(Member member, Federation federation) {
+        var adminToken = RegisterToken.newBuilder()
+                .setHolder(ADMIN)
+                .setSecretHash(Hashes.sha256(ByteString.copyFromUtf8(getId())))
+                .build();
+        var config = new ReplicaConfig(
+                federation,
+                getId(),
+                member.getId(),
+                () -> List.copyOf(Objects.requireNonNull(keysByReplica.get(member.getId()))),
+                adminToken,
+                minBlockInterval,
+                logOptions);
+        SimulatedMachine machine = context.getSimulation().addMachine(getId(), member.getId(), member.getPeerAddress());
+        machine.setClockOffset(
+                Duration.ofMillis(choices.drawInt(-BlockMonitor.MAX_SKEW_MILLIS, BlockMonitor.MAX_SKEW_MILLIS)));
+        var replica = new SimulatedReplica(context, machine, config, monitor);
+        replicas.add(replica);
+        replica.start();
+        return replica;
+    }
+
+    /** Sends {@code request} to one replica, chosen at random. */
+    <T> void call(Function<TrothService, CompletableFuture<T>> request, Consumer<Reply<T>> onReply) {
+        choices.drawElement(getReplicas()).call(request, reply -> {
+            if (reply instanceof Reply.Failure<T>(ApiError error)) {
+                context.incrementCounter("refusal." + error.getCode());
+            }
+            onReply.accept(reply);
+        });
+    }
+
+    /** Repeats {@code request} while its result is unknown, at most {@code attemptCount} times in all. */
+    <T> void callWithRetries(
+            int attemptCount, Function<TrothService, CompletableFuture<T>> request, Consumer<Reply<T>> onLastReply) {
+        call(request, reply -> {
+            if (reply.isRetryable() && attemptCount > 1) {
+                context.schedule(
+                        choices.drawDuration(20, 1_000), () -> callWithRetries(attemptCount - 1, request, onLastReply));
+            } else {
+                onLastReply.accept(reply);
+            }
+        });
+    }
+
+    /** Repeats {@code request} until it is answered. A refusal fails the run. */
+    <T> void callUntilAccepted(Function<TrothService, CompletableFuture<T>> request, Consumer<T> onAccepted) {
+        callWithRetries(Integer.MAX_VALUE, request, reply -> {
+            if (reply instanceof Reply.Failure<T>(ApiError error)) {
+                throw context.createFailure(this + " refused a valid request: " + error.getMessage());
+            }
+            reply.ifSuccess(onAccepted);
+        });
+    }
+
+    @Override
+    public String toString() {
+        return getId();
+    }
+}

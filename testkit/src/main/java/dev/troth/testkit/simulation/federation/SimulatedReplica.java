@@ -1,0 +1,167 @@
+package dev.troth.testkit.simulation.federation;
+
+import dev.troth.node.api.TrothService;
+import dev.troth.node.replica.BlockHistory;
+import dev.troth.node.replica.BlockListener;
+import dev.troth.node.replica.Replica;
+import dev.troth.node.replica.ReplicaConfig;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import dev.troth.testkit.simulation.SimulatedStorage;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that runs the production replica and its API, wired as a real process wires them. */
+final class SimulatedReplica {
+    /** Longer than every timeout of the server, so a healthy replica that exceeds it has lost the request. */
+    private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+
+    private final RunContext context;
+    private final SimulatedMachine machine;
+    private final ReplicaConfig config;
+    private final BlockListener monitor;
+    private final Map<Long, Runnable> connectionResets = new LinkedHashMap<>();
+    private @Nullable Program program;
+    private long requestCount;
+    private int outageCount;
+    private boolean decommissioned;
+
+    private record Program(Replica replica, TrothService service) {}
+
+    SimulatedReplica(RunContext context, SimulatedMachine machine, ReplicaConfig config, BlockListener monitor) {
+        this.context = context;
+        this.machine = machine;
+        this.config = config;
+        this.monitor = monitor;
+        machine.setHaltHandler(this::onHalted);
+    }
+
+    String getId() {
+        return config.replicaId();
+    }
+
+    SimulatedMachine getMachine() {
+        return machine;
+    }
+
+    /** Starts the process, unless it is running or an outage keeps it down. */
+    void start() {
+        if (machine.isRunning() || outageCount > 0 || decommissioned) {
+            return;
+        }
+        resetClientConnections();
+        context.recordStep("replica.start", this);
+        program = machine.startProgram(environment -> {
+            var replica = new Replica(environment, config);
+            replica.addListener(monitor);
+            var service = new TrothService(
+                    environment, replica, replica.getStateReader(), config.adminToken(), replica::addListener);
+            replica.start();
+            return new Program(replica, service);
+        });
+    }
+
+    /** Stops the process with {@code fault}, and keeps it down until the returned action runs. */
+    Runnable beginOutage(Consumer<SimulatedMachine> fault) {
+        outageCount++;
+        fault.accept(machine);
+        resetClientConnections();
+        return () -> {
+            outageCount--;
+            start();
+        };
+    }
+
+    void decommission() {
+        context.recordStep("replica.decommission", this);
+        decommissioned = true;
+        machine.losePower();
+        resetClientConnections();
+    }
+
+    boolean isDecommissioned() {
+        return decommissioned;
+    }
+
+    /** Inspects the process from outside. Returns a status that is not ready if there is none. */
+    ReplicaStatus getStatus() {
+        return program != null && machine.isRunning()
+                ? program.replica().getStatus()
+                : ReplicaStatus.newBuilder().setWaitReason("it is not running").build();
+    }
+
+    /** Requires a running process. */
+    BlockHistory getHistory() {
+        return Objects.requireNonNull(program).replica().getHistory();
+    }
+
+    /** Sends one request. {@code onReply} runs exactly once, outside the process. */
+    <T> void call(Function<TrothService, CompletableFuture<T>> request, Consumer<Reply<T>> onReply) {
+        long requestId = requestCount++;
+        Consumer<Reply<T>> deliver = reply -> context.schedule(Duration.ofMillis(1), () -> {
+            if (connectionResets.remove(requestId) != null) {
+                onReply.accept(reply);
+            }
+        });
+        Runnable reset = () -> deliver.accept(
+                new Reply.Failure<>(ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, "the connection was lost")));
+        connectionResets.put(requestId, reset);
+        Program current = program;
+        if (current == null || !machine.isRunning()) {
+            reset.run();
+            return;
+        }
+        context.schedule(CLIENT_TIMEOUT, reset);
+        machine.execute(() -> {
+            var _ = request.apply(current.service()).whenComplete((value, failure) -> {
+                if (failure == null) {
+                    deliver.accept(new Reply.Success<>(value));
+                } else {
+                    context.schedule(Duration.ZERO, () -> deliver.accept(toReply(failure)));
+                }
+            });
+        });
+    }
+
+    private <T> Reply<T> toReply(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        if (cause instanceof ApiException refusal && refusal.getError().getCode() != ErrorCode.ERROR_CODE_INTERNAL) {
+            return new Reply.Failure<>(refusal.getError());
+        }
+        throw context.createFailure(this + " failed a request with an internal error", cause);
+    }
+
+    private void resetClientConnections() {
+        connectionResets.values().forEach(Runnable::run);
+    }
+
+    /** A full disk is the only fault within the model that may halt a replica. A supervisor then restarts it. */
+    private void onHalted(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof SimulatedStorage.DiskFullException) {
+                context.recordStep("replica.halt_on_full_disk", this);
+                context.schedule(RESTART_DELAY, this::start);
+                return;
+            }
+        }
+        throw context.createFailure(this + " halted", failure);
+    }
+
+    @Override
+    public String toString() {
+        return machine.toString();
+    }
+}

@@ -1,0 +1,43 @@
+package dev.troth.testkit.simulation.federation;
+
+import com.google.protobuf.ByteString;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.ReplicaSignature;
+import dev.troth.proto.Slice;
+import dev.troth.proto.SliceFragment;
+import dev.troth.proto.StreamResponse;
+import java.util.Collections;
+
+/** Alterations of a valid slice that its receiver must reject. */
+final class SliceForgeries {
+    private SliceForgeries() {}
+
+    static Slice forgeSlice(Slice slice, Choices choices) {
+        Slice.Builder forged = slice.toBuilder();
+        Certificate.Builder certificate = forged.getCertificateBuilder();
+        ReplicaSignature first = certificate.getSignatures(0);
+        switch (choices.drawInt(0, 5)) {
+            case 0 -> certificate.clearSignatures().addSignatures(first);
+            case 1 -> certificate.clearSignatures().addAllSignatures(Collections.nCopies(3, first));
+            case 2 ->
+                certificate
+                        .getSignaturesBuilderList()
+                        .forEach(signature -> signature.setSignature(choices.drawBytes(64)));
+            case 3 -> forged.getBatchesBuilder(0).setMessages(0, choices.drawBytes(choices.drawInt(8, 40)));
+            case 4 ->
+                forged.getBatchesBuilder(0).addMessages(slice.getBatches(0).getMessages(0));
+            default -> forged.setFirstSequence(slice.getFirstSequence() + 1);
+        }
+        return forged.build();
+    }
+
+    /** Returns the frame that carries {@code slice} as a single fragment. */
+    static ByteString encodeFrame(long subscriptionId, Slice slice) {
+        return StreamResponse.newBuilder()
+                .setSubscriptionId(subscriptionId)
+                .setFragment(
+                        SliceFragment.newBuilder().setData(slice.toByteString()).setLast(true))
+                .build()
+                .toByteString();
+    }
+}

@@ -1,0 +1,196 @@
+package dev.troth.testkit.simulation.federation;
+
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.protocol.Identifiers;
+import dev.troth.testkit.history.History;
+import dev.troth.testkit.simulation.federation.TermsGenerator.PlannedPledge;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Opens cohorts of rounds that share a deadline and compete for the same resources, and pledges into them. */
+final class Workload {
+    private final RunContext context;
+    private final Choices choices;
+    private final TermsGenerator generator;
+    private final History history;
+    private final int resourcesPerOrganization;
+    private final List<OrganizationClient> clients = new ArrayList<>();
+    private final List<String> roundIds = new ArrayList<>();
+    private int nameCount;
+    private boolean stopped;
+
+    Workload(RunContext context, History history) {
+        this.context = context;
+        this.choices = context.createChoices();
+        this.generator = new TermsGenerator(choices);
+        this.history = history;
+        this.resourcesPerOrganization = choices.drawInt(1, 3);
+    }
+
+    /** Creates the organization's resources, and includes it in later cohorts. */
+    void addOrganization(SimulatedOrganization organization) {
+        var client = new OrganizationClient(context, organization, history);
+        clients.add(client);
+        for (int index = 0; index < resourcesPerOrganization; index++) {
+            putResource(client, index);
+        }
+    }
+
+    List<OrganizationClient> getClients() {
+        return List.copyOf(clients);
+    }
+
+    /** Returns the id of every round that a client has tried to open. */
+    List<String> getRoundIds() {
+        return List.copyOf(roundIds);
+    }
+
+    void start() {
+        scheduleOperation(choices.drawDuration(300, 3_000), () -> {
+            openCohort();
+            start();
+        });
+    }
+
+    /** Cancels the operations that have not begun. */
+    void stop() {
+        stopped = true;
+    }
+
+    private void openCohort() {
+        Duration openDuration = choices.drawDuration(300, 4_000);
+        long deadlineMillis = context.getSimulation().getWallMillis() + openDuration.toMillis();
+        int slot = generator.drawSlot();
+        List<String> organizationIds =
+                clients.stream().map(OrganizationClient::getOrganizationId).toList();
+        for (int remaining = choices.drawElement(List.of(1, 1, 2, 3, 5)); remaining > 0; remaining--) {
+            openRound(generator.drawRound(deadlineMillis, slot, organizationIds), openDuration);
+        }
+        OrganizationClient client = choices.drawElement(clients);
+        client.readEffects(true, () -> {});
+        if (choices.drawChance(0.3)) {
+            client.watchOutcomes();
+        }
+        if (choices.drawChance(0.3)) {
+            scheduleNear(openDuration, () -> putResource(client, choices.drawInt(0, resourcesPerOrganization - 1)));
+        }
+    }
+
+    private void openRound(RoundTerms terms, Duration openDuration) {
+        OrganizationClient home = choices.drawElement(clients);
+        String name = createName("round");
+        String roundId = Identifiers.join(home.getOrganizationId(), name);
+        roundIds.add(roundId);
+        home.openRound(name, terms, _ -> {});
+        if (choices.drawChance(0.1)) {
+            scheduleNear(openDuration, () -> home.cancelRound(roundId));
+        }
+        List<PlannedPledge> pledges =
+                Stream.generate(this::planPledge).limit(choices.drawInt(1, 8)).toList();
+        boolean burst = choices.drawChance(0.5);
+        Duration burstDelay = drawDelayNear(openDuration);
+        for (PlannedPledge pledge : pledges) {
+            scheduleOperation(
+                    burst ? burstDelay : drawDelayNear(openDuration), () -> submitPledge(roundId, pledge, pledges));
+        }
+        for (int remaining = 3; remaining > 0; remaining--) {
+            scheduleNear(
+                    openDuration.multipliedBy(2),
+                    () -> choices.drawElement(clients).readRound(roundId, _ -> {}));
+        }
+    }
+
+    private PlannedPledge planPledge() {
+        OrganizationClient client = choices.drawElement(clients);
+        String resourceName = getResourceName(choices.drawInt(0, resourcesPerOrganization - 1));
+        return new PlannedPledge(
+                client, createName("pledge"), Identifiers.join(client.getOrganizationId(), resourceName));
+    }
+
+    private void submitPledge(String roundId, PlannedPledge pledge, List<PlannedPledge> planned) {
+        var request = SubmitPledgeRequest.newBuilder()
+                .setRoundId(roundId)
+                .setName(pledge.name())
+                .setTerms(generator.drawPledge(pledge.resourceId(), planned))
+                .build();
+        OrganizationClient client = pledge.client();
+        if (choices.drawChance(0.2)) {
+            client.streamPledges(choices.drawChance(0.3) ? List.of(request, request) : List.of(request));
+        } else {
+            client.submitPledge(request, _ -> followUp(client, request, planned));
+        }
+        if (choices.drawChance(0.15)) {
+            // A repeat: concurrent with the original, or long after its round has left memory.
+            scheduleOperation(choices.drawDuration(1, 15_000), () -> client.submitPledge(request, _ -> {}));
+        }
+    }
+
+    private void followUp(OrganizationClient client, SubmitPledgeRequest request, List<PlannedPledge> planned) {
+        if (choices.drawChance(0.3)) {
+            client.readPledge(request.getRoundId(), request.getName());
+        }
+        if (choices.drawChance(0.1)) {
+            scheduleOperation(
+                    choices.drawDuration(1, 1_000),
+                    () -> client.withdrawPledge(request.getRoundId(), request.getName()));
+        }
+        if (choices.drawChance(0.15)) {
+            PledgeTerms.Builder terms = generator.drawPledge(request.getTerms().getResource(), planned).toBuilder()
+                    .setEscrow(request.getTerms().getEscrow())
+                    .setReplaces(Identifiers.join(client.getOrganizationId(), request.getName()));
+            var replacement = request.toBuilder()
+                    .setName(createName("pledge"))
+                    .setTerms(terms)
+                    .build();
+            scheduleOperation(
+                    choices.drawDuration(1, 1_000),
+                    () -> client.submitPledge(replacement, _ -> followUp(client, replacement, planned)));
+        }
+        if (choices.drawChance(0.03)) {
+            var conflicting =
+                    request.toBuilder().setTerms(request.getTerms().toBuilder().setKw(61));
+            scheduleOperation(choices.drawDuration(1, 10_000), () -> client.submitPledge(conflicting.build(), _ -> {}));
+        }
+        if (choices.drawChance(0.2)) {
+            scheduleOperation(
+                    choices.drawDuration(100, 10_000),
+                    () -> client.readPledge(request.getRoundId(), request.getName()));
+        }
+    }
+
+    private void putResource(OrganizationClient client, int index) {
+        int federationIndex = clients.indexOf(client) * resourcesPerOrganization + index;
+        client.putResource(getResourceName(index), generator.drawResource(federationIndex), () -> {});
+    }
+
+    private void scheduleNear(Duration openDuration, Runnable operation) {
+        scheduleOperation(drawDelayNear(openDuration), operation);
+    }
+
+    /** Most operations fall within the open period, and some race with the deadline. */
+    private Duration drawDelayNear(Duration openDuration) {
+        return choices.drawChance(0.15)
+                ? openDuration.plusMillis(choices.drawInt(-150, 100))
+                : Duration.ofMillis(choices.drawInt(50, (int) openDuration.toMillis()));
+    }
+
+    private void scheduleOperation(Duration delay, Runnable operation) {
+        context.schedule(delay, () -> {
+            if (!stopped) {
+                operation.run();
+            }
+        });
+    }
+
+    private String createName(String prefix) {
+        return prefix + "-" + ++nameCount;
+    }
+
+    private static String getResourceName(int index) {
+        return "resource-" + index;
+    }
+}

@@ -1,0 +1,56 @@
+package dev.troth.testkit.simulation.federation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class ScenarioTest {
+    private static final int QUICK_SEED_COUNT = 24;
+    private static final long REPEATED_SEED = 5;
+
+    @Test
+    void quickSeedsKeepEveryGuarantee() {
+        int threadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
+        var summary = SeedRunner.runSeeds(1, QUICK_SEED_COUNT, threadCount, 1, new SeedRunner.Listener() {});
+
+        assertThat(summary.failures().values()).isEmpty();
+        assertThat(summary.counters())
+                .containsKeys(
+                        "fault.power_loss",
+                        "data_loss",
+                        "slice.forged",
+                        "completed.rotate_keys",
+                        "event.DISPOSITION_COMMITTED",
+                        "event.DISPOSITION_CAPACITY_TAKEN",
+                        "event.LOCK_STATE_RECALLED");
+    }
+
+    /** Another JVM has other identity hash codes and another iteration order of {@code Set.of} and {@code Map.of}. */
+    @Test
+    void seedHasTheSameTraceInAnotherJvmLocaleAndTimeZone() throws IOException, InterruptedException {
+        Process other = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Duser.language=tr",
+                        "-Duser.timezone=Asia/Kathmandu",
+                        "-XX:ActiveProcessorCount=1",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        TraceHashPrinter.class.getName())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        long traceHash = Scenario.run(REPEATED_SEED, _ -> {}).traceHash();
+
+        assertThat(new String(other.getInputStream().readAllBytes(), UTF_8))
+                .isEqualToIgnoringNewLines(Long.toString(traceHash));
+        assertThat(other.waitFor()).isZero();
+    }
+
+    static final class TraceHashPrinter {
+        static void main() {
+            System.out.println(Scenario.run(REPEATED_SEED, _ -> {}).traceHash());
+        }
+    }
+}
