@@ -32,6 +32,7 @@ final class OutboundLink {
     private String address;
     private boolean member;
     private @Nullable Attempt attempt;
+    private @Nullable Long lastRemoteIncarnation;
     private int idleHeartbeatCount = MAX_IDLE_HEARTBEATS;
     private volatile boolean used;
     private volatile @Nullable Connection openConnection;
@@ -85,11 +86,16 @@ final class OutboundLink {
         }
     }
 
-    /** Reconnects at once if the connection is absent or leads to another process than {@code incarnation}. */
+    /**
+     * Reconnects at once if the connection is absent, leads to another process than {@code incarnation}, or was
+     * requested before that process was known and may be waiting for its connect timeout.
+     */
     void onRemoteIncarnation(long incarnation) {
-        if (attempt != null && attempt.remoteIncarnation != null && attempt.remoteIncarnation != incarnation) {
+        Long expected = attempt != null && openConnection != null ? attempt.remoteIncarnation : lastRemoteIncarnation;
+        if (expected != null && expected != incarnation) {
             close();
         }
+        lastRemoteIncarnation = incarnation;
         connectIfNeeded();
         if (attempt != null && openConnection != null) {
             attempt.remoteIncarnation = incarnation;

@@ -134,12 +134,9 @@ final class Leadership {
     }
 
     private boolean isRemovable(String removedId) {
-        int remainingCount = state.votingMemberCount() - 1;
-        long responsiveCount = 1
-                + getOtherVoterIds().stream()
-                        .filter(id -> !id.equals(removedId) && peers.isResponsive(id))
-                        .count();
-        return remainingCount >= MIN_VOTER_COUNT && responsiveCount > remainingCount / 2;
+        List<String> remainingIds = new ArrayList<>(getOtherVoterIds());
+        remainingIds.remove(removedId);
+        return remainingIds.size() + 1 >= MIN_VOTER_COUNT && peers.hasResponsiveMajority(remainingIds);
     }
 
     private List<String> getOtherVoterIds() {

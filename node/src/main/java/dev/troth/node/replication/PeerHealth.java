@@ -40,7 +40,7 @@ final class PeerHealth {
     }
 
     void recordMessage(String peerId, RaftEnvelope envelope) {
-        if (envelope.hasAppendAccepted()) {
+        if (envelope.hasAppendAccepted() || envelope.hasAppendRejected() || envelope.hasChunkRequest()) {
             recordResponse(peerId);
             fitnesses.put(peerId, new Fitness(envelope.getArchivedHeight(), envelope.getSyncMicros()));
         }
@@ -49,6 +49,11 @@ final class PeerHealth {
     boolean isResponsive(String peerId) {
         Long nanos = responseNanos.get(peerId);
         return nanos != null && environment.getMonotonicNanos() - nanos < RESPONSE_TIMEOUT_NANOS;
+    }
+
+    /** Returns whether this replica and the responsive ones among {@code otherVoterIds} are a majority of them all. */
+    boolean hasResponsiveMajority(Collection<String> otherVoterIds) {
+        return 1 + otherVoterIds.stream().filter(this::isResponsive).count() > (otherVoterIds.size() + 1) / 2;
     }
 
     Fitness getFitness(String peerId) {

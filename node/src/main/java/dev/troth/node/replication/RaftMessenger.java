@@ -22,10 +22,13 @@ import org.jspecify.annotations.Nullable;
  * the exchanges in which MicroRaft alone would make no progress.
  */
 final class RaftMessenger implements Transport {
+    private static final long NO_FLOW_CONTROL_SEQUENCE = -1;
+
     private final GroupMesh mesh;
     private final LocalLog local;
     private final Recovery recovery;
     private final QuorumGate gate;
+    private final PeerHealth peers;
     private final Supplier<RaftNodeImpl> node;
 
     /** The session of the message that MicroRaft is handling. It responds before its handler returns. */
@@ -33,11 +36,18 @@ final class RaftMessenger implements Transport {
 
     private @Nullable RaftMessage lastVoteRequest;
 
-    RaftMessenger(GroupMesh mesh, LocalLog local, Recovery recovery, QuorumGate gate, Supplier<RaftNodeImpl> node) {
+    RaftMessenger(
+            GroupMesh mesh,
+            LocalLog local,
+            Recovery recovery,
+            QuorumGate gate,
+            PeerHealth peers,
+            Supplier<RaftNodeImpl> node) {
         this.mesh = mesh;
         this.local = local;
         this.recovery = recovery;
         this.gate = gate;
+        this.peers = peers;
         this.node = node;
     }
 
@@ -61,6 +71,7 @@ final class RaftMessenger implements Transport {
     }
 
     void receive(String senderId, RaftEnvelope envelope) {
+        peers.recordMessage(senderId, envelope);
         if (gate.observeGeneration(senderId, envelope.getGeneration())) {
             repeatRequests();
         }
@@ -70,7 +81,7 @@ final class RaftMessenger implements Transport {
         switch (envelope.getBodyCase()) {
             case APPEND_ACCEPTED -> {
                 if (currentTerm && state.role() == RaftRole.LEADER) {
-                    gate.withhold(new QuorumGate.Response(senderId, envelope));
+                    receiveAcknowledgement(senderId, envelope);
                 }
             }
             case VOTE_GRANTED -> {
@@ -150,6 +161,26 @@ final class RaftMessenger implements Transport {
         node.get().handle(MessageCodec.decode(senderId, envelope));
     }
 
+    /**
+     * While a majority responds, a withheld acknowledgement still shows MicroRaft that its sender is alive. Otherwise the
+     * leader would step down whenever the last member of its majority needed longer than a timeout to catch up.
+     */
+    private void receiveAcknowledgement(String senderId, RaftEnvelope envelope) {
+        gate.withhold(new QuorumGate.Response(senderId, envelope));
+        FollowerState follower = findFollower(senderId);
+        if (follower != null
+                && peers.hasResponsiveMajority(
+                        ReplicaEndpoint.toIds(node.get().state().remoteVotingMembers()))) {
+            follower.responseReceived(
+                    NO_FLOW_CONTROL_SEQUENCE, node.get().getClock().millis());
+        }
+    }
+
+    private @Nullable FollowerState findFollower(String replicaId) {
+        LeaderState leader = node.get().state().leaderState();
+        return leader == null ? null : leader.getFollowerStateOrNull(new ReplicaEndpoint(replicaId));
+    }
+
     private void receiveVoteRequest(String senderId, RaftEnvelope envelope) {
         RaftState state = node.get().state();
         LogPosition candidatePosition = LogPosition.of(envelope.getVoteRequest());
@@ -180,8 +211,7 @@ final class RaftMessenger implements Transport {
      * moves it directly to the end of the follower's log, and returns the rejection as if it had been for that index.
      */
     private RaftEnvelope rewindFollower(String senderId, RaftEnvelope envelope) {
-        LeaderState leader = node.get().state().leaderState();
-        FollowerState follower = leader == null ? null : leader.getFollowerStateOrNull(new ReplicaEndpoint(senderId));
+        FollowerState follower = findFollower(senderId);
         RaftAppendRejected rejection = envelope.getAppendRejected();
         if (follower == null || follower.nextIndex() != rejection.getExpectedNextIndex()) {
             return envelope;

@@ -51,7 +51,7 @@ final class RaftParticipant {
         this.local = local;
         this.initialKeySet = initialKeySet;
         peers = new PeerHealth(environment);
-        messenger = new RaftMessenger(mesh, local, recovery, gate, this::getNode);
+        messenger = new RaftMessenger(mesh, local, recovery, gate, peers, this::getNode);
         stateMachine = new BlockStateMachine(local, () -> getNode().state(), mesh::setKeySet);
         timers = new RaftTimers(environment, executor, local.store()::getSyncMicros);
         node = (RaftNodeImpl) RaftNode.newBuilder()
@@ -100,7 +100,6 @@ final class RaftParticipant {
     }
 
     void receive(String senderId, RaftEnvelope envelope) {
-        peers.recordMessage(senderId, envelope);
         messenger.receive(senderId, envelope);
     }
 

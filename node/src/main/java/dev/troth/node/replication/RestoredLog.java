@@ -108,13 +108,15 @@ final class RestoredLog {
     RestoredRaftState toRaftState(
             String replicaId, List<String> initialVoterIds, RaftVote currentVote, int batchBytes) {
         String candidateId = currentVote.getCandidateId();
+        // MicroRaft fails to restore a snapshot that promotes or demotes this replica, so its voters pose as the
+        // initial ones.
+        List<String> voterIds = getSnapshotVoterIds(initialVoterIds);
         return new RestoredRaftState(
                 MODELS.createRaftEndpointPersistentStateBuilder()
                         .setLocalEndpoint(new ReplicaEndpoint(replicaId))
-                        // As of the snapshot: MicroRaft promotes the replica when it replays a later change.
-                        .setVoting(getSnapshotVoterIds(initialVoterIds).contains(replicaId))
+                        .setVoting(voterIds.contains(replicaId))
                         .build(),
-                EntryCodec.createMembersView(0, initialVoterIds),
+                EntryCodec.createMembersView(0, voterIds),
                 MODELS.createRaftTermPersistentStateBuilder()
                         .setTerm(currentVote.getTerm())
                         .setVotedFor(candidateId.isEmpty() ? null : new ReplicaEndpoint(candidateId))

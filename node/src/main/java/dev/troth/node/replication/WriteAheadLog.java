@@ -39,6 +39,10 @@ final class WriteAheadLog {
             }
         }
         corrupt |= !segments.isEmpty() && segments.getLast().hasCorruptTail();
+        if (segments.isEmpty()) {
+            // Numbering starts again, so the old records of a spare file could become valid.
+            deleteAll();
+        }
         disk.syncDirectory();
     }
 
@@ -144,7 +148,7 @@ final class WriteAheadLog {
         return true;
     }
 
-    private static String getSegmentName(long number) {
+    static String getSegmentName(long number) {
         return String.format(Locale.ROOT, "%016d%s", number, SEGMENT_SUFFIX);
     }
 }

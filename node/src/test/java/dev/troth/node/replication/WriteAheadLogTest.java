@@ -1,0 +1,110 @@
+package dev.troth.node.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.proto.RaftEntry;
+import dev.troth.proto.RaftRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WriteAheadLogTest {
+    @TempDir
+    Path directory;
+
+    private final List<Long> restoredIndexes = new ArrayList<>();
+
+    @Test
+    void dropsATornRecordAndContinuesAfterIt() throws IOException {
+        appendSegment(open(), 1, 2, 3);
+        byte[] bytes = Files.readAllBytes(getSegmentPath(1));
+        Files.write(getSegmentPath(1), Arrays.copyOf(bytes, bytes.length - 1));
+
+        WriteAheadLog log = open();
+        assertThat(log.isCorrupt()).isFalse();
+        appendSegment(log, 4);
+
+        open();
+        assertThat(restoredIndexes).containsExactly(1L, 2L, 4L);
+    }
+
+    @Test
+    void reportsACorruptRecordInTheLastSegment() throws IOException {
+        appendSegment(open(), 1, 2, 3);
+        flipBit(1, Files.size(getSegmentPath(1)) - 15);
+
+        assertThat(open().isCorrupt()).isTrue();
+        assertThat(restoredIndexes).containsExactly(1L);
+    }
+
+    @Test
+    void dropsTheSegmentsAfterACorruptRecord() throws IOException {
+        WriteAheadLog log = open();
+        appendSegment(log, 1, 2);
+        appendSegment(log, 3);
+        flipBit(1, Files.size(getSegmentPath(1)) - 1);
+
+        assertThat(open().isCorrupt()).isTrue();
+        assertThat(restoredIndexes).containsExactly(1L);
+    }
+
+    @Test
+    void ignoresTheOldRecordsOfAReusedFile() {
+        WriteAheadLog log = open();
+        appendSegment(log, 1, 2, 3);
+        appendSegment(log, 4);
+        log.retireSegments(_ -> true);
+        appendSegment(log, 5);
+
+        assertThat(open().isCorrupt()).isFalse();
+        assertThat(restoredIndexes).containsExactly(4L, 5L);
+        assertThat(new LocalDisk(directory).listFiles()).hasSize(2);
+    }
+
+    @Test
+    void ignoresTheOldRecordsOfASpareFileWhenNumberingStartsAgain() throws IOException {
+        WriteAheadLog log = open();
+        appendSegment(log, 1, 2, 3);
+        appendSegment(log, 4);
+        log.retireSegments(_ -> true);
+        flipBit(2, 9);
+
+        appendSegment(open(), 5);
+
+        open();
+        assertThat(restoredIndexes).containsExactly(5L);
+    }
+
+    private WriteAheadLog open() {
+        restoredIndexes.clear();
+        return new WriteAheadLog(new LocalDisk(directory), (record, _) -> {
+            if (record.hasEntry()) {
+                restoredIndexes.add(record.getEntry().getIndex());
+            }
+        });
+    }
+
+    private static void appendSegment(WriteAheadLog log, long... indexes) {
+        log.startSegment();
+        for (long index : indexes) {
+            log.append(RaftRecord.newBuilder().setEntry(RaftEntry.newBuilder().setIndex(index)));
+            log.sync();
+        }
+    }
+
+    private void flipBit(long segmentNumber, long position) throws IOException {
+        byte[] bytes = Files.readAllBytes(getSegmentPath(segmentNumber));
+        bytes[(int) position] ^= 1;
+        Files.write(getSegmentPath(segmentNumber), bytes);
+    }
+
+    private Path getSegmentPath(long number) {
+        return directory.resolve(WriteAheadLog.getSegmentName(number));
+    }
+}
