@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.SerialExecutor;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -91,15 +92,14 @@ final class OutboundLink {
      * requested before that process was known and may be waiting for its connect timeout.
      */
     void onRemoteIncarnation(long incarnation) {
-        Long expected = attempt != null && openConnection != null ? attempt.remoteIncarnation : lastRemoteIncarnation;
-        if (expected != null && expected != incarnation) {
+        Attempt open = openConnection == null ? null : attempt;
+        if (open != null && (open.remoteIncarnation == null || open.remoteIncarnation == incarnation)) {
+            open.remoteIncarnation = incarnation;
+        } else if (open != null || !Objects.equals(lastRemoteIncarnation, incarnation)) {
             close();
         }
         lastRemoteIncarnation = incarnation;
         connectIfNeeded();
-        if (attempt != null && openConnection != null) {
-            attempt.remoteIncarnation = incarnation;
-        }
     }
 
     void sendHeartbeat() {

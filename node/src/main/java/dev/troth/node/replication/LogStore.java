@@ -80,10 +80,16 @@ final class LogStore implements RaftStore {
         return snapshot;
     }
 
-    /** Returns the shortest of the last few syncs, so that one pause of the process does not look like a slow disk. */
-    long getSyncMicros() {
+    /** Returns the shortest of the last few syncs, which one pause of the process does not affect. */
+    long getMinSyncMicros() {
         return TimeUnit.NANOSECONDS.toMicros(
                 Arrays.stream(recentSyncNanos).min().orElseThrow());
+    }
+
+    /** Returns the longest of the last few syncs, which shows at once that a disk has become slow. */
+    long getMaxSyncMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(
+                Arrays.stream(recentSyncNanos).max().orElseThrow());
     }
 
     /** Writes the vote. Call {@link #syncVote} before it has any effect outside this process. */

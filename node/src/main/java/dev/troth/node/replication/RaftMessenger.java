@@ -153,7 +153,7 @@ final class RaftMessenger implements Transport {
                 .setSession(
                         envelope.hasAppendAccepted() || envelope.hasVoteGranted() ? handledSession : gate.getSession())
                 .setArchivedHeight(local.blocks().getArchivedHeight())
-                .setSyncMicros(local.store().getSyncMicros());
+                .setSyncMicros(local.store().getMaxSyncMicros());
         mesh.send(targetId, GroupChannel.RAFT, envelope.build().toByteString());
     }
 

@@ -53,7 +53,7 @@ final class RaftParticipant {
         peers = new PeerHealth(environment);
         messenger = new RaftMessenger(mesh, local, recovery, gate, peers, this::getNode);
         stateMachine = new BlockStateMachine(local, () -> getNode().state(), mesh::setKeySet);
-        timers = new RaftTimers(environment, executor, local.store()::getSyncMicros);
+        timers = new RaftTimers(environment, executor, local.store()::getMinSyncMicros);
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(MessageCodec.GROUP_ID)
                 .setRestoredState(restoredState)
@@ -139,7 +139,7 @@ final class RaftParticipant {
         leadership.resignIfUnfit(
                 keySet,
                 new PeerHealth.Fitness(
-                        local.blocks().getArchivedHeight(), local.store().getSyncMicros()));
+                        local.blocks().getArchivedHeight(), local.store().getMinSyncMicros()));
     }
 
     void advance() {

@@ -25,6 +25,9 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
     /** A longer gap between readings is a pause of this process, which is no evidence that another replica failed. */
     private static final long MAX_CLOCK_STEP_NANOS = Duration.ofMillis(150).toNanos();
 
+    /** Syncs delay heartbeats, so the clock slows in proportion when they take longer than this. */
+    private static final long FAST_SYNC_MICROS = 50_000;
+
     private final Environment environment;
     private final SerialExecutor executor;
     private final LongSupplier syncMicros;
@@ -60,7 +63,8 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
     /** Call it at least once for each heartbeat period, or idle time is taken for a pause. */
     void advanceClock() {
         long nanos = environment.getMonotonicNanos();
-        now = now.plusNanos(TIME_SCALE * Math.min(nanos - lastReadNanos, MAX_CLOCK_STEP_NANOS));
+        long stepNanos = TIME_SCALE * Math.min(nanos - lastReadNanos, MAX_CLOCK_STEP_NANOS);
+        now = now.plusNanos(stepNanos * FAST_SYNC_MICROS / Math.max(FAST_SYNC_MICROS, syncMicros.getAsLong()));
         lastReadNanos = nanos;
     }
 
