@@ -66,8 +66,7 @@ final class SimulatedReplica {
         program = machine.startProgram(environment -> {
             var replica = new Replica(environment, config);
             replica.addListener(monitor);
-            var service = new TrothService(
-                    environment, replica, replica.getStateReader(), config.adminToken(), replica::addListener);
+            var service = new TrothService(environment, replica);
             replica.start();
             return new Program(replica, service);
         });
