@@ -1,8 +1,13 @@
 package dev.troth.cli;
 
+import dev.troth.cli.admin.BackupCommand;
+import dev.troth.cli.admin.FederationCommand;
+import dev.troth.cli.admin.OrganizationCommand;
+import dev.troth.cli.admin.ReplicaCommand;
 import dev.troth.cli.admin.TokenCommand;
 import dev.troth.cli.bench.BenchCommand;
 import dev.troth.cli.cluster.ClusterCommand;
+import dev.troth.cli.cluster.NodeCommand;
 import dev.troth.cli.common.Durations;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
@@ -19,7 +24,9 @@ import dev.troth.cli.round.ShowCommand;
 import dev.troth.cli.round.WatchCommand;
 import dev.troth.cli.round.WithdrawCommand;
 import dev.troth.cli.simulation.SimulateCommand;
+import dev.troth.ledger.VerificationException;
 import dev.troth.node.deployment.DeploymentException;
+import dev.troth.node.deployment.ReplicaAddress;
 import dev.troth.protocol.ApiException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -41,6 +48,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             DemoCommand.class,
             ClusterCommand.class,
+            NodeCommand.class,
             ResourceCommand.class,
             OpenCommand.class,
             PledgeCommand.class,
@@ -54,6 +62,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
             TokenCommand.class,
             BenchCommand.class,
             SimulateCommand.class,
+            OrganizationCommand.class,
+            FederationCommand.class,
+            ReplicaCommand.class,
+            BackupCommand.class,
         })
 public final class Main {
     @Option(
@@ -73,6 +85,7 @@ public final class Main {
         return new CommandLine(new Main())
                 .registerConverter(Duration.class, Durations::parse)
                 .registerConverter(Reference.class, Reference::parse)
+                .registerConverter(ReplicaAddress.class, ReplicaAddress::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
@@ -104,8 +117,11 @@ public final class Main {
                 err.println("troth: " + Text.formatError(e.getError()));
                 return e.getError().getRetryable() ? ExitStatus.UNKNOWN_RESULT : ExitStatus.FAILURE;
             }
-            case DeploymentException _, TypeConversionException _, IllegalArgumentException _, UncheckedIOException _ ->
-                err.println("troth: " + error.getMessage());
+            case DeploymentException _,
+                    VerificationException _,
+                    TypeConversionException _,
+                    IllegalArgumentException _,
+                    UncheckedIOException _ -> err.println("troth: " + error.getMessage());
             case IOException _ -> err.println("troth: " + error);
             default -> error.printStackTrace(err);
         }

@@ -8,7 +8,6 @@ import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.proto.ReplicaStatus;
-import dev.troth.protocol.json.Json;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,7 +59,7 @@ public final class ClusterCommand {
 
         @Option(
                 names = "--only",
-                paramLabel = "ORGANIZATION[/REPLICA]",
+                paramLabel = "ORGANIZATION[:REPLICA]",
                 split = ",",
                 description = "Only these organizations or replicas.")
         List<String> selectors = new ArrayList<>();
@@ -68,7 +67,7 @@ public final class ClusterCommand {
         final List<ClusterReplica> selectReplicas(Cluster cluster) {
             Set<ClusterReplica> selected = new HashSet<>();
             for (String selector : selectors) {
-                String[] parts = selector.split("/", 2);
+                String[] parts = selector.split(":", 2);
                 ClusterOrganization organization = cluster.getOrganization(parts[0]);
                 selected.addAll(
                         parts.length == 1 ? organization.replicas() : List.of(organization.getReplica(parts[1])));
@@ -163,11 +162,7 @@ public final class ClusterCommand {
             Cluster cluster = Cluster.open(directory);
             try (var monitor = new ClusterMonitor(cluster)) {
                 List<ReplicaStatus> statuses = monitor.fetchStatuses(selectReplicas(cluster));
-                if (json) {
-                    statuses.forEach(status -> getOut().println(Json.print(status)));
-                } else {
-                    StatusText.print(statuses, getOut());
-                }
+                StatusText.print(statuses, json, getOut());
                 return statuses.stream().allMatch(ReplicaStatus::getReady) ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
             }
         }

@@ -3,7 +3,6 @@ package dev.troth.cli.common;
 import dev.troth.client.TrothClient;
 import dev.troth.client.TrothClientBuilder;
 import dev.troth.node.deployment.Cluster;
-import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ConfigFiles;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Member;
@@ -13,7 +12,6 @@ import dev.troth.protocol.json.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -64,25 +62,39 @@ public final class ConnectionOptions {
             description = "How long to retry a request. Default: ${DEFAULT-VALUE}.")
     Duration timeout = Duration.ZERO;
 
+    private @Nullable Cluster openedCluster;
+
     /** Connects to --organization or, without that option, to {@code impliedOrganizationId}. */
     public TrothClient connect(@Nullable String impliedOrganizationId) {
         return createBuilder(impliedOrganizationId).build();
     }
 
+    /** Returns a builder with everything set, for a command that needs other URLs or timeouts. */
     public TrothClientBuilder createBuilder(@Nullable String impliedOrganizationId) {
-        Cluster cluster = openCluster();
         Federation federation = readFederation();
         Organization organization = findOrganization(federation, impliedOrganizationId);
-        ClusterOrganization local = cluster == null ? null : cluster.getOrganization(organization.getId());
-        List<String> initialUrls = organization.getKeySet().getMembersList().stream()
-                .map(Member::getUrl)
-                .toList();
         return TrothClient.newBuilder()
-                .setUrls(Objects.requireNonNullElse(urls, local == null ? initialUrls : local.getUrls()))
+                .setUrls(listUrls(organization.getId()))
                 .setCaCertificate(organization.getCaCertificate())
-                .setToken(readToken(local))
+                .setToken(readToken(organization.getId()))
                 .setFederation(federation)
                 .setTimeout(timeout);
+    }
+
+    public List<String> listUrls(String resolvedOrganizationId) {
+        if (urls != null) {
+            return urls;
+        }
+        Cluster cluster = openCluster();
+        return cluster != null
+                ? cluster.getOrganization(resolvedOrganizationId).getUrls()
+                : findOrganization(readFederation(), resolvedOrganizationId).getKeySet().getMembersList().stream()
+                        .map(Member::getUrl)
+                        .toList();
+    }
+
+    public Duration getTimeout() {
+        return timeout;
     }
 
     public String getOrganizationId(@Nullable String impliedOrganizationId) {
@@ -102,18 +114,26 @@ public final class ConnectionOptions {
     }
 
     /** An option overrides the environment, so a leftover variable never redirects a command to another federation. */
-    private @Nullable Cluster openCluster() {
+    private @Nullable Path findClusterDirectory() {
         if (clusterDirectory != null && federationFile != null) {
             throw InputErrors.create("give only one of --dir and --federation");
         }
         if (clusterDirectory != null || federationFile != null) {
-            return clusterDirectory == null ? null : Cluster.open(clusterDirectory);
+            return clusterDirectory;
         }
         Path directory = readPathVariable("TROTH_DIR");
         if (directory != null && readPathVariable("TROTH_FEDERATION") != null) {
             throw InputErrors.create("both TROTH_DIR and TROTH_FEDERATION are set; unset one");
         }
-        return directory == null ? null : Cluster.open(directory);
+        return directory;
+    }
+
+    private @Nullable Cluster openCluster() {
+        Path directory = findClusterDirectory();
+        if (openedCluster == null && directory != null) {
+            openedCluster = Cluster.open(directory);
+        }
+        return openedCluster;
     }
 
     private Organization findOrganization(Federation federation, @Nullable String impliedOrganizationId) {
@@ -128,15 +148,16 @@ public final class ConnectionOptions {
         return federation.getOrganizations(ids.indexOf(id));
     }
 
-    private String readToken(@Nullable ClusterOrganization local) {
+    private String readToken(String resolvedOrganizationId) {
         String token = tokenFile != null ? ConfigFiles.read(tokenFile) : System.getenv(TOKEN_VARIABLE);
         if (token != null) {
             return token.strip();
         }
-        if (local == null) {
+        Cluster cluster = openCluster();
+        if (cluster == null) {
             throw InputErrors.create("give --token-file, or set " + TOKEN_VARIABLE);
         }
-        return local.adminToken();
+        return cluster.getOrganization(resolvedOrganizationId).adminToken();
     }
 
     private static @Nullable Path readPathVariable(String name) {

@@ -5,6 +5,7 @@ import static dev.troth.cli.common.Text.formatEnum;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.protocol.json.Json;
 import java.io.PrintWriter;
 import java.util.List;
 
@@ -12,10 +13,14 @@ import java.util.List;
 public final class StatusText {
     private StatusText() {}
 
-    public static void print(List<ReplicaStatus> statuses, PrintWriter out) {
+    public static void print(List<ReplicaStatus> statuses, boolean json, PrintWriter out) {
+        if (json) {
+            statuses.forEach(status -> out.println(Json.print(status)));
+            return;
+        }
         var table = new Table("REPLICA", "ROLE", "READY", "HEIGHT", "EPOCH", "PEERS", "DETAIL");
         for (ReplicaStatus status : statuses) {
-            String replica = status.getOrganizationId() + "/" + status.getReplicaId();
+            String replica = status.getOrganizationId() + ":" + status.getReplicaId();
             if (status.getRole() == ReplicaRole.REPLICA_ROLE_UNSPECIFIED) {
                 table.addRow(replica, "DOWN", "no", "", "", "", status.getWaitReason());
                 continue;

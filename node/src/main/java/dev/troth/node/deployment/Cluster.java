@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
  * only summarizes them, so the directory can be copied to other hosts or moved while it is stopped.
  */
 public final class Cluster {
-    public static final OrganizationDirectory.ReplicaPaths REPLICA_PATHS =
+    private static final OrganizationDirectory.ReplicaPaths REPLICA_PATHS =
             new OrganizationDirectory.ReplicaPaths("../../federation.json", "data");
     public static final Duration DEFAULT_READY_TIMEOUT = Duration.ofMinutes(5);
 

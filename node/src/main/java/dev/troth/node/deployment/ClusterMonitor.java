@@ -26,6 +26,15 @@ public final class ClusterMonitor implements AutoCloseable {
         this.client = new StatusClient(cluster.getCaFile());
     }
 
+    /** Describes a replica that gave no status. */
+    public static ReplicaStatus createDownStatus(String organizationId, String replicaId, String reason) {
+        return ReplicaStatus.newBuilder()
+                .setOrganizationId(organizationId)
+                .setReplicaId(replicaId)
+                .setWaitReason(reason)
+                .build();
+    }
+
     /** Returns one status for each replica. One that does not answer has no role, and the cause as its wait reason. */
     public List<ReplicaStatus> fetchStatuses(List<ClusterReplica> replicas) {
         List<CompletableFuture<ReplicaStatus>> statuses = replicas.stream()
@@ -58,7 +67,7 @@ public final class ClusterMonitor implements AutoCloseable {
     private static void requireNone(List<ReplicaStatus> notReady, Duration timeout) {
         if (!notReady.isEmpty()) {
             throw new DeploymentException(notReady.stream()
-                    .map(status -> "\n  %s/%s: %s"
+                    .map(status -> "\n  %s:%s: %s"
                             .formatted(status.getOrganizationId(), status.getReplicaId(), status.getWaitReason()))
                     .collect(Collectors.joining("", "not ready after " + timeout.toSeconds() + " s:", "")));
         }

@@ -2,6 +2,7 @@ package dev.troth.node.deployment;
 
 import dev.troth.proto.LaunchSettings;
 import dev.troth.proto.Member;
+import dev.troth.protocol.Identifiers;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -149,6 +150,6 @@ public final class ClusterReplica {
 
     @Override
     public String toString() {
-        return organizationId + "/" + getId();
+        return Identifiers.join(organizationId, getId());
     }
 }

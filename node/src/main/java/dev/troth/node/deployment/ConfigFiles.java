@@ -95,11 +95,11 @@ public final class ConfigFiles {
         }
     }
 
-    static Path getParent(Path path) {
+    public static Path getParent(Path path) {
         return Objects.requireNonNull(path.toAbsolutePath().getParent());
     }
 
-    static void sync(Path path) throws IOException {
+    private static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }

@@ -25,7 +25,7 @@ public final class Federations {
             }
             for (Member member : organization.getKeySet().getMembersList()) {
                 if (!peerAddresses.add(member.getPeerAddress())) {
-                    throw new DeploymentException("peer_address=%s of %s/%s is used by another replica"
+                    throw new DeploymentException("peer_address=%s of %s:%s is used by another replica"
                             .formatted(member.getPeerAddress(), organization.getId(), member.getId()));
                 }
             }

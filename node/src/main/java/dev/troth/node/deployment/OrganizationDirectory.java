@@ -26,6 +26,7 @@ public record OrganizationDirectory(Path path) {
     private static final int MAX_REPLICA_COUNT = 5;
     private static final String CA_KEY_FILE = "ca-key.pem";
     private static final String ADMIN_TOKEN_FILE = "admin.token";
+    private static final String TEMPLATE_FILE = "node-template.json";
     private static final String ADMIN_NAME = "admin";
 
     /** The paths that each replica's configuration names. A relative one starts at the replica's directory. */
@@ -41,14 +42,15 @@ public record OrganizationDirectory(Path path) {
         CertificateAuthority authority = CertificateAuthority.create(organizationId);
         ConfigFiles.writePrivate(path.resolve(CA_KEY_FILE), authority.getPrivateKeyPem());
         ConfigFiles.writePublic(path.resolve("ca.pem"), authority.getCertificatePem());
-        ConfigFiles.writePrivate(path.resolve(ADMIN_TOKEN_FILE), TokenSecrets.generate() + "\n");
+        String adminToken = TokenSecrets.generate();
+        ConfigFiles.writePrivate(path.resolve(ADMIN_TOKEN_FILE), adminToken + "\n");
+        ConfigFiles.writePublic(path.resolve(TEMPLATE_FILE), createTemplate(organizationId, adminToken, paths));
 
         var keySet = KeySet.newBuilder();
         for (ReplicaAddress address : addresses) {
             String replicaId = "replica-" + (keySet.getMembersCount() + 1);
-            keySet.addMembers(directory
-                    .createReplica(organizationId, authority, replicaId, address, paths)
-                    .readMember());
+            keySet.addMembers(
+                    directory.createReplica(authority, replicaId, address).readMember());
         }
         ConfigFiles.writePublic(
                 directory.getPublicFile(),
@@ -60,12 +62,11 @@ public record OrganizationDirectory(Path path) {
     }
 
     /** Creates the directory of a replica that is not yet in the key set. */
-    public ReplicaDirectory createReplica(String replicaId, ReplicaAddress address, ReplicaPaths paths) {
+    public ReplicaDirectory createReplica(String replicaId, ReplicaAddress address) {
         requireValidName("replica id", replicaId);
-        Organization organization = readOrganization();
         CertificateAuthority authority = CertificateAuthority.fromPem(
-                organization.getCaCertificate(), ConfigFiles.read(path.resolve(CA_KEY_FILE)));
-        return createReplica(organization.getId(), authority, replicaId, address, paths);
+                readOrganization().getCaCertificate(), ConfigFiles.read(path.resolve(CA_KEY_FILE)));
+        return createReplica(authority, replicaId, address);
     }
 
     public Path getPublicFile() {
@@ -86,15 +87,18 @@ public record OrganizationDirectory(Path path) {
                 .toList();
     }
 
-    private ReplicaDirectory createReplica(
-            String organizationId,
-            CertificateAuthority authority,
-            String replicaId,
-            ReplicaAddress address,
-            ReplicaPaths paths) {
-        NodeConfig config = NodeConfig.newBuilder()
-                .setOrganizationId(organizationId)
+    private ReplicaDirectory createReplica(CertificateAuthority authority, String replicaId, ReplicaAddress address) {
+        NodeConfig config = Json.readFile(path.resolve(TEMPLATE_FILE), NodeConfig.newBuilder())
                 .setReplicaId(replicaId)
+                .build();
+        return ReplicaDirectory.create(
+                path.resolve(replicaId), config, address, authority.issue(replicaId, List.of(address.host())));
+    }
+
+    /** Returns the part of the configuration that all of an organization's replicas share. */
+    private static NodeConfig createTemplate(String organizationId, String adminToken, ReplicaPaths paths) {
+        return NodeConfig.newBuilder()
+                .setOrganizationId(organizationId)
                 .setFederationFile(paths.federationFile())
                 .setDataDirectory(paths.dataDirectory())
                 .setAdminToken(RegisterToken.newBuilder()
@@ -102,10 +106,8 @@ public record OrganizationDirectory(Path path) {
                                 .setTokenName(ADMIN_NAME)
                                 .setSubject(ADMIN_NAME)
                                 .setRole(Role.ROLE_ADMIN))
-                        .setSecretHash(Hashes.sha256(ByteString.copyFromUtf8(readAdminToken()))))
+                        .setSecretHash(Hashes.sha256(ByteString.copyFromUtf8(adminToken))))
                 .build();
-        return ReplicaDirectory.create(
-                path.resolve(replicaId), config, address, authority.issue(replicaId, List.of(address.host())));
     }
 
     static void requireValidReplicaCount(int replicaCount) {

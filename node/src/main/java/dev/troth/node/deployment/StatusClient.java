@@ -46,20 +46,16 @@ final class StatusClient implements AutoCloseable {
                 .thenApply(response -> response.statusCode() == HTTP_OK
                         ? Json.parse(response.body(), ReplicaStatus.newBuilder())
                                 .build()
-                        : createUnknownStatus(
+                        : createDownStatus(
                                 replica,
                                 Json.parse(response.body(), ApiError.newBuilder())
                                         .getMessage()))
-                .exceptionally(error -> createUnknownStatus(
+                .exceptionally(error -> createDownStatus(
                         replica, "no answer: " + (error instanceof CompletionException ? error.getCause() : error)));
     }
 
-    private static ReplicaStatus createUnknownStatus(ClusterReplica replica, String reason) {
-        return ReplicaStatus.newBuilder()
-                .setOrganizationId(replica.getOrganizationId())
-                .setReplicaId(replica.getId())
-                .setWaitReason(reason)
-                .build();
+    private static ReplicaStatus createDownStatus(ClusterReplica replica, String reason) {
+        return ClusterMonitor.createDownStatus(replica.getOrganizationId(), replica.getId(), reason);
     }
 
     private static SSLContext createSslContext(Path caFile) {

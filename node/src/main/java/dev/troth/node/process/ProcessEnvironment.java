@@ -116,7 +116,8 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
         }
     }
 
-    private static FileChannel lockDirectory(Path directory) throws IOException {
+    /** Creates {@code directory} and excludes other processes from it until the result is closed. */
+    public static FileChannel lockDirectory(Path directory) throws IOException {
         FileChannel file = FileChannel.open(createDirectory(directory).resolve("lock"), CREATE, WRITE);
         if (file.tryLock() == null) {
             file.close();

@@ -1,0 +1,77 @@
+package dev.troth.cli.admin;
+
+import static dev.troth.client.TrothClient.await;
+
+import dev.troth.cli.common.ClientCommand;
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.client.TrothClient;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.KeySets;
+import dev.troth.node.deployment.DeploymentException;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.Member;
+import dev.troth.protocol.ApiErrors;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** A command that starts a new key epoch, and waits until a majority of its members work in it. */
+abstract class KeySetChange extends ClientCommand {
+    /** Returns the members of the next epoch. Returning the current ones makes a repeated command succeed. */
+    abstract List<Member> computeMembers(ReplicaGroup.View current);
+
+    @Override
+    protected final int execute(TrothClient client) throws VerificationException {
+        try (var group = new ReplicaGroup(connection, getOrganizationId())) {
+            ReplicaGroup.View view = group.fetchView();
+            List<Member> members = computeMembers(view);
+            if (!members.equals(view.keySet().getMembersList())) {
+                KeySet next = KeySet.newBuilder()
+                        .setEpoch(view.keySet().getEpoch() + 1)
+                        .addAllMembers(members)
+                        .build();
+                KeySets.validate(next);
+                requireSurvivingMajority(view, next);
+                await(client.changeKeySet(next));
+                view = group.pollUntil(current -> isInForce(current, next), connection.getTimeout());
+                if (!isInForce(view, next)) {
+                    throw ApiErrors.createException(
+                            ErrorCode.ERROR_CODE_UNAVAILABLE,
+                            "epoch=" + next.getEpoch()
+                                    + " is logged, but a majority is not ready; see `troth replica status`");
+                }
+            }
+            KeySet keySet = view.keySet();
+            print(
+                    keySet,
+                    out -> out.printf(
+                            "%s is in key epoch %d with %s%n",
+                            getOrganizationId(),
+                            keySet.getEpoch(),
+                            keySet.getMembersList().stream().map(Member::getId).collect(Collectors.joining(", "))));
+            return ExitStatus.SUCCESS;
+        }
+    }
+
+    private static boolean isInForce(ReplicaGroup.View view, KeySet next) {
+        return view.keySet().getEpoch() >= next.getEpoch()
+                && view.statuses().keySet().stream().filter(view::isReady).count() >= KeySets.getQuorum(view.keySet());
+    }
+
+    /**
+     * A key set that cannot certify a block can never be changed again. So members that are ready now, under keys that
+     * do not change, must be a majority of the next epoch by themselves: a mistake in the new member then stays fixable.
+     */
+    static void requireSurvivingMajority(ReplicaGroup.View current, KeySet next) {
+        List<String> survivorIds = next.getMembersList().stream()
+                .filter(current.keySet().getMembersList()::contains)
+                .map(Member::getId)
+                .filter(current::isReady)
+                .toList();
+        if (survivorIds.size() < KeySets.getQuorum(next)) {
+            throw new DeploymentException(
+                    "the next key set needs %d ready members that do not change, but has only %s; start or replace the others first"
+                            .formatted(KeySets.getQuorum(next), survivorIds));
+        }
+    }
+}

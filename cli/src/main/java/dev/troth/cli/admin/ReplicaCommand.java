@@ -1,0 +1,192 @@
+package dev.troth.cli.admin;
+
+import static dev.troth.client.TrothClient.await;
+
+import dev.troth.cli.common.ClientCommand;
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.cli.common.Reference;
+import dev.troth.cli.common.StatusText;
+import dev.troth.client.TrothClient;
+import dev.troth.node.deployment.ClusterSpec;
+import dev.troth.node.deployment.ConfigFiles;
+import dev.troth.node.deployment.OrganizationDirectory;
+import dev.troth.node.deployment.ReplicaAddress;
+import dev.troth.node.deployment.ReplicaDirectory;
+import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.Member;
+import dev.troth.proto.NodeConfig;
+import dev.troth.proto.ReplicaStatus;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code troth replica}. */
+@Command(
+        name = "replica",
+        description = "Inspect, add, replace, remove and recover an organization's replicas.",
+        subcommands = {
+            ReplicaCommand.StatusCommand.class,
+            ReplicaCommand.CreateCommand.class,
+            ReplicaCommand.AddCommand.class,
+            ReplicaCommand.RemoveCommand.class,
+            ReplicaCommand.RotateKeyCommand.class,
+            ReplicaCommand.DeclareDiskIntactCommand.class
+        })
+public final class ReplicaCommand {
+    @Command(
+            name = "status",
+            description = "Show each member of the key set. The exit status is 0 only if all are ready.")
+    static final class StatusCommand extends ClientCommand {
+        @Option(names = "--wait", paramLabel = "DURATION", description = "Wait up to this long for all to be ready.")
+        Duration wait = Duration.ZERO;
+
+        @Override
+        protected int execute(TrothClient client) {
+            Predicate<ReplicaGroup.View> allReady =
+                    view -> view.statuses().keySet().stream().allMatch(view::isReady);
+            try (var group = new ReplicaGroup(connection, getOrganizationId())) {
+                ReplicaGroup.View view = group.pollUntil(allReady, wait);
+                StatusText.print(List.copyOf(view.statuses().values()), json, getOut());
+                return allReady.test(view) ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+            }
+        }
+    }
+
+    @Command(name = "create", description = "Generate the directory of a new replica, using the organization's CA.")
+    static final class CreateCommand implements Callable<Integer> {
+        @Parameters(
+                paramLabel = "REPLICA_DIRECTORY",
+                description = "A new subdirectory of the organization's directory. Its name is the replica's id.")
+        Path directory = Path.of("");
+
+        @Option(names = "--address", paramLabel = "HOST:PORT", required = true, description = "It also uses PORT + 1.")
+        ReplicaAddress address = new ReplicaAddress(ClusterSpec.LOOPBACK_HOST, ClusterSpec.DEFAULT_BASE_PORT);
+
+        @Spec
+        CommandSpec spec = CommandSpec.create();
+
+        @Override
+        public Integer call() {
+            new OrganizationDirectory(ConfigFiles.getParent(directory))
+                    .createReplica(String.valueOf(directory.getFileName()), address);
+            spec.commandLine().getOut().println("Created " + directory + ". It joins with `troth replica add`.");
+            return ExitStatus.SUCCESS;
+        }
+    }
+
+    /** A change that names a replica by its directory. */
+    abstract static class DirectoryChange extends KeySetChange {
+        @Parameters(paramLabel = "REPLICA_DIRECTORY", description = "Holds the replica's node.json.")
+        Path path = Path.of("");
+
+        final ReplicaDirectory getDirectory() {
+            return new ReplicaDirectory(path);
+        }
+
+        @Override
+        protected final Reference getSubject() {
+            NodeConfig config = getDirectory().readConfig();
+            return new Reference(config.getOrganizationId(), config.getReplicaId());
+        }
+    }
+
+    @Command(name = "add", description = "Add a replica to the key set, optionally in place of another.")
+    static final class AddCommand extends DirectoryChange {
+        @Option(names = "--replaces", paramLabel = "REPLICA", description = "A member to remove in the same epoch.")
+        @Nullable
+        Reference replaced;
+
+        @Override
+        List<Member> computeMembers(ReplicaGroup.View current) {
+            resolveOwnName(getSubject());
+            Member added = getDirectory().readMember();
+            List<Member> members = new ArrayList<>(current.keySet().getMembersList());
+            if (!members.contains(added)) {
+                if (replaced != null) {
+                    members.remove(current.getMember(resolveOwnName(replaced)));
+                }
+                members.add(added);
+            }
+            return members;
+        }
+    }
+
+    @Command(name = "remove", description = "Remove a replica from the key set. At least 3 must remain.")
+    static final class RemoveCommand extends KeySetChange {
+        @Parameters(paramLabel = "REPLICA", description = "Such as org-01:replica-4.")
+        Reference replica = Reference.UNSET;
+
+        @Override
+        protected Reference getSubject() {
+            return replica;
+        }
+
+        @Override
+        List<Member> computeMembers(ReplicaGroup.View current) {
+            List<Member> members = new ArrayList<>(current.keySet().getMembersList());
+            members.remove(current.getMember(resolveOwnName(replica)));
+            return members;
+        }
+    }
+
+    @Command(
+            name = "rotate-key",
+            description = "Give a running replica a new signing key. Run it on the replica's host.")
+    static final class RotateKeyCommand extends DirectoryChange {
+        @Override
+        List<Member> computeMembers(ReplicaGroup.View current) {
+            Member member = current.getMember(resolveOwnName(getSubject()));
+            List<Member> members = new ArrayList<>(current.keySet().getMembersList());
+            members.set(
+                    members.indexOf(member),
+                    member.toBuilder()
+                            .setPublicKey(getDirectory().addSigningKey().getPublicKey())
+                            .build());
+            return members;
+        }
+    }
+
+    @Command(
+            name = "declare-disk-intact",
+            description =
+                    "End a replica's recovery wait. If its disk has lost anything, acknowledged data can be lost.")
+    static final class DeclareDiskIntactCommand extends ClientCommand {
+        @Parameters(paramLabel = "REPLICA", description = "Such as org-01:replica-2.")
+        Reference replica = Reference.UNSET;
+
+        @Option(names = "--reason", paramLabel = "TEXT", required = true, description = "Logged for auditors.")
+        String reason = "";
+
+        @Override
+        protected Reference getSubject() {
+            return replica;
+        }
+
+        @Override
+        protected int execute(TrothClient client) {
+            String replicaId = resolveOwnName(replica);
+            String url;
+            try (var group = new ReplicaGroup(connection, getOrganizationId())) {
+                url = group.findUrl(replicaId);
+            }
+            try (TrothClient direct = connection
+                    .createBuilder(getOrganizationId())
+                    .setUrls(List.of(url))
+                    .build()) {
+                ReplicaStatus status = await(direct.declareDiskIntact(
+                        DeclareDiskIntactRequest.newBuilder().setReason(reason).build()));
+                StatusText.print(List.of(status), json, getOut());
+                return ExitStatus.SUCCESS;
+            }
+        }
+    }
+}
