@@ -1,12 +1,11 @@
 package dev.troth.cli.cluster;
 
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.node.Node;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import dev.troth.cli.common.ExitStatus;
 import picocli.CommandLine.Option;
-import java.nio.file.Path;
-
-import dev.troth.node.Node;
 
 /** {@code troth node}. */
 @Command(name = "node", description = "Run one replica in the foreground. It logs JSON lines to standard error.")

@@ -1,0 +1,215 @@
+package dev.troth.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.node.deployment.Cluster;
+import dev.troth.node.deployment.ClusterOrganization;
+import dev.troth.node.deployment.ClusterReplica;
+import dev.troth.node.deployment.ClusterSpec;
+import dev.troth.node.deployment.ConfigFiles;
+import dev.troth.node.deployment.TemporaryCluster;
+import dev.troth.proto.Federation;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs commands in this JVM against one federation of real processes. Each test uses its own names. */
+@Timeout(value = 3, unit = TimeUnit.MINUTES)
+class CommandTest {
+    private static TemporaryCluster temporary;
+    private static Cluster cluster;
+
+    private record Result(int exitStatus, String out, String err) {}
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        temporary = TemporaryCluster.create(new ClusterSpec(2, List.of(3)));
+        cluster = temporary.getCluster();
+        cluster.start();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        temporary.close();
+    }
+
+    @Test
+    void withdrawsReplacesAndCancels() {
+        succeed("resource put org-02:plant --capacity 100MW");
+        succeed("open org-01:changes --target 0.8GW --deadline +10m --window +1h/1h");
+        succeed("pledge org-01:changes a --resource org-02:plant --power 30MW --if-total 800MW --if-participants 2");
+        succeed("pledge org-01:changes b --resource org-02:plant --power 30MW");
+        succeed("pledge org-01:changes c --resource org-02:plant --power 50MW --replaces a");
+
+        assertThat(succeed("withdraw org-01:changes org-02:b")).contains("WITHDRAWN");
+        assertThat(succeed("show org-01:changes")).contains("OPEN: 50 MW pledged", "replaced by org-02:c");
+        assertThat(succeed("rounds --organization org-02")).contains("org-01:changes");
+        assertThat(succeed("resource show org-02:plant")).containsPattern("org-01:changes +org-02:c +50 MW +FIRM");
+        assertThat(run("pledge org-01:changes d --resource org-02:plant --power 60MW")
+                        .err())
+                .contains("INSUFFICIENT_CAPACITY");
+        succeed("cancel org-01:changes");
+        assertThat(succeed("watch org-01:changes --organization org-02")).contains("ABORTED: CANCELLED");
+    }
+
+    @Test
+    void refusesBareNumbersBeforeSendingAnything() {
+        Result result = run("open org-01:bare --target 800 --deadline +1m --window +1h/1h");
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.USAGE);
+        assertThat(result.err()).contains("--target", "kW, MW or GW");
+        assertThat(run("show org-01:bare").err()).contains("UNKNOWN_ROUND");
+    }
+
+    @Test
+    void refusesARevokedToken(@TempDir Path directory) throws IOException {
+        Path tokenFile =
+                Files.writeString(directory.resolve("token"), succeed("token create org-01:desk --role operator"));
+        succeed("open org-01:allowed --target 1MW --deadline +10m --window +1h/1h --token-file " + tokenFile);
+        succeed("token revoke org-01:desk");
+
+        Result result =
+                run("open org-01:denied --target 1MW --deadline +10m --window +1h/1h --token-file " + tokenFile);
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(result.err()).contains("UNAUTHENTICATED");
+    }
+
+    @Test
+    void importsOnlyWhatHasChanged(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("fleet.csv"), "Name;Capacity (MW)\nf1;1,5\nf2;2\n");
+        succeed("resource put org-01:f2 --capacity 1MW --zone north");
+
+        assertThat(run("resource import " + file + " --organization org-01").err())
+                .contains("2 resources written");
+        assertThat(run("resource import " + file + " --organization org-01").err())
+                .contains("2 unchanged");
+        assertThat(succeed("resource list --organization org-01"))
+                .containsPattern("org-01:f1 +1.5 MW")
+                .containsPattern("org-01:f2 +2 MW +shed +north");
+    }
+
+    @Test
+    void rejectsReceiptsUnderOtherKeys(@TempDir Path directory) {
+        succeed("open org-01:forged --target 1MW --deadline +10m --window +1h/1h");
+        succeed("cancel org-01:forged");
+        Federation.Builder federation = cluster.getFederation().toBuilder();
+        federation
+                .getOrganizationsBuilder(0)
+                .setKeySet(federation.getOrganizations(1).getKeySet());
+        Path federationFile = directory.resolve("federation.json");
+        ConfigFiles.writePublic(federationFile, federation);
+        ClusterOrganization home = cluster.getOrganization("org-01");
+
+        Result result = runExactly("show org-01:forged --federation %s --url %s --token-file %s"
+                .formatted(
+                        federationFile,
+                        home.getUrls().getFirst(),
+                        home.directory().path().resolve("admin.token")));
+
+        assertThat(result.err()).contains("the receipt for round org-01:forged is invalid");
+    }
+
+    @Test
+    void backsUpAcrossAKeyRotationAndRefusesAnotherOrganization(@TempDir Path directory) {
+        Path replica = cluster.getOrganization("org-02")
+                .getReplica("replica-1")
+                .getDirectory()
+                .path();
+        succeed("backup create " + directory + " --organization org-02");
+        assertThat(succeed("replica rotate-key " + replica)).contains("key epoch 1");
+        succeed("backup create " + directory + " --organization org-02");
+        succeed("resource put org-02:after-rotation --capacity 1MW");
+
+        assertThat(succeed("backup create " + directory + " --organization org-02"))
+                .doesNotContain("stored 0 new");
+        assertThat(run("backup create " + directory + " --organization org-01").err())
+                .contains("is a backup of org-02");
+        assertThat(runExactly("backup restore " + directory + " " + replica).err())
+                .contains("is not empty");
+    }
+
+    @Test
+    void startsOnlyWhatIsDown() {
+        ClusterReplica killed = cluster.getOrganization("org-02").getReplica("replica-3");
+        ClusterReplica survivor = cluster.getOrganization("org-02").getReplica("replica-2");
+        long survivorPid = survivor.findProcess().orElseThrow().pid();
+        killed.kill();
+        assertThat(run("cluster status").out()).containsPattern("org-02:replica-3 +DOWN");
+
+        succeed("cluster start");
+
+        succeed("cluster status");
+        assertThat(survivor.findProcess().orElseThrow().pid()).isEqualTo(survivorPid);
+        assertThat(ConfigFiles.read(cluster.getDirectory().resolve("cluster.json")))
+                .contains(Long.toString(killed.findProcess().orElseThrow().pid()));
+        assertThat(run("cluster start --organizations 5").err()).contains("the existing cluster has 2");
+    }
+
+    @Test
+    void exampleAgentPledgesAndAcknowledges(@TempDir Path directory) throws Exception {
+        succeed("resource put org-02:battery --capacity 40MW --product reserve --agent battery-agent");
+        var builder = new ProcessBuilder(
+                        ManualRunner.JAVA,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        ManualRunner.REPOSITORY
+                                .resolve("examples/java/BatteryAgent.java")
+                                .toString(),
+                        cluster.getFederationFile().toString(),
+                        "org-02:battery",
+                        directory.resolve("cursor").toString())
+                .redirectErrorStream(true);
+        builder.environment()
+                .put(
+                        "TROTH_TOKEN",
+                        succeed("token create org-02:battery-agent --role agent")
+                                .strip());
+        // The agent's answer to a long round shows that it has started, so that the short round cannot miss it.
+        succeed("open org-01:long --product reserve --target 1GW --deadline +10m --window +1h/1h");
+        Process agent = builder.start();
+        try (var output = agent.inputReader()) {
+            assertThat(output.lines().anyMatch(line -> line.equals("org-01:long: PLEDGE_STATUS_ACCEPTED")))
+                    .isTrue();
+            succeed("open org-01:short --product reserve --target 40MW --deadline +6s --window +1h/1h");
+
+            assertThat(succeed("watch org-01:short")).contains("FINALIZED: 40 MW committed");
+            while (!succeed("show org-01:short").contains("ACKNOWLEDGED")) {
+                assertThat(agent.isAlive()).isTrue();
+            }
+            assertThat(succeed("effects --resource org-02:battery")).contains("org-02:battery delivers 40 MW");
+        } finally {
+            agent.destroyForcibly().waitFor();
+        }
+    }
+
+    private static String succeed(String command) {
+        Result result = run(command);
+        assertThat(result.exitStatus()).as("%s printed %s", command, result).isZero();
+        return result.out();
+    }
+
+    private static Result run(String command) {
+        return runExactly(command + " --dir " + cluster.getDirectory());
+    }
+
+    private static Result runExactly(String command) {
+        var out = new StringWriter();
+        var err = new StringWriter();
+        int exitStatus = Main.createCommandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute(command.split(" ", -1));
+        return new Result(exitStatus, out.toString(), err.toString());
+    }
+}

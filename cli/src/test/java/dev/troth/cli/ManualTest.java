@@ -1,0 +1,58 @@
+package dev.troth.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.node.deployment.Cluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the manual's longer examples, which take minutes. */
+@EnabledIfSystemProperty(named = "troth.slow", matches = "true")
+class ManualTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void demoSucceeds() throws Exception {
+        try (var runner = new ManualRunner(directory)) {
+            assertThat(runner.runScript("troth demo")).contains("committed exactly once");
+        }
+    }
+
+    @Test
+    void commandExampleFinalizesTheRound() throws Exception {
+        try (var runner = new ManualRunner(directory)) {
+            assertThat(runner.runScript(
+                            ManualRunner.readBlocks("docs/cli.md", "example").getFirst()))
+                    .containsSubsequence("FINALIZED: 65 MW committed", "delivers 40 MW", "ACKNOWLEDGED");
+        }
+    }
+
+    @Test
+    void operationsLoseNoAcknowledgedPledge() throws Exception {
+        String setUp = ManualRunner.readBlocks("docs/operations.md", "set-up").getFirst();
+        String exports = setUp.lines().findFirst().orElseThrow() + "\n";
+        try (var runner = new ManualRunner(directory)) {
+            runner.runScript(setUp);
+            try (var load = new BackgroundLoad(Cluster.open(runner.getClusterDirectory()))) {
+                for (String procedure : ManualRunner.readBlocks("docs/operations.md", "procedure")) {
+                    long startNanos = System.nanoTime();
+                    String output = runner.runScript(exports + procedure);
+                    load.awaitProgress();
+                    System.out.printf("%s%s%d ms%n%n", procedure, output, (System.nanoTime() - startNanos) / 1_000_000);
+                }
+                load.finishAndVerify();
+            }
+
+            assertThat(runner.runScript(exports + """
+                    unset TROTH_ORGANIZATION
+                    troth resource put org-03:newcomer --capacity 1MW
+                    troth open org-01:welcome --target 1MW --deadline +15s --window +1h/1h
+                    troth pledge org-01:welcome p1 --resource org-03:newcomer --power 1MW
+                    troth watch org-01:welcome --organization org-03
+                    """)).contains("FINALIZED");
+        }
+    }
+}

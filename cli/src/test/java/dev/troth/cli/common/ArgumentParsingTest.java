@@ -1,0 +1,94 @@
+package dev.troth.cli.common;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Instant;
+import java.time.ZoneId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ArgumentParsingTest {
+    private static final Instant NOW = Instant.parse("2027-03-21T23:30:00Z");
+    private static final TimeOptions WITHOUT_ZONE = new TimeOptions(NOW, null);
+    private static final TimeOptions IN_PARIS = new TimeOptions(NOW, ZoneId.of("Europe/Paris"));
+
+    @ParameterizedTest
+    @ValueSource(strings = {"800MW", "0.8 GW", "800000kW", "800.000MW"})
+    void readsPowerInAnyUnit(String text) {
+        assertThat(Quantities.parsePowerKw(text)).isEqualTo(800_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"800", "800MWh", "800mW", "800mw", "0.5kW", "1,5MW", "-1MW", "1e3kW", "9999999999999999GW", ""})
+    void refusesPowerThatCouldBeMisread(String text) {
+        assertThatThrownBy(() -> Quantities.parsePowerKw(text)).hasMessageContaining("'" + text + "'");
+    }
+
+    @Test
+    void keepsEnergyAndPowerApart() {
+        assertThat(Quantities.parseEnergyKwh("80MWh")).isEqualTo(80_000);
+        assertThatThrownBy(() -> Quantities.parseEnergyKwh("80MW")).hasMessageContaining("kWh");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 999, 1000, 816_080, 800_000, Long.MAX_VALUE})
+    void readsWhatItPrints(long kw) {
+        assertThat(Quantities.parsePowerKw(Quantities.formatPower(kw))).isEqualTo(kw);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"15", "P1M", "P1Y", "-5s", "1.5h"})
+    void refusesDurationWithoutFixedLength(String text) {
+        assertThatThrownBy(() -> Durations.parse(text)).hasMessageContaining(text);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2027-03-21T10:00Z, 2027-03-21T10:00:00Z",
+        "2027-03-21T15:05:00+01:00, 2027-03-21T14:05:00Z",
+        "+90s, 2027-03-21T23:31:30Z",
+        "+PT15M, 2027-03-21T23:45:00Z",
+        // It is already 22 March in Paris.
+        "14:05, 2027-03-22T13:05:00Z",
+        "2027-07-01T14:05, 2027-07-01T12:05:00Z"
+    })
+    void resolvesTime(String text, Instant expected) {
+        assertThat(IN_PARIS.resolveMillis("--deadline", text)).isEqualTo(expected.toEpochMilli());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2027-03-28T02:30, skipped", "2027-10-31T02:30, repeated", "25:00, 25", "tomorrow, RFC 3339"})
+    void refusesLocalTimeWithoutOneMeaning(String text, String cause) {
+        assertThatThrownBy(() -> IN_PARIS.resolveMillis("--deadline", text))
+                .hasMessageContainingAll("--deadline", cause);
+    }
+
+    @Test
+    void neverAssumesATimeZone() {
+        assertThatThrownBy(() -> WITHOUT_ZONE.resolveMillis("--deadline", "14:05"))
+                .hasMessageContaining("--time-zone");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"+30m/1h", "+30m/PT1H", "+30m/+90m", "01:00/02:00", "2027-03-22T00:00Z/2027-03-22T01:00Z"})
+    void resolvesWindow(String text) {
+        assertThat(Text.formatWindow(IN_PARIS.resolveWindow("--window", text)))
+                .isEqualTo("2027-03-22T00:00:00Z/2027-03-22T01:00:00Z");
+    }
+
+    @Test
+    void keepsControlCharactersOutOfTables() {
+        var table = new Table("REASON");
+        table.addRow("a\u001b[2J\nb");
+        var output = new StringWriter();
+        table.print(new PrintWriter(output));
+
+        assertThat(output.toString().lines()).containsExactly("REASON", "a?[2J?b");
+    }
+}

@@ -1,0 +1,96 @@
+package dev.troth.cli.resource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.ResourceTerms;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ResourceSheetTest {
+    private static final List<ResourceRow> EXPECTED = List.of(
+            new ResourceRow("battery-7", 40_000, null, "north", null),
+            new ResourceRow("007", 1_250_500, null, "", null));
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,capacity_kw,zone\nbattery-7,40000,north\n007,1250500,\n",
+                "\uFEFF\"Name\",\"Capacity (kW)\",\"Zone\"\r\n\"battery-7\",\"40,000.00\",north\r\n007,\"1,250,500\"",
+                "sep=;\rResource ID;Zone;Capacity MW;\rbattery-7;north;40;\r;;;\r007;;1.250,5;\r",
+                "Our \"fleet, 2027\n\nname\tcapacity_kw\tzone\tnote\n battery-7\u00a0\t40 000\tnorth\t\"a\nb\"\n007\t1250500\t\t\n",
+                "name,capacity_kw,zone\nbattery-7,40000,north\nname,capacity_kw,zone\norg-02:007,1250500,\nbattery-7,40000,north"
+            })
+    void readsTheSameResourcesFromEverySpelling(String text) {
+        assertThat(parse(text, null).rows()).isEqualTo(EXPECTED);
+    }
+
+    @Test
+    void readsAnAmbiguousNumberOnlyWithADecimalMark() {
+        String text = "name;capacity_mw\nbattery-7;1,234\n";
+
+        assertThatThrownBy(() -> parse(text, null)).hasMessageContainingAll("row 2", "1234 or 1.234", "--decimal-mark");
+        assertThat(parse(text, ',').rows().getFirst().capacityKw()).isEqualTo(1234);
+        assertThat(parse(text, '.').rows().getFirst().capacityKw()).isEqualTo(1_234_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "b,40,000|has 3 cells",
+                "b,|capacity",
+                "b,-5|non-negative",
+                "b,1.2E+07|plain notation",
+                "b,0.5|whole number of kW",
+                "b,40 MW|non-negative",
+                "a,2|appears earlier",
+                "=SUM(A1),2|does not match",
+                "Total,1|is a sum"
+            })
+    void refusesTheWholeFileForOneInvalidRow(String row, String cause) {
+        assertThatThrownBy(() -> parse("title\nname,capacity_kw\na,1\n" + row, null))
+                .hasMessageContainingAll("row 4", cause);
+    }
+
+    @Test
+    void refusesATruncatedQuotedCell() {
+        assertThatThrownBy(() -> parse("name,capacity_kw\na,\"1", null)).hasMessageContaining("fleet.csv");
+    }
+
+    @Test
+    void reportsWhatItLeavesOut() {
+        ResourceSheet sheet = parse("name,organization,kind,capacity_kw\na,org-01,plant,1\nb,org-02,plant,2", null);
+
+        assertThat(sheet.rows()).extracting(ResourceRow::name).containsExactly("b");
+        assertThat(sheet.notes()).containsExactly("ignored columns: kind", "skipped 1 rows of org-01");
+    }
+
+    @Test
+    void keepsTheTermsThatTheFileHasNoColumnFor() {
+        ResourceTerms existing = ResourceTerms.newBuilder()
+                .setCapacityKw(1)
+                .setZone("north")
+                .addAgents("old")
+                .addEnergyBudgets(EnergyBudget.newBuilder().setEnergyKwh(80))
+                .build();
+
+        assertThat(parse("name,capacity_kw,agents\na,2,x; y", null)
+                        .rows()
+                        .getFirst()
+                        .applyTo(existing))
+                .isEqualTo(existing.toBuilder()
+                        .setCapacityKw(2)
+                        .clearAgents()
+                        .addAllAgents(List.of("x", "y"))
+                        .build());
+    }
+
+    private static ResourceSheet parse(String text, Character decimalMark) {
+        return ResourceSheet.parse("fleet.csv", text, "org-02", decimalMark);
+    }
+}
