@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +33,19 @@ final class BacklogReader {
 
     /**
      * Passes {@code callback}, on the disk executor, the slice whose first batch contains {@code sequence}. It is empty if
-     * the message is acknowledged, or its block is damaged and not yet repaired.
+     * the message is acknowledged, or its block is damaged and not yet repaired. A cancelled read calls nothing, so a peer
+     * that keeps replacing its subscription builds no queue of reads.
      */
-    void readSlice(String receiver, long sequence, Consumer<Optional<SliceBuilder.EncodedSlice>> callback) {
-        diskExecutor.execute(() -> callback.accept(buildSlice(receiver, sequence)));
+    void readSlice(
+            String receiver,
+            long sequence,
+            BooleanSupplier isCancelled,
+            Consumer<Optional<SliceBuilder.EncodedSlice>> callback) {
+        diskExecutor.execute(() -> {
+            if (!isCancelled.getAsBoolean()) {
+                callback.accept(buildSlice(receiver, sequence));
+            }
+        });
     }
 
     private Optional<SliceBuilder.EncodedSlice> buildSlice(String receiver, long sequence) {

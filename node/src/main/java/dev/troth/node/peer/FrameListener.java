@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
 import dev.troth.node.runtime.Connection;
+import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -12,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves one connection's events from the I/O thread to an executor and parses its frames there. It closes a connection
- * that sends a malformed frame, or more than the executor has taken.
+ * that sends a malformed frame, or more than the executor has taken. It submits one event at a time, so the connections
+ * that share the executor take turns, and a flood on one delays another by a single frame.
  */
 final class FrameListener<T> implements Connection.Listener {
     /** Counts the task and the objects around a frame, so that empty frames are bounded too. */
@@ -33,6 +35,8 @@ final class FrameListener<T> implements Connection.Listener {
     private final long maxPendingBytes;
     private final Handler<T> handler;
     private final AtomicLong pendingBytes = new AtomicLong();
+    /** The first event stays here while it runs, so the queue is empty exactly when no task is submitted. */
+    private final ArrayDeque<Runnable> events = new ArrayDeque<>();
 
     FrameListener(Executor executor, Parser<T> parser, long maxPendingBytes, Handler<T> handler) {
         this.executor = executor;
@@ -43,7 +47,7 @@ final class FrameListener<T> implements Connection.Listener {
 
     @Override
     public void onOpened(Connection connection) {
-        executor.execute(handler::onOpened);
+        enqueueEvent(handler::onOpened);
     }
 
     @Override
@@ -53,7 +57,7 @@ final class FrameListener<T> implements Connection.Listener {
             closeConnection(connection, "more than " + maxPendingBytes + " bytes are waiting to be processed");
             return;
         }
-        executor.execute(() -> {
+        enqueueEvent(() -> {
             pendingBytes.addAndGet(-size);
             try {
                 handler.onMessage(Protobufs.parse(parser, frame, "a frame"));
@@ -65,7 +69,28 @@ final class FrameListener<T> implements Connection.Listener {
 
     @Override
     public void onClosed(Connection connection) {
-        executor.execute(handler::onClosed);
+        enqueueEvent(handler::onClosed);
+    }
+
+    private synchronized void enqueueEvent(Runnable event) {
+        events.addLast(event);
+        if (events.size() == 1) {
+            submitEvent(event);
+        }
+    }
+
+    private void submitEvent(Runnable event) {
+        executor.execute(() -> {
+            event.run();
+            finishEvent();
+        });
+    }
+
+    private synchronized void finishEvent() {
+        events.removeFirst();
+        if (!events.isEmpty()) {
+            submitEvent(events.getFirst());
+        }
     }
 
     private static void closeConnection(Connection connection, String reason) {

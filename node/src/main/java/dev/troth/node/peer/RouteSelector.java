@@ -23,6 +23,8 @@ final class RouteSelector {
     private static final long RELAY_PROBE_INTERVAL_MILLIS = 400;
     /** A relay can forge heartbeats and withhold slices, so one that delivers nothing for this long is replaced. */
     private static final long RELAY_TIMEOUT_MILLIS = 3_000;
+    /** A large slice extends that timeout for as long as it arrives at this rate. */
+    private static final long MIN_RELAY_BYTES_PER_MILLI = 250;
     /** Longer than a failover, so that losing one replica refuses no pledge. */
     private static final long UNREACHABLE_DELAY_MILLIS = 3_000;
 
@@ -162,7 +164,8 @@ final class RouteSelector {
     }
 
     private static boolean isOverdue(Subscription subscription) {
-        return subscription.unproductiveMillis > RELAY_TIMEOUT_MILLIS;
+        return subscription.unproductiveMillis
+                > RELAY_TIMEOUT_MILLIS + subscription.getPartialBytes() / MIN_RELAY_BYTES_PER_MILLI;
     }
 
     /** A request that goes unanswered makes the link replace its connection, so a silent one gets it early. */
@@ -202,7 +205,8 @@ final class RouteSelector {
         ReplicaLink link = relays.get(random.nextInt(relays.size()));
         for (Subscription existing : List.copyOf(subscriptions)) {
             if (existing.link.equals(link)) {
-                if (existing.unproductiveMillis < RELAY_DELAY_MILLIS) {
+                if (existing.unproductiveMillis < RELAY_DELAY_MILLIS
+                        || (existing.getPartialBytes() > 0 && !isOverdue(existing))) {
                     return;
                 }
                 cancel(existing);

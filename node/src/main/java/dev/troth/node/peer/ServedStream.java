@@ -33,7 +33,7 @@ final class ServedStream implements StreamSession {
     private boolean flushScheduled;
     private boolean readingArchive;
     private boolean readFailed;
-    private boolean closed;
+    private volatile boolean closed;
 
     ServedStream(StreamServer server, PeerContext context, Connection connection, StreamRequest request) {
         this.server = server;
@@ -108,7 +108,7 @@ final class ServedStream implements StreamSession {
             return true;
         }
         readingArchive = true;
-        server.readArchivedSlice(receiver, nextSequence, archived -> {
+        server.readArchivedSlice(receiver, nextSequence, () -> closed, archived -> {
             readingArchive = false;
             readFailed = archived.isEmpty();
             if (archived.isPresent()) {

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -113,8 +114,12 @@ final class StreamServer {
     }
 
     /** Calls {@code callback} on the sending executor. */
-    void readArchivedSlice(String receiver, long sequence, Consumer<Optional<SliceBuilder.EncodedSlice>> callback) {
-        backlog.readSlice(receiver, sequence, slice -> executor.execute(() -> callback.accept(slice)));
+    void readArchivedSlice(
+            String receiver,
+            long sequence,
+            BooleanSupplier isCancelled,
+            Consumer<Optional<SliceBuilder.EncodedSlice>> callback) {
+        backlog.readSlice(receiver, sequence, isCancelled, slice -> executor.execute(() -> callback.accept(slice)));
     }
 
     private record StreamId(String sender, String receiver) {}

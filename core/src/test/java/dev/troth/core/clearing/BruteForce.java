@@ -1,0 +1,82 @@
+package dev.troth.core.clearing;
+
+import dev.troth.proto.Condition;
+import dev.troth.proto.ZoneTotal;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Evaluates conditions directly from their definition, and solves by trying every subset. */
+record BruteForce(List<Candidate> pledges, IntToLongFunction calledKw) {
+    BruteForce(List<Candidate> pledges) {
+        this(pledges, index -> pledges.get(index).terms().getKw());
+    }
+
+    /** Returns the union of the consistent subsets of {@code candidates}. */
+    BitSet solve(BitSet candidates) {
+        var union = new BitSet();
+        for (long bits = 0; bits < 1L << pledges.size(); bits++) {
+            BitSet subset = BitSet.valueOf(new long[] {bits});
+            if (subset.stream().allMatch(candidates::get) && isConsistent(subset)) {
+                union.or(subset);
+            }
+        }
+        return union;
+    }
+
+    boolean isConsistent(BitSet members) {
+        return members.stream()
+                .mapToObj(index -> pledges.get(index).terms())
+                .allMatch(terms -> !terms.hasCondition() || isTrue(terms.getCondition(), members));
+    }
+
+    long getTotalKw(BitSet members) {
+        return sumKw(members, _ -> true);
+    }
+
+    private boolean isTrue(Condition condition, BitSet members) {
+        return switch (condition.getKindCase()) {
+            case TOTAL_AT_LEAST_KW -> getTotalKw(members) >= condition.getTotalAtLeastKw();
+            case ZONE_TOTAL_AT_LEAST -> {
+                ZoneTotal required = condition.getZoneTotalAtLeast();
+                yield sumKw(members, pledge -> pledge.zone().equals(required.getZone())) >= required.getKw();
+            }
+            case PARTICIPANTS_AT_LEAST ->
+                listResources(members).distinct().count() >= condition.getParticipantsAtLeast();
+            case REQUIRES_PLEDGE -> {
+                String id = followReplacements(condition.getRequiresPledge());
+                yield members.stream().anyMatch(index -> pledges.get(index).id().equals(id));
+            }
+            case REQUIRES_RESOURCE -> listResources(members).anyMatch(condition.getRequiresResource()::equals);
+            case ALL_OF -> condition.getAllOf().getConditionsList().stream().allMatch(child -> isTrue(child, members));
+            case ANY_OF -> condition.getAnyOf().getConditionsList().stream().anyMatch(child -> isTrue(child, members));
+            case AT_LEAST ->
+                condition.getAtLeast().getConditionsList().stream()
+                                .filter(child -> isTrue(child, members))
+                                .count()
+                        >= condition.getAtLeast().getCount();
+            case KIND_NOT_SET -> throw new IllegalArgumentException("the condition has no kind");
+        };
+    }
+
+    private String followReplacements(String id) {
+        return pledges.stream()
+                .filter(pledge -> pledge.terms().getReplaces().equals(id))
+                .findFirst()
+                .map(replacement -> followReplacements(replacement.id()))
+                .orElse(id);
+    }
+
+    private Stream<String> listResources(BitSet members) {
+        return members.stream().mapToObj(index -> pledges.get(index).terms().getResource());
+    }
+
+    private long sumKw(BitSet members, Predicate<Candidate> filter) {
+        return members.stream()
+                .filter(index -> pledges.get(index).product().equals("shed") && filter.test(pledges.get(index)))
+                .mapToLong(calledKw)
+                .sum();
+    }
+}

@@ -1,0 +1,68 @@
+package dev.troth.core.block;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.stream.OutgoingMessages;
+import dev.troth.proto.Block;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Genesis;
+import dev.troth.proto.KeySet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The real inbox and sealing stages of one organization, with a test's messages in place of the state machine's. */
+public final class ScriptedChain {
+    private static final int RULES_VERSION = 1;
+
+    private final Genesis genesis;
+    private final BlockVerifier verifier = new BlockVerifier(RULES_VERSION, null);
+    private final BlockSealer sealer = new BlockSealer(null, Hashes.ZERO);
+    private ChainState state;
+
+    public ScriptedChain(Federation federation, String organizationId) {
+        genesis = Genesis.newBuilder()
+                .setFederation(federation)
+                .setOrganizationId(organizationId)
+                .build();
+        state = ChainState.fromGenesis(genesis);
+    }
+
+    public ChainState getState() {
+        return state;
+    }
+
+    /** Seals the next block, with one batch for each entry of {@code messagesByReceiver}. */
+    public SealedBlock appendBlock(
+            Block.Builder block,
+            SortedMap<String, List<ByteString>> messagesByReceiver,
+            boolean urgent,
+            @Nullable KeySet nextKeySet) {
+        if (state.getHeight() == 0) {
+            block.setGenesis(genesis);
+        }
+        block.setRulesVersion(RULES_VERSION).setSaltSeed(Hashes.sha256(state.getHeaderHash()));
+        VerifiedBlock verified =
+                verifier.verify(state.getHeight() + 1, block.build().toByteString());
+        List<OutgoingMessages> outgoing = new ArrayList<>();
+        messagesByReceiver.forEach((receiver, messages) -> outgoing.add(new OutgoingMessages(
+                receiver,
+                state.getSentCount(receiver),
+                messages,
+                verified.inboxState().getReceivedCount(receiver),
+                urgent)));
+        var output = new BlockOutput(
+                block.getTimeMillis(),
+                List.of(),
+                List.of(),
+                outgoing,
+                List.of(),
+                Long.MAX_VALUE,
+                nextKeySet,
+                List.of());
+        SealedBlock sealed = sealer.seal(new ExecutedBlock(verified, output));
+        state = sealed.getChainState();
+        return sealed;
+    }
+}

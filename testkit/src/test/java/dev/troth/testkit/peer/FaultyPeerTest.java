@@ -1,0 +1,221 @@
+package dev.troth.testkit.peer;
+
+import static dev.troth.testkit.peer.ScriptedFederation.parseResponse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.node.runtime.Connection;
+import dev.troth.node.runtime.Network;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.RelayAuthorization;
+import dev.troth.proto.RelayGrant;
+import dev.troth.proto.StreamRequest;
+import dev.troth.proto.StreamResponse;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FaultyPeerTest {
+    private final ScriptedFederation federation = new ScriptedFederation(3, 4);
+    private final ScriptedGroup sender = federation.groups.get(0);
+    private final ScriptedGroup receiver = federation.groups.get(1);
+    private final ScriptedGroup third = federation.groups.get(2);
+
+    @Test
+    void takesTheStreamFromAnotherReplicaWhenOneAltersSlices() {
+        SimulatedMachine server =
+                federation.findServingReplicas(sender, receiver).getFirst().machine;
+        federation.network.setFrameInterceptor(
+                (from, _, frame) -> List.of(from.equals(server) ? alterSlice(frame) : frame));
+
+        sender.sendMessage(receiver);
+
+        assertThat(federation.awaitDeliveryMillis(sender, receiver)).isBetween(60L, 300L);
+    }
+
+    @Test
+    void keepsOtherStreamsFlowingWhileAPeerSendsOnlyInvalidSlices() {
+        federation.network.setFrameInterceptor(
+                (from, _, frame) -> List.of(from.getOrganizationId().equals(sender.id) ? alterSlice(frame) : frame));
+        sender.sendMessage(receiver);
+
+        for (int index = 0; index < 20; index++) {
+            federation.runForMillis(300);
+            third.sendMessage(receiver);
+            assertThat(federation.awaitDeliveryMillis(third, receiver)).isLessThan(150);
+        }
+        assertThat(receiver.getReceivedMessages(sender)).isEmpty();
+    }
+
+    @Test
+    void replacesARelayThatForwardsHeartbeatsButWithholdsSlices() {
+        federation.network.partition(sender.listMachines(), receiver.listMachines());
+        sender.sendMessage(receiver);
+        federation.awaitDeliveryMillis(sender, receiver);
+        federation.runForMillis(1_100);
+        String relayId = receiver.getPeerStatus(0, sender).getRelayId();
+        federation.network.setFrameInterceptor((from, _, frame) -> from.getOrganizationId()
+                                .equals(relayId)
+                        && parseResponse(parseResponse(frame).getRelayed().getResponse())
+                                .hasFragment()
+                ? List.of()
+                : List.of(frame));
+
+        sender.sendMessage(receiver);
+
+        assertThat(federation.awaitDeliveryMillis(sender, receiver)).isBetween(500L, 4_000L);
+    }
+
+    @Test
+    void servesAStreamToAThirdOrganizationOnlyWithTheReceiversGrant() {
+        sender.sendMessage(receiver);
+        federation.awaitDeliveryMillis(sender, receiver);
+        SigningKey receiverKey = receiver.listKeys().getFirst();
+        SimulatedMachine machine = federation.simulation.addMachine(third.id, "replica-9", "reader:7000");
+        Network network = machine.start().getNetwork();
+        network.setFederation(federation.definition);
+
+        assertThat(countFragments(network, RelayAuthorization.getDefaultInstance()))
+                .isZero();
+        assertThat(countFragments(network, signGrant(third.listKeys().getFirst(), third.id, 0)))
+                .isZero();
+        assertThat(countFragments(network, signGrant(receiverKey, "org-3", 0))).isZero();
+        assertThat(countFragments(network, signGrant(receiverKey, third.id, 1))).isZero();
+        assertThat(countFragments(network, signGrant(receiverKey, third.id, 0))).isOne();
+
+        receiver.rotateKeys();
+        federation.awaitDeliveryMillis(receiver, sender);
+        federation.runForMillis(20);
+        assertThat(countFragments(network, signGrant(receiverKey, third.id, 0)))
+                .as("with a retired key")
+                .isZero();
+    }
+
+    @Test
+    void haltsAnOrganizationThatLostCertifiedBlocks() {
+        IntStream.range(0, 5).forEach(_ -> sender.sendMessage(receiver));
+        federation.awaitDeliveryMillis(sender, receiver);
+
+        restartSenderWithAnEmptyLog();
+        federation.runForMillis(3_000);
+
+        List<Throwable> causes = sender.replicas.stream()
+                .flatMap(replica -> replica.haltCauses.stream())
+                .toList();
+        assertThat(causes)
+                .as("a majority halts, so no further block is certified")
+                .hasSizeGreaterThanOrEqualTo(2)
+                .allMatch(cause -> cause.getMessage().contains("org-1 holds a certificate of org-0 for height 6"));
+    }
+
+    @Test
+    void doesNotHaltAReplicaThatOnlyLags() {
+        sender.replicas.getLast().isolatedFromGroup = true;
+        federation.runForMillis(100);
+        sender.sendMessage(receiver);
+        federation.awaitDeliveryMillis(sender, receiver);
+        Certificate later = sender.blocks.getLast().certificate();
+        Network network = federation
+                .simulation
+                .addMachine(receiver.id, "replica-9", "reader:7000")
+                .start()
+                .getNetwork();
+        network.setFederation(federation.definition);
+
+        sendRequest(network, sender.replicas.getLast(), createRequest().setDisputedCertificate(later));
+
+        assertThat(sender.replicas.getLast().machine.isRunning()).isTrue();
+    }
+
+    @Test
+    void keepsConflictingCertificatesOnEveryReplicaAcrossARestart() {
+        sender.sendMessage(receiver);
+        federation.awaitDeliveryMillis(sender, receiver);
+        Certificate original = sender.blocks.getLast().certificate();
+
+        restartSenderWithAnEmptyLog();
+        sender.sendBatch(receiver, 3, 16, true);
+        federation.runForMillis(3_000);
+        for (ScriptedReplica replica : receiver.replicas) {
+            replica.machine.losePower();
+            replica.start();
+        }
+
+        assertThat(receiver.getReceivedMessages(sender)).hasSize(1);
+        assertThat(sender.replicas).anyMatch(replica -> !replica.haltCauses.isEmpty());
+        for (int index = 0; index < 3; index++) {
+            assertThat(receiver.getPeerStatus(index, sender).getConflictsList())
+                    .singleElement()
+                    .matches(conflict -> conflict.getFirst().equals(original)
+                            && conflict.getSecond()
+                                    .equals(sender.blocks.getLast().certificate()));
+        }
+    }
+
+    private void restartSenderWithAnEmptyLog() {
+        for (ScriptedReplica replica : sender.replicas) {
+            replica.machine.crash();
+            replica.machine.setHaltHandler(replica.haltCauses::add);
+        }
+        sender.start(federation.definition);
+    }
+
+    private RelayAuthorization signGrant(SigningKey key, String relayId, long cursor) {
+        RelayGrant grant = RelayGrant.newBuilder()
+                .setFederationId(federation.definition.getId())
+                .setSender(sender.id)
+                .setReceiver(receiver.id)
+                .setRelay(relayId)
+                .setCursor(cursor)
+                .build();
+        return RelayAuthorization.newBuilder()
+                .setPublicKey(key.getPublicKey())
+                .setSignature(key.signRelayGrant(grant.toByteString()))
+                .build();
+    }
+
+    private StreamRequest.Builder createRequest() {
+        return StreamRequest.newBuilder()
+                .setSender(sender.id)
+                .setReceiver(receiver.id)
+                .setWindowBytes(1 << 20);
+    }
+
+    private long countFragments(Network network, RelayAuthorization authorization) {
+        return sendRequest(network, sender.leader, createRequest().setRelay(authorization)).stream()
+                .filter(StreamResponse::hasFragment)
+                .count();
+    }
+
+    private List<StreamResponse> sendRequest(Network network, ScriptedReplica target, StreamRequest.Builder request) {
+        List<StreamResponse> responses = new ArrayList<>();
+        Connection.Listener listener = new Connection.Listener() {
+            @Override
+            public void onFrame(Connection connection, ByteString frame) {
+                responses.add(parseResponse(frame));
+            }
+
+            @Override
+            public void onClosed(Connection connection) {}
+        };
+        network.connect(sender.id, target.machine.getReplicaId(), target.machine.getAddress(), listener)
+                .send(request.build().toByteString());
+        federation.runForMillis(500);
+        return responses;
+    }
+
+    /** Changes the last byte of a slice, which belongs to a signature. */
+    private static ByteString alterSlice(ByteString frame) {
+        StreamResponse.Builder response = parseResponse(frame).toBuilder();
+        if (!response.hasFragment()) {
+            return frame;
+        }
+        byte[] data = response.getFragment().getData().toByteArray();
+        data[data.length - 1] ^= 1;
+        response.getFragmentBuilder().setData(ByteString.copyFrom(data));
+        return response.build().toByteString();
+    }
+}
