@@ -1,9 +1,9 @@
 package dev.troth.core.clearing;
 
+import dev.troth.core.validation.Limits;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
-import java.util.Comparator;
 
 /**
  * The cap rule of rules version 1. Its results are logged and replayed, so any change to the order of trials or to the
@@ -17,6 +17,8 @@ import java.util.Comparator;
 final class MeritOrder {
     private static final long BASE_STEP_LIMIT = 200_000;
     private static final long STEP_LIMIT_PER_NODE = 16;
+    /** Charged for setting up a pass. */
+    private static final long STEPS_PER_NODE_AND_PASS = 4;
 
     private final ConditionGraph graph;
     private final RoundTerms terms;
@@ -37,31 +39,40 @@ final class MeritOrder {
     }
 
     static Selection select(ConditionGraph graph, RoundTerms terms, BitSet finalSet, BitSet confirmed) {
-        int[] mostExpensiveFirst = finalSet.stream()
-                .filter(graph::addsToTotal)
-                .boxed()
-                .sorted(Comparator.<Integer>comparingLong(
-                                index -> graph.getPledge(index).terms().getPricePerMwh())
-                        .thenComparing(Comparator.naturalOrder())
-                        .reversed())
-                .mapToInt(Integer::intValue)
-                .toArray();
-        Selection first = new MeritOrder(graph, terms, finalSet, confirmed).trim(mostExpensiveFirst);
-        if (first.getTotalKw() <= terms.getCapKw() || !graph.hasConditions()) {
-            return first;
+        int[] order = sortMostExpensiveFirst(graph, finalSet);
+        long remainingSteps = BASE_STEP_LIMIT + STEP_LIMIT_PER_NODE * graph.getSize();
+        var best = new Selection(graph, finalSet, graph::getPledgedKw, Long.MAX_VALUE);
+        // Pass 0 follows the merit order. It can end above the cap, because it keeps cheap pledges that need a larger
+        // total, or because indivisible amounts add up badly. So each odd pass first removes the former, and each pair
+        // of passes starts one pledge further down the order and wraps around.
+        for (int pass = 0;
+                pass < 2 * order.length && remainingSteps > 0 && best.getTotalKw() > terms.getCapKw();
+                pass++) {
+            var search = new MeritOrder(graph, terms, finalSet, confirmed);
+            if (pass % 2 == 0 || search.tryRemovingThresholdsAboveCap()) {
+                Selection selection = search.trim(order, pass / 2, remainingSteps);
+                best = selection.getTotalKw() < best.getTotalKw() ? selection : best;
+            }
+            remainingSteps -= search.carrying.getStepCount() + STEPS_PER_NODE_AND_PASS * graph.getSize();
         }
-        // The first pass can strand itself on cheap pledges that need a total above the cap. Retry without them.
-        var retry = new MeritOrder(graph, terms, finalSet, confirmed);
-        if (!retry.tryRemovingThresholdsAboveCap()) {
-            return first;
-        }
-        Selection second = retry.trim(mostExpensiveFirst);
-        return second.getTotalKw() < first.getTotalKw() ? second : first;
+        return best;
     }
 
-    private Selection trim(int[] mostExpensiveFirst) {
-        long stepLimit = BASE_STEP_LIMIT + STEP_LIMIT_PER_NODE * graph.getSize();
-        for (int index : mostExpensiveFirst) {
+    /** Returns the members that add to the total. Of two with the same price, the later one counts as more expensive. */
+    private static int[] sortMostExpensiveFirst(ConditionGraph graph, BitSet members) {
+        // The limits leave room for a price and an index in one long, which sorts without objects.
+        return members.stream()
+                .filter(graph::addsToTotal)
+                .mapToLong(index ->
+                        -(graph.getPledge(index).terms().getPricePerMwh() * Limits.MAX_PLEDGES_PER_ROUND + index))
+                .sorted()
+                .mapToInt(key -> Math.floorMod(-key, Limits.MAX_PLEDGES_PER_ROUND))
+                .toArray();
+    }
+
+    private Selection trim(int[] order, int firstPosition, long stepLimit) {
+        for (int offset = 0; offset < order.length; offset++) {
+            int index = order[(firstPosition + offset) % order.length];
             long excessKw = called.getTotalKw() - terms.getCapKw();
             if (excessKw <= 0 || carrying.getStepCount() >= stepLimit) {
                 break;

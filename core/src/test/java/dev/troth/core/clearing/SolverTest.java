@@ -130,6 +130,14 @@ class SolverTest {
     }
 
     @Test
+    void departsFromTheMeritOrderWhenOnlyThatFitsTheCap() {
+        List<Candidate> pledges = listPledges(
+                offerKw(70), offerKw(60).setPricePerMwh(1), offerKw(40).setPricePerMwh(2));
+
+        assertThat(selectAmounts(pledges, 100, 105, selectAll(3))).containsExactly(0, 60, 40);
+    }
+
+    @Test
     void stopsAtTheStepLimitWithAValidSelection() {
         // Each trial in the ring removes all of it and fails, so the cheapest pledge, which could go, is never tried.
         int ringSize = 20_000;
