@@ -40,7 +40,9 @@ final class MeritOrder {
 
     static Selection select(ConditionGraph graph, RoundTerms terms, BitSet finalSet, BitSet confirmed) {
         int[] order = sortMostExpensiveFirst(graph, finalSet);
-        long remainingSteps = BASE_STEP_LIMIT + STEP_LIMIT_PER_NODE * graph.getSize();
+        long stepLimit = BASE_STEP_LIMIT + STEP_LIMIT_PER_NODE * graph.getSize();
+        // A pass that starts gets the whole limit, so the total is at most about twice the limit.
+        long remainingSteps = stepLimit;
         var best = new Selection(graph, finalSet, graph::getPledgedKw, Long.MAX_VALUE);
         // Pass 0 follows the merit order. It can end above the cap, because it keeps cheap pledges that need a larger
         // total, or because indivisible amounts add up badly. So each odd pass first removes the former, and each pair
@@ -50,7 +52,7 @@ final class MeritOrder {
                 pass++) {
             var search = new MeritOrder(graph, terms, finalSet, confirmed);
             if (pass % 2 == 0 || search.tryRemovingThresholdsAboveCap()) {
-                Selection selection = search.trim(order, pass / 2, remainingSteps);
+                Selection selection = search.trim(order, pass / 2, stepLimit);
                 best = selection.getTotalKw() < best.getTotalKw() ? selection : best;
             }
             remainingSteps -= search.carrying.getStepCount() + STEPS_PER_NODE_AND_PASS * graph.getSize();

@@ -21,6 +21,8 @@ final class RouteSelector {
     private static final long SILENCE_MARGIN_MILLIS = 200;
     private static final long RELAY_DELAY_MILLIS = 1_000;
     private static final long RELAY_PROBE_INTERVAL_MILLIS = 400;
+    /** Covers two hops and the relay's TLS handshake with the sender, on slow links too. */
+    private static final long RELAY_CONNECT_TIMEOUT_MILLIS = 2_000;
     /** A relay can forge heartbeats and withhold slices, so one that delivers nothing for this long is replaced. */
     private static final long RELAY_TIMEOUT_MILLIS = 3_000;
     /** A large slice extends that timeout for as long as it arrives at this rate. */
@@ -205,14 +207,20 @@ final class RouteSelector {
         ReplicaLink link = relays.get(random.nextInt(relays.size()));
         for (Subscription existing : List.copyOf(subscriptions)) {
             if (existing.link.equals(link)) {
-                if (existing.unproductiveMillis < RELAY_DELAY_MILLIS
-                        || (existing.getPartialBytes() > 0 && !isOverdue(existing))) {
+                if (isMakingProgress(existing)) {
                     return;
                 }
                 cancel(existing);
             }
         }
         subscribe(link, true, nextReplicaIndex++);
+    }
+
+    /** Returns whether a relayed subscription is still connecting, or is delivering a slice. */
+    private static boolean isMakingProgress(Subscription subscription) {
+        return subscription.hasHeartbeat()
+                ? subscription.getPartialBytes() > 0 && !isOverdue(subscription)
+                : subscription.unproductiveMillis < RELAY_CONNECT_TIMEOUT_MILLIS;
     }
 
     private Subscription subscribe(ReplicaLink link, boolean relayed, int replicaIndex) {

@@ -130,14 +130,18 @@ class StreamDeliveryTest {
     }
 
     @Test
-    void crossesKeyEpochsInStreamOrder() {
+    void endsEachSliceOfABacklogAtItsKeyEpoch() {
+        receiver.leader.machine.crash();
         for (int epoch = 0; epoch < 3; epoch++) {
             sender.sendBatch(receiver, 2, 16, false);
             sender.rotateKeys();
         }
         sender.sendMessage(receiver);
+        federation.runForMillis(100);
 
-        assertThat(federation.awaitDeliveryMillis(sender, receiver)).isLessThan(100);
+        receiver.leader = receiver.replicas.getLast();
+
+        assertThat(federation.awaitDeliveryMillis(sender, receiver)).isLessThan(200);
         assertThat(receiver.getState().getInboxState().getKeySet(sender.id).getEpoch())
                 .isEqualTo(3);
     }

@@ -104,6 +104,18 @@ class StreamRoutingTest {
     }
 
     @Test
+    void connectsThroughTheOnlyRelayOverSlowLinks() {
+        federation.network.setLatency(Duration.ofMillis(1), Duration.ofMillis(180));
+        federation.network.isolate(federation.groups.getLast().listMachines());
+        federation.runForMillis(5_000);
+        federation.network.partition(sender.listMachines(), receiver.listMachines());
+
+        sender.sendMessage(receiver);
+
+        assertThat(federation.awaitDeliveryMillis(sender, receiver)).isLessThan(4_000);
+    }
+
+    @Test
     void keepsAnIdleRelayedStreamReachable() {
         federation.network.partition(sender.listMachines(), receiver.listMachines());
 
