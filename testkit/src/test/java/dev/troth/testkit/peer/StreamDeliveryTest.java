@@ -131,6 +131,9 @@ class StreamDeliveryTest {
 
     @Test
     void endsEachSliceOfABacklogAtItsKeyEpoch() {
+        // A slice from sequence 0 carries the key history, so the backlog starts later.
+        sender.sendMessage(receiver);
+        federation.awaitDeliveryMillis(sender, receiver);
         receiver.leader.machine.crash();
         for (int epoch = 0; epoch < 3; epoch++) {
             sender.sendBatch(receiver, 2, 16, false);
