@@ -5,6 +5,7 @@ import dev.troth.cli.admin.FederationCommand;
 import dev.troth.cli.admin.OrganizationCommand;
 import dev.troth.cli.admin.ReplicaCommand;
 import dev.troth.cli.admin.TokenCommand;
+import dev.troth.cli.audit.AuditCommand;
 import dev.troth.cli.bench.BenchCommand;
 import dev.troth.cli.cluster.ClusterCommand;
 import dev.troth.cli.cluster.NodeCommand;
@@ -60,6 +61,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             EffectsCommand.class,
             RespondCommand.class,
             TokenCommand.class,
+            AuditCommand.class,
             BenchCommand.class,
             SimulateCommand.class,
             OrganizationCommand.class,

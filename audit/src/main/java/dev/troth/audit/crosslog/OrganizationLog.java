@@ -36,21 +36,21 @@ public final class OrganizationLog {
         }
     }
 
-    final String organizationId;
+    /** Set by the first event. */
+    String organizationId = "";
+
     final Map<String, HomeRound> homeRounds = new LinkedHashMap<>();
     final Map<String, OutcomeSummary> appliedOutcomes = new LinkedHashMap<>();
     final Map<String, LocalPledge> pledges = new LinkedHashMap<>();
     final List<Violation> violations = new ArrayList<>();
     private final Map<String, ResourceCommitments> resources = new HashMap<>();
 
-    public OrganizationLog(String organizationId) {
-        this.organizationId = organizationId;
-    }
-
     /** Takes the events of a replay, in order. */
     public void addEvent(Event event) {
         String actorId = event.getActorId();
-        if (event.getRound().hasOpened()) {
+        if (event.getOrganization().hasGenesis()) {
+            organizationId = event.getOrganization().getGenesis().getOrganizationId();
+        } else if (event.getRound().hasOpened()) {
             homeRounds.put(actorId, new HomeRound(event.getRound().getOpened()));
         } else if (event.hasRound()) {
             Objects.requireNonNull(homeRounds.get(actorId)).applyEvent(event.getRound(), event.getHeight());

@@ -141,7 +141,7 @@ class CrossLogAuditTest {
         CrossLogAudit audit = new CrossLogAudit();
         for (ScriptedOrganization organization : HISTORY.getOrganizations()) {
             String id = organization.getId();
-            OrganizationLog log = new OrganizationLog(id);
+            OrganizationLog log = new OrganizationLog();
             int lastHeight =
                     lastHeights.getOrDefault(id, organization.getBlocks().size());
             ArchiveReplay.Result result = ArchiveReplay.replay(

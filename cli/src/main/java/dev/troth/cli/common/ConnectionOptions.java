@@ -8,7 +8,6 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.Member;
 import dev.troth.proto.Organization;
 import dev.troth.protocol.json.InputErrors;
-import dev.troth.protocol.json.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,23 +15,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Says which organization a command talks to, and as whom. A token is never an argument, where others could read it. */
-public final class ConnectionOptions {
+public final class ConnectionOptions extends FederationOptions {
     private static final String TOKEN_VARIABLE = "TROTH_TOKEN";
-
-    @Option(
-            names = "--dir",
-            paramLabel = "D",
-            description = "A cluster directory, which supplies the federation, the URLs and an admin token."
-                    + " Default: $TROTH_DIR.")
-    @Nullable
-    Path clusterDirectory;
-
-    @Option(
-            names = "--federation",
-            paramLabel = "FILE",
-            description = "The federation file, in place of --dir. Default: $TROTH_FEDERATION.")
-    @Nullable
-    Path federationFile;
 
     @Option(
             names = "--organization",
@@ -61,8 +45,6 @@ public final class ConnectionOptions {
             defaultValue = "30s",
             description = "How long to retry a request. Default: ${DEFAULT-VALUE}.")
     Duration timeout = Duration.ZERO;
-
-    private @Nullable Cluster openedCluster;
 
     /** Connects to --organization or, without that option, to {@code impliedOrganizationId}. */
     public TrothClient connect(@Nullable String impliedOrganizationId) {
@@ -101,41 +83,6 @@ public final class ConnectionOptions {
         return findOrganization(readFederation(), impliedOrganizationId).getId();
     }
 
-    public Federation readFederation() {
-        Cluster cluster = openCluster();
-        if (cluster != null) {
-            return cluster.getFederation();
-        }
-        Path file = federationFile != null ? federationFile : readPathVariable("TROTH_FEDERATION");
-        if (file == null) {
-            throw InputErrors.create("give --dir or --federation, or set TROTH_DIR or TROTH_FEDERATION");
-        }
-        return Json.readFile(file, Federation.newBuilder()).build();
-    }
-
-    /** An option overrides the environment, so a leftover variable never redirects a command to another federation. */
-    private @Nullable Path findClusterDirectory() {
-        if (clusterDirectory != null && federationFile != null) {
-            throw InputErrors.create("give only one of --dir and --federation");
-        }
-        if (clusterDirectory != null || federationFile != null) {
-            return clusterDirectory;
-        }
-        Path directory = readPathVariable("TROTH_DIR");
-        if (directory != null && readPathVariable("TROTH_FEDERATION") != null) {
-            throw InputErrors.create("both TROTH_DIR and TROTH_FEDERATION are set; unset one");
-        }
-        return directory;
-    }
-
-    private @Nullable Cluster openCluster() {
-        Path directory = findClusterDirectory();
-        if (openedCluster == null && directory != null) {
-            openedCluster = Cluster.open(directory);
-        }
-        return openedCluster;
-    }
-
     private Organization findOrganization(Federation federation, @Nullable String impliedOrganizationId) {
         String id = organizationId != null ? organizationId : impliedOrganizationId;
         List<String> ids = federation.getOrganizationsList().stream()
@@ -158,10 +105,5 @@ public final class ConnectionOptions {
             throw InputErrors.create("give --token-file, or set " + TOKEN_VARIABLE);
         }
         return cluster.getOrganization(resolvedOrganizationId).adminToken();
-    }
-
-    private static @Nullable Path readPathVariable(String name) {
-        String value = System.getenv(name);
-        return value == null || value.isEmpty() ? null : Path.of(value);
     }
 }

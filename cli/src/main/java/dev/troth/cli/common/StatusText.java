@@ -1,6 +1,6 @@
 package dev.troth.cli.common;
 
-import static dev.troth.cli.common.Text.formatEnum;
+import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.ReplicaRole;

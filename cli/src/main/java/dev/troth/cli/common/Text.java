@@ -1,6 +1,5 @@
 package dev.troth.cli.common;
 
-import com.google.protobuf.ProtocolMessageEnum;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Window;
 import dev.troth.protocol.json.JsonLayout;
@@ -18,16 +17,11 @@ public final class Text {
         return CONTROL_CHARACTER.matcher(text).replaceAll("?");
     }
 
-    /** Returns the name that JSON uses, or the empty string for an unspecified value. */
-    public static String formatEnum(ProtocolMessageEnum value) {
-        return value.getNumber() == 0 ? "" : JsonLayout.getEnumName(value.getValueDescriptor());
-    }
-
     public static String formatWindow(Window window) {
         return Times.formatTime(window.getStartMillis()) + "/" + Times.formatTime(window.getEndMillis());
     }
 
     public static String formatError(ApiError error) {
-        return sanitize(formatEnum(error.getCode()) + ": " + error.getMessage());
+        return sanitize(JsonLayout.formatEnum(error.getCode()) + ": " + error.getMessage());
     }
 }

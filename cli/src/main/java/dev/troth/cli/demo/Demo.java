@@ -1,8 +1,8 @@
 package dev.troth.cli.demo;
 
 import static dev.troth.cli.common.Quantities.formatPower;
-import static dev.troth.cli.common.Text.formatEnum;
 import static dev.troth.client.TrothClient.await;
+import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.round.RoundText;
 import dev.troth.client.EffectFeed;

@@ -1,7 +1,7 @@
 package dev.troth.cli.round;
 
 import static dev.troth.cli.common.Quantities.formatPower;
-import static dev.troth.cli.common.Text.formatEnum;
+import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.common.Table;
 import dev.troth.cli.common.Text;

@@ -1,8 +1,8 @@
 package dev.troth.cli.round;
 
 import static dev.troth.cli.common.Quantities.formatPower;
-import static dev.troth.cli.common.Text.formatEnum;
 import static dev.troth.client.TrothClient.await;
+import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.ExitStatus;

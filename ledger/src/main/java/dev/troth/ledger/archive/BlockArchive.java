@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * no other.
  */
 public final class BlockArchive implements AutoCloseable {
-    static final int BLOCKS_PER_SEGMENT = 16_384;
+    /** The archive's subdirectory of a replica's data directory. */
+    public static final String DIRECTORY_NAME = "archive";
+
+    private static final int BLOCKS_PER_SEGMENT = 16_384;
 
     private final Disk disk;
     private final int blocksPerSegment;

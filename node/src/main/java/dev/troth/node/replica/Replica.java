@@ -85,7 +85,7 @@ public final class Replica implements ReplicaService {
         log = new RaftReplicatedLog(environment, links, replicaId, initialKeySet, config.logOptions());
         clock = new GroupClock(environment, links, replicaId, initialKeySet);
         transfers = new BlockTransferClient(environment, links, links::getConnectedReplicaIds);
-        BlockArchive archive = BlockArchive.open(environment.openDisk("archive"));
+        BlockArchive archive = BlockArchive.open(environment.openDisk(BlockArchive.DIRECTORY_NAME));
         repair = new ArchiveRepair(archive, stages.archive(), transfers);
         history = new ArchivedHistory(
                 archive, stages.archive(), repair, executor.getLoadedChainState(), log::setArchivedHeight);

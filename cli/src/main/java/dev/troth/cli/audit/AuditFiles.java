@@ -1,0 +1,55 @@
+package dev.troth.cli.audit;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.node.deployment.ClusterOrganization;
+import dev.troth.protocol.json.InputErrors;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Optional;
+
+/** Opens the files that an auditor names. */
+final class AuditFiles {
+    /** The size of the largest array, and of the largest protobuf message. */
+    private static final long MAX_FILE_BYTES = Integer.MAX_VALUE - 8;
+
+    private AuditFiles() {}
+
+    static ByteString readFile(Path file) {
+        try {
+            if (Files.size(file) > MAX_FILE_BYTES) {
+                throw InputErrors.create(file + " has " + Files.size(file) + " bytes; the limit is " + MAX_FILE_BYTES);
+            }
+            return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file));
+        } catch (NoSuchFileException e) {
+            throw InputErrors.create(file + ": no such file");
+        } catch (IOException e) {
+            throw InputErrors.create(file + ": cannot read the file: " + e.getMessage());
+        }
+    }
+
+    /** A read-only archive holds no open file, so it needs no closing. */
+    static BlockArchive openArchive(Path directory) {
+        BlockArchive archive =
+                Files.isDirectory(directory) ? BlockArchive.openReadOnly(LocalDisk.openReadOnly(directory)) : null;
+        if (archive == null || archive.getHeight() == 0) {
+            throw InputErrors.create(directory + " holds no blocks; an archive is the \"" + BlockArchive.DIRECTORY_NAME
+                    + "\" subdirectory of a replica's data directory");
+        }
+        return archive;
+    }
+
+    /** Returns the directory of the longest archive that the organization has on this host. */
+    static Optional<Path> findArchive(ClusterOrganization organization) {
+        return organization.replicas().stream()
+                .map(replica -> replica.getDataDirectory().resolve(BlockArchive.DIRECTORY_NAME))
+                .filter(Files::isDirectory)
+                .max(Comparator.comparingLong(directory -> BlockArchive.openReadOnly(LocalDisk.openReadOnly(directory))
+                        .getHeight()));
+    }
+}

@@ -1,0 +1,39 @@
+package dev.troth.cli.audit;
+
+import dev.troth.audit.crosslog.CrossLogAudit;
+import dev.troth.audit.crosslog.OrganizationLog;
+import dev.troth.audit.replay.ArchiveReplay;
+import dev.troth.cli.common.Text;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.archive.BlockArchive;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+/** {@code troth audit cross-check}. */
+@Command(
+        name = "cross-check",
+        description =
+                "Replay every organization's log, then check one outcome per round, atomic effects and no double counting.")
+final class CrossCheckCommand extends ReplayingCommand {
+    @Override
+    void execute() throws VerificationException, IOException {
+        CrossLogAudit audit = new CrossLogAudit();
+        for (BlockArchive archive : openArchives(null)) {
+            OrganizationLog log = new OrganizationLog();
+            ArchiveReplay.Result result = replayArchive(
+                    archive, block -> block.getOutput().events().forEach(logged -> log.addEvent(logged.event())));
+            audit.addLog(log, result.chainState(), archive::read);
+        }
+        CrossLogAudit.Report report = audit.check(federation.readFederation());
+        report.violations()
+                .forEach(violation ->
+                        getOut().println(violation.promise() + ": " + Text.sanitize(violation.description())));
+        if (!report.violations().isEmpty()) {
+            throw new VerificationException(
+                    "the logs have " + report.violations().size() + " violations");
+        }
+        getOut().println("VALID: " + report.decidedRoundCount() + " decided rounds and " + report.effectCount()
+                + " effects agree in all logs; " + report.pendingCount()
+                + " outcomes were in flight when an archive ended");
+    }
+}

@@ -1,0 +1,2 @@
+/** The {@code troth audit} commands. */
+package dev.troth.cli.audit;

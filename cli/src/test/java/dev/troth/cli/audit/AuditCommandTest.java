@@ -1,0 +1,149 @@
+package dev.troth.cli.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.cli.Main;
+import dev.troth.proto.RoundExplanation;
+import dev.troth.protocol.json.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands on the committed fixtures. */
+class AuditCommandTest {
+    private record Run(int exitStatus, String out, String err) {}
+
+    private static final Path FIXTURES = Path.of("../audit/src/test/fixtures/rules-1");
+    private static final Path BUNDLE = FIXTURES.resolve("evening-peak.bundle");
+    private static final Path FEDERATION = FIXTURES.resolve("federation.json");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void exportsFromAnArchiveAndVerifiesTheBundle() {
+        Path output = directory.resolve("round.bundle");
+        assertThat(run("export", "a:evening-peak", "--archive", getArchive("a"), "--output", output)
+                        .exitStatus())
+                .isZero();
+        assertThat(output).hasSameBinaryContentAs(BUNDLE);
+
+        Run verify = run("verify", output);
+        assertThat(verify.exitStatus()).isZero();
+        assertThat(verify.out()).startsWith("VALID: round a:evening-peak finalized with 110 kW and is settled");
+    }
+
+    @Test
+    void acceptsAnUnsettledRoundOnlyOnRequest() {
+        Path output = directory.resolve("open.bundle");
+        assertThat(run("export", "a:tomorrow", "--archive", getArchive("a"), "--output", output)
+                        .err())
+                .contains("not settled");
+
+        assertFailure(run("verify", output), "before the round is settled");
+        assertThat(run("verify", output, "--allow-unsettled").out()).contains("is undecided and is NOT settled");
+    }
+
+    @Test
+    void namesTheCauseOfEachFailureAndKeepsAnExistingOutput() throws IOException {
+        byte[] altered = Files.readAllBytes(BUNDLE);
+        altered[altered.length / 2] ^= 1;
+        Path file = Files.write(directory.resolve("altered.bundle"), altered);
+
+        assertFailure(run("verify", file), "INVALID: ");
+        assertFailure(run("explain", file), "INVALID: ");
+        assertFailure(run("verify", directory.resolve("absent")), "no such file");
+        assertFailure(run("verify", Files.createFile(directory.resolve("empty"))), "is not a bundle");
+        assertFailure(
+                run("export", "a:unknown", "--archive", getArchive("a"), "--output", file), "has no round a:unknown");
+        assertFailure(run("replay", "--archive", directory), "holds no blocks");
+        assertFailure(run("cross-check", "--archive", getArchive("a")), "needs the archive of b");
+        assertThat(file).hasBinaryContent(altered);
+    }
+
+    @Test
+    void verifiesAPledgeResponse() {
+        assertThat(run("verify", FIXTURES.resolve("pledge.json")).out())
+                .startsWith("VALID: round a:evening-peak accepted pledge b:second");
+    }
+
+    @Test
+    void explainsInEachFormat() {
+        assertThat(run("explain", BUNDLE).out()).containsPattern("d:late +d:plant +15 +0 +DEADLINE_PASSED");
+        assertThat(run("explain", BUNDLE, "--format", "csv").out())
+                .startsWith("round_id,pledge_id,")
+                .hasLineCount(8);
+        assertThat(run("explain", BUNDLE, "--format", "timeline_csv").out()).contains(",settled,");
+        byte[] json = run("explain", BUNDLE, "--format", "json").out().getBytes(StandardCharsets.UTF_8);
+        assertThat(Json.parse(json, RoundExplanation.newBuilder()).getOutcome().getCommittedKw())
+                .isEqualTo(110);
+    }
+
+    @Test
+    void reportsTheHeightOfACorruptBlock() throws IOException {
+        String name = "blocks-0000000000000000001.log";
+        byte[] segment = Files.readAllBytes(getArchive("a").resolve(name));
+        segment[100] ^= 1;
+        Files.write(directory.resolve(name), segment);
+        assertFailure(run("replay", "--archive", directory), "block at height 1 is missing or fails its checksum");
+    }
+
+    @Test
+    void givesTheSameDigestsUnderAnotherTimeZoneLocaleAndCoreCount() throws Exception {
+        List<Object> arguments = new ArrayList<>(List.of("cross-check", "--scratch-dir", directory));
+        Stream.of("a", "b", "c", "d").forEach(id -> arguments.addAll(List.of("--archive", getArchive(id))));
+        String expected = run(arguments.toArray()).out();
+        assertThat(expected).contains("state digest").contains("VALID: 3 decided rounds and 3 effects");
+
+        for (String options : List.of(
+                "-Duser.timezone=Pacific/Chatham -Duser.language=tr -Duser.country=TR -XX:ActiveProcessorCount=1",
+                "-Duser.timezone=Asia/Tehran -Duser.language=ar -Duser.country=EG -XX:ActiveProcessorCount=7")) {
+            List<String> command = new ArrayList<>(List.of(
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+            command.addAll(List.of(options.split(" ", -1)));
+            command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+            command.addAll(createArguments(arguments.toArray()));
+            Process process = new ProcessBuilder(command)
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .isEqualTo(expected);
+            assertThat(process.waitFor()).isZero();
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    private static Path getArchive(String organizationId) {
+        return FIXTURES.resolve("archives").resolve(organizationId);
+    }
+
+    private static List<String> createArguments(Object... arguments) {
+        return Stream.of(Stream.of("audit"), Stream.of(arguments), Stream.of("--federation", FEDERATION))
+                .flatMap(part -> part.map(Object::toString))
+                .toList();
+    }
+
+    private static Run run(Object... arguments) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int exitStatus = Main.createCommandLine()
+                .setOut(new PrintWriter(out, true))
+                .setErr(new PrintWriter(err, true))
+                .execute(createArguments(arguments).toArray(String[]::new));
+        return new Run(exitStatus, out.toString(), err.toString());
+    }
+
+    private static void assertFailure(Run run, String reason) {
+        assertThat(run.exitStatus()).isEqualTo(1);
+        assertThat(run.out()).doesNotContain("VALID:");
+        assertThat(run.err()).contains(reason).doesNotContain("\tat ");
+    }
+}
