@@ -87,7 +87,8 @@ class DecoderFuzzTest {
     @FuzzTest(maxDuration = "1m")
     void verifyReceipt(byte[] input) {
         try {
-            assertThat(MESSAGES).contains(ReceiptFiles.verify(FEDERATION, input).message().toByteString());
+            assertThat(MESSAGES)
+                    .contains(ReceiptFiles.verify(FEDERATION, input).message().toByteString());
         } catch (VerificationException e) {
             assertThat(e).message().isNotEmpty();
         }
