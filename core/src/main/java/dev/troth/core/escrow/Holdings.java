@@ -72,16 +72,18 @@ final class Holdings {
         }
         // Only a live pledge is committed, by the change that ends its life.
         long committedKw = after.getResolution().getCommittedKw();
-        if (committedKw != 0) {
-            Reservation reservation = getReservation(pledge.getWindow());
-            reservation.addCommitment(pledge.round().getId(), committedKw);
-            changedCommitments.add(reservation);
-        }
         if (PledgeRecords.isShared(after)) {
+            if (committedKw != 0) {
+                addCommitment(getReservation(pledge.getWindow()), pledge, committedKw);
+            }
             updateClaim(pledge, isLive, heldKw, lockedKw);
             capacity.add(pledge.getWindow(), committedKw, lockedKw);
         } else {
-            updateFirmHold(pledge, isLive, heldKw);
+            Reservation reservation = getReservation(pledge.getWindow());
+            if (committedKw != 0) {
+                addCommitment(reservation, pledge, committedKw);
+            }
+            updateFirmHold(reservation, pledge, isLive, heldKw);
             capacity.add(pledge.getWindow(), committedKw + heldKw, 0);
         }
     }
@@ -187,8 +189,12 @@ final class Holdings {
                 .toList();
     }
 
-    private void updateFirmHold(PledgeHandle pledge, boolean isLive, long heldKw) {
-        Reservation reservation = getReservation(pledge.getWindow());
+    private void addCommitment(Reservation reservation, PledgeHandle pledge, long kw) {
+        reservation.addCommitment(pledge.round().getId(), kw);
+        changedCommitments.add(reservation);
+    }
+
+    private void updateFirmHold(Reservation reservation, PledgeHandle pledge, boolean isLive, long heldKw) {
         reservation.firmKw += heldKw;
         if (isLive) {
             reservation.firmPledges.add(pledge);
@@ -202,9 +208,15 @@ final class Holdings {
 
     private void updateClaim(PledgeHandle pledge, boolean isLive, long heldKw, long lockedKw) {
         SharedClaim claim = claimByRound.computeIfAbsent(pledge.round(), SharedClaim::new);
-        claims.remove(claim);
-        claim.sharedKw += heldKw;
         claim.lockedKw += lockedKw;
+        if (heldKw == 0 && lockedKw != 0) {
+            // Only the lock changed, which does not affect the claim's position.
+            return;
+        }
+        if (!claim.pledges.isEmpty()) {
+            claims.remove(claim);
+        }
+        claim.sharedKw += heldKw;
         if (isLive) {
             claim.pledges.add(pledge);
         } else {

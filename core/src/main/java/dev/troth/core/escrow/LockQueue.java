@@ -14,6 +14,9 @@ final class LockQueue {
     /** The holders that have not been recalled yet. */
     final NavigableSet<PledgeHandle> recallable = new TreeSet<>(PledgeHandle.PRIORITY);
 
+    /** Read at every escrow event, which for a firm pledge would otherwise touch the sets for this alone. */
+    private int requestCount;
+
     void movePledge(PledgeHandle pledge, LockState before, LockState after) {
         Set<PledgeHandle> source = findSet(before);
         if (source != null) {
@@ -23,10 +26,11 @@ final class LockQueue {
         if (destination != null) {
             destination.add(pledge);
         }
+        requestCount = waiters.size() + subscribers.size();
     }
 
     int getRequestCount() {
-        return waiters.size() + subscribers.size();
+        return requestCount;
     }
 
     /** Returns when the next waiter becomes a subscriber. */

@@ -7,8 +7,14 @@ import java.util.Set;
 
 /** The live shared pledges of one round on one resource. They add up, whereas the claims of two rounds do not. */
 final class SharedClaim {
-    static final Comparator<SharedClaim> LARGEST_FIRST =
-            Comparator.<SharedClaim>comparingLong(claim -> -claim.sharedKw).thenComparing(claim -> claim.round.getId());
+    /** Equal amounts are common, so ties go to a field of the claim before they go to the round's id. */
+    static final Comparator<SharedClaim> LARGEST_FIRST = (first, second) -> {
+        int order = Long.compare(second.sharedKw, first.sharedKw);
+        if (order == 0) {
+            order = Integer.compare(first.roundIdHash, second.roundIdHash);
+        }
+        return order != 0 ? order : first.round.getId().compareTo(second.round.getId());
+    };
 
     final Participation round;
     /** In the order in which they were recorded. */
@@ -17,8 +23,12 @@ final class SharedClaim {
     long sharedKw;
     long lockedKw;
 
+    /** The language specification fixes {@link String#hashCode}, so this is the same on every replica. */
+    private final int roundIdHash;
+
     SharedClaim(Participation round) {
         this.round = round;
+        this.roundIdHash = round.getId().hashCode();
     }
 
     /** Returns the claim without the pledges that can no longer fit in {@code unreservedKw}. */

@@ -11,7 +11,6 @@ import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
-import dev.troth.proto.RegisterToken;
 import dev.troth.proto.Resource;
 import dev.troth.proto.Round;
 import dev.troth.protocol.ApiErrors;
@@ -69,11 +68,6 @@ final class Queries implements StateQueries {
     @Override
     public @Nullable PledgeView getPledge(String name) {
         return machine.getActors().escrow.peekPledge(name);
-    }
-
-    @Override
-    public List<RegisterToken> listTokens() {
-        return machine.getActors().organization.listValidTokens();
     }
 
     @Override

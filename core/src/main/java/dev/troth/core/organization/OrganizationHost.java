@@ -57,10 +57,6 @@ public final class OrganizationHost {
         return organizationIds;
     }
 
-    public List<RegisterToken> listValidTokens() {
-        return actor.listValidTokens();
-    }
-
     /** Admission authenticated the caller, but a revocation may have been logged since. */
     public boolean isRevoked(Caller caller) {
         TokenRow token = actor.findToken(caller.getTokenName());

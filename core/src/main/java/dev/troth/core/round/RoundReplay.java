@@ -46,6 +46,9 @@ public final class RoundReplay {
         for (int index = 0; index < events.size(); index++) {
             Event event = events.get(index);
             try {
+                if (index > 0 && event.getTimeMillis() < events.get(index - 1).getTimeMillis()) {
+                    throw new InvalidMessageException("its time is before that of the previous event");
+                }
                 RoundEvent expected =
                         index == 0 ? checkOpened(roundId, event) : decideAgain(round, event, inboundMessages);
                 if (!event.getRound().equals(expected)) {
@@ -69,6 +72,9 @@ public final class RoundReplay {
     private static RoundEvent checkOpened(String roundId, Event event) throws InvalidMessageException {
         RoundOpened opened = event.getRound().getOpened();
         requireValid(Validation.validateRoundTerms(opened.getTerms()));
+        if (event.getTimeMillis() >= opened.getTerms().getDeadlineMillis()) {
+            throw new InvalidMessageException("the round opens after its deadline");
+        }
         Set<String> audience = new TreeSet<>(
                 opened.getTerms().getAudienceCount() == 0
                         ? opened.getAudienceList()

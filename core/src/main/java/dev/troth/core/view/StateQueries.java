@@ -2,7 +2,6 @@ package dev.troth.core.view;
 
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
-import dev.troth.proto.RegisterToken;
 import dev.troth.proto.Resource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +26,6 @@ public interface StateQueries {
 
     @Nullable
     PledgeView getPledge(String name);
-
-    /** Returns the tokens that are not revoked. */
-    List<RegisterToken> listTokens();
 
     /** Returns the earliest deadline of an undecided round that has a live pledge here, or {@link Long#MAX_VALUE}. */
     long getOldestHoldDeadlineMillis();

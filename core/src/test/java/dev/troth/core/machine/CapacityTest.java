@@ -1,0 +1,193 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.AGENT;
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.HOUR;
+import static dev.troth.core.machine.Requests.START;
+import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createResourceTerms;
+import static dev.troth.core.machine.Requests.createResponse;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.createWindow;
+import static dev.troth.core.machine.Requests.getRefusal;
+import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_CAPACITY_IN_USE;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.troth.core.state.Table;
+import dev.troth.core.view.CommandResult;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.CommitmentRow;
+import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.EscrowInterval;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CapacityTest extends Scenario {
+    private static final String PLANT = "east:plant";
+
+    @BeforeEach
+    void openRounds() {
+        putResources(40, PLANT);
+        openRound("home:a", createRoundTerms(10).setWindow(createWindow(1, 3)));
+        openRound("home:b", createRoundTerms(10).setWindow(createWindow(2, 4)));
+        openRound("home:c", createRoundTerms(10).setWindow(createWindow(3, 5)));
+    }
+
+    @Test
+    void escrowsHalfOpenWindows() {
+        submitAccepted("home:a", "a", createFirm(PLANT, 40));
+
+        ApiError refusal = getRefusal(submitPledge("home:b", "b", createFirm(PLANT, 1)));
+
+        assertThat(refusal.getCode()).isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
+        assertThat(refusal.getMessage()).contains("home:a", "SHARED");
+        submitAccepted("home:c", "c", createFirm(PLANT, 40));
+    }
+
+    @Test
+    void followsTheSchedule() {
+        putResource(
+                PLANT,
+                createResourceTerms(40)
+                        .addSchedule(CapacityStep.newBuilder()
+                                .setWindow(createWindow(1, 2))
+                                .setCapacityKw(10)));
+
+        assertThat(getRefusal(submitPledge("home:a", "a", createFirm(PLANT, 11)))
+                        .getMessage())
+                .contains("10 kW is free");
+        submitAccepted("home:b", "b", createFirm(PLANT, 40));
+    }
+
+    @Test
+    void addsSharedPledgesWithinARoundButNotAcrossRounds() {
+        submitAccepted("home:a", "a1", createShared(PLANT, 20));
+        submitAccepted("home:a", "a2", createShared(PLANT, 10));
+        submitAccepted("home:b", "b1", createShared(PLANT, 25));
+
+        assertThat(getRefusal(submitPledge("home:a", "a3", createShared(PLANT, 11)))
+                        .getCode())
+                .isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
+        assertThat(getRefusal(submitPledge("home:b", "b2", createFirm(PLANT, 11)))
+                        .getMessage())
+                .contains("10 kW is free", "home:a");
+        submitAccepted("home:c", "c1", createFirm(PLANT, 15));
+        assertThat(getResource(PLANT).getEscrowList())
+                .extracting(
+                        EscrowInterval::getWindow,
+                        EscrowInterval::getFirmKw,
+                        EscrowInterval::getSharedKw,
+                        EscrowInterval::getFreeKw)
+                .containsExactly(
+                        tuple(createWindow(1, 2), 0L, 30L, 10L),
+                        tuple(createWindow(2, 3), 0L, 30L, 10L),
+                        tuple(createWindow(3, 4), 15L, 25L, 0L),
+                        tuple(createWindow(4, 5), 15L, 0L, 25L));
+    }
+
+    @Test
+    void ignoresASharedPledgeThatCanNoLongerFit() {
+        openRound("home:later", createRoundTerms(10).setDeadlineMillis(DEADLINE + 10_000));
+        submitAccepted("home:a", "a", createShared(PLANT, 30));
+        submitAccepted("home:later", "displaced", createShared(PLANT, 30));
+        federation.runUntil(DEADLINE + 200);
+
+        submitAccepted("home:later", "rest", createFirm(PLANT, 10));
+
+        federation.runUntil(DEADLINE + 10_200);
+        assertThat(getPledge("east:displaced").getTakenByList()).contains("home:a");
+        assertThat(getPledge("east:rest").getCommittedKw()).isEqualTo(10);
+    }
+
+    @Test
+    void lowersCapacityOnlyAfterADeclineWhichFreesNothing() {
+        openRound("home:later", createRoundTerms(10).setDeadlineMillis(DEADLINE + 10_000));
+        submitAccepted("home:a", "a", createFirm(PLANT, 40));
+        assertThat(getRefusal(putResource(PLANT, createResourceTerms(39))).getMessage())
+                .contains("home:a");
+        federation.runUntil(DEADLINE + 200);
+        assertThat(getRefusal(putResource(PLANT, createResourceTerms(39))).getCode())
+                .isEqualTo(ERROR_CODE_CAPACITY_IN_USE);
+
+        federation.execute("east", AGENT, createResponse("east:a", EFFECT_RESPONSE_DECLINED));
+
+        assertThat(getRefusal(submitPledge("home:later", "again", createFirm(PLANT, 1)))
+                        .getCode())
+                .isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
+        assertThat(putResource(PLANT, createResourceTerms(1))).isInstanceOf(CommandResult.OfResource.class);
+    }
+
+    @Test
+    void escrowsEnergyTogetherWithPower() {
+        putResource(
+                PLANT,
+                createResourceTerms(40)
+                        .addEnergyBudgets(EnergyBudget.newBuilder()
+                                .setPeriod(createWindow(0, 24))
+                                .setEnergyKwh(100)));
+        submitAccepted("home:a", "a", createFirm(PLANT, 40));
+
+        assertThat(getRefusal(submitPledge("home:c", "c1", createFirm(PLANT, 11)))
+                        .getMessage())
+                .contains("10 kW is free", "energy", "home:a");
+        submitAccepted("home:c", "c2", createFirm(PLANT, 10));
+    }
+
+    @Test
+    void locksSharedEnergyForOneOfTwoDisjointWindows() {
+        putResource(
+                PLANT,
+                createResourceTerms(40)
+                        .addEnergyBudgets(EnergyBudget.newBuilder()
+                                .setPeriod(createWindow(0, 24))
+                                .setEnergyKwh(100)));
+        submitAccepted("home:a", "a", createShared(PLANT, 40));
+        submitAccepted("home:c", "c", createShared(PLANT, 40));
+
+        federation.runUntil(DEADLINE + 500);
+
+        assertThat(getPledge("east:a").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+        assertThat(getPledge("east:c").getTakenByList()).containsExactly("home:a");
+    }
+
+    @Test
+    void prunesPastCommitmentsWithoutCountingThemTwice() {
+        long healMillis = START + 10 * HOUR;
+        openRound("west:stalled", createRoundTerms(10).setWindow(createWindow(1, 3)));
+        submitAccepted("home:a", "a", createShared(PLANT, 40));
+        submitAccepted("west:stalled", "s", createShared(PLANT, 40));
+        federation.pause("west", healMillis);
+        federation.runUntil(healMillis - 1);
+        federation.storeCheckpoints();
+        assertThat(countCommitmentRows())
+                .as("a live pledge still competes with the commitment")
+                .isOne();
+
+        federation.runUntil(healMillis + 500);
+        federation.storeCheckpoints();
+
+        assertThat(getPledge("east:s").getDisposition()).isEqualTo(DISPOSITION_CAPACITY_TAKEN);
+        assertThat(countCommitmentRows()).isZero();
+        openRound(
+                "home:retroactive",
+                createRoundTerms(10).setDeadlineMillis(START + 11 * HOUR).setWindow(createWindow(2, 12)));
+        assertThat(getRefusal(submitPledge("home:retroactive", "r", createFirm(PLANT, 40)))
+                        .getMessage())
+                .contains("past commitment");
+    }
+
+    private int countCommitmentRows() {
+        List<CommitmentRow> rows = new ArrayList<>();
+        Table.COMMITMENT.scanRows(federation.getOrganization("east").store, CommitmentRow.parser(), rows::add);
+        return rows.size();
+    }
+}

@@ -1,0 +1,328 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.ADMIN;
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.HOUR;
+import static dev.troth.core.machine.Requests.OPERATOR;
+import static dev.troth.core.machine.Requests.START;
+import static dev.troth.core.machine.Requests.createCaller;
+import static dev.troth.core.machine.Requests.createCancel;
+import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createOpen;
+import static dev.troth.core.machine.Requests.createResourceTerms;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.getRefusal;
+import static dev.troth.core.machine.Requests.requirePledge;
+import static dev.troth.proto.AbortReason.ABORT_REASON_CANCELLED;
+import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
+import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
+import static dev.troth.proto.Disposition.DISPOSITION_ROUND_ABORTED;
+import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_PERMISSION_DENIED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
+import static dev.troth.proto.Role.ROLE_OPERATOR;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.troth.core.view.CommandResult;
+import dev.troth.proto.Effect;
+import dev.troth.proto.Event;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.Round;
+import dev.troth.protocol.Identifiers;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ClosingTest extends Scenario {
+    private static final String ROUND = "home:peak";
+    private static final long HEAL = DEADLINE + 60_000;
+
+    @BeforeEach
+    void createResources() {
+        putResources(40, "home:plant", "east:plant", "west:plant", "north:plant");
+    }
+
+    @Test
+    void finalizesACycleAndRemovesOnlyTheFalseCondition() {
+        openRound(ROUND, createRoundTerms(80));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40).setCondition(requirePledge("west:p")));
+        submitAccepted(ROUND, "p", createShared("west:plant", 40).setCondition(requirePledge("east:p")));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40).setCondition(requirePledge("north:absent")));
+        federation.runUntil(DEADLINE - 1);
+        assertThat(getRound(ROUND))
+                .extracting(Round::getStatus, Round::getPledgedKw, Round::getHoldingKw)
+                .containsExactly(ROUND_STATUS_OPEN, 120L, 80L);
+
+        federation.runUntil(DEADLINE + 200);
+
+        assertThat(getRound(ROUND).getPledgesList())
+                .extracting(Pledge::getDisposition)
+                .containsExactly(DISPOSITION_COMMITTED, DISPOSITION_COMMITTED, DISPOSITION_CONDITION_UNMET);
+        assertThat(getRound(ROUND).getSettled()).isTrue();
+        assertThat(getRound("north", ROUND).getCommittedKw()).isEqualTo(80);
+        assertThat(getPledge("home:p").getReason()).contains("north:absent");
+        assertThat(listEffects("east"))
+                .extracting(Effect::getId, Effect::getKw, Effect::getLate)
+                .containsExactly(tuple("east:p", 40L, false));
+        assertThat(listEffects("home")).isEmpty();
+        assertThat(getHeldKw("home:plant")).isZero();
+    }
+
+    @Test
+    void abortsWithoutWaitingForAnyReply() {
+        putResource("west:line", createResourceTerms(100).setProduct("line"));
+        openRound(ROUND, createRoundTerms(100));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("west:line", 100));
+        federation.isolate("east", HEAL);
+
+        federation.runUntil(DEADLINE);
+
+        assertThat(getRound(ROUND))
+                .extracting(Round::getAbortReason, Round::getShortfallKw)
+                .containsExactly(ABORT_REASON_TARGET_NOT_MET, 60L);
+        federation.runUntil(HEAL - 1);
+        assertThat(getHeldKw("east:plant")).as("no timeout releases a hold").isEqualTo(40);
+        federation.runUntil(HEAL);
+        assertThat(getPledge("east:p").getDisposition()).isEqualTo(DISPOSITION_ROUND_ABORTED);
+        assertThat(getHeldKw("east:plant")).isZero();
+    }
+
+    @Test
+    void waitsForAnOrganizationThatCarriesTheTarget() {
+        openRound(ROUND, createRoundTerms(80));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40));
+        submitAccepted(ROUND, "p", createShared("west:plant", 40));
+        federation.isolate("east", HEAL);
+
+        federation.runUntil(HEAL - 1);
+
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_CLOSING);
+        assertThat(getRound(ROUND).getWaitingForList()).containsExactly("east");
+        assertThat(getResource("west:plant").getHolders(0).getLocked())
+                .as("a parked round holds no lock")
+                .isFalse();
+        federation.runUntil(HEAL + 300);
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(80);
+        assertThat(hasRoundEvent(ROUND, event -> event.getAttemptStarted().getGraceMillis() == 6_000))
+                .isTrue();
+    }
+
+    @Test
+    void skipsTheConfirmationOfFirmPledgesOnRequest() {
+        openRound(ROUND, createRoundTerms(40).setConfirmFirmPledges(false));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40));
+        federation.isolate("east", START + 2 * HOUR);
+
+        federation.runUntil(DEADLINE);
+
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        federation.runUntil(START + 2 * HOUR);
+        assertThat(listEffects("east")).extracting(Effect::getLate).containsExactly(true);
+    }
+
+    @Test
+    void leavesOutASharedPledgeOnlyAfterGrace() {
+        openRoundWithSilentSharedPledge();
+
+        federation.runUntil(DEADLINE + 2_999);
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_CLOSING);
+        federation.runUntil(DEADLINE + 3_000);
+
+        assertThat(getRound(ROUND).getPledgesList())
+                .extracting(Pledge::getDisposition)
+                .containsExactly(DISPOSITION_COMMITTED, DISPOSITION_UNCONFIRMED);
+    }
+
+    @Test
+    void restartsGraceWhenTheHomeChangesLeader() {
+        openRoundWithSilentSharedPledge();
+        federation.runUntil(DEADLINE + 2_000);
+        federation.getOrganization("home").leaderTerm++;
+        federation.executeCommands("home", ADMIN, List.of());
+
+        federation.runUntil(DEADLINE + 10_000);
+
+        assertThat(getRound(ROUND).getDecidedAtMillis()).isEqualTo(DEADLINE + 5_000);
+    }
+
+    @Test
+    void restartsGraceWhenTheHomeWasPaused() {
+        openRoundWithSilentSharedPledge();
+        federation.runUntil(DEADLINE + 100);
+        federation.pause("home", DEADLINE + 2_900);
+
+        federation.runUntil(DEADLINE + 10_000);
+
+        assertThat(getRound(ROUND).getDecidedAtMillis()).isEqualTo(DEADLINE + 5_900);
+    }
+
+    @Test
+    void defersAnEffectThatRestsOnAnUnansweredFirmPledge() {
+        openRound(ROUND, createRoundTerms(40));
+        submitAccepted(ROUND, "p", createFirm("north:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40).setCondition(requirePledge("east:p")));
+        federation.isolate("east", HEAL);
+
+        federation.runUntil(HEAL - 1);
+
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(120);
+        assertThat(listEffects("north")).hasSize(1);
+        assertThat(getPledge("home:p").getDeferred()).isTrue();
+        assertThat(listEffects("home")).isEmpty();
+        federation.runUntil(HEAL + REPLY_MILLIS);
+        assertThat(listEffects("home")).hasSize(1);
+        assertThat(getRound(ROUND).getSettled()).isTrue();
+    }
+
+    @Test
+    void expiresOnlyAtDecideBy() {
+        openRound(ROUND, createRoundTerms(40).setDecideByMillis(DEADLINE + 20_000));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40));
+        federation.isolate("east", HEAL);
+
+        federation.runUntil(HEAL + REPLY_MILLIS);
+
+        assertThat(getRound("east", ROUND))
+                .extracting(Round::getAbortReason, Round::getDecidedAtMillis)
+                .containsExactly(ABORT_REASON_EXPIRED, DEADLINE + 20_000);
+        assertThat(getHeldKw("east:plant")).isZero();
+    }
+
+    @Test
+    void letsOnlyTheOpenerCancelAnUndecidedRound() {
+        openRound(ROUND, createRoundTerms(40));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40));
+        submitPledge(ROUND, "crossing", createFirm("west:plant", 40));
+
+        assertThat(getRefusal(federation.execute("home", createCaller("other", ROLE_OPERATOR), createCancel(ROUND)))
+                        .getCode())
+                .isEqualTo(ERROR_CODE_PERMISSION_DENIED);
+        CommandResult.OfRound cancelled =
+                (CommandResult.OfRound) federation.execute("home", OPERATOR, createCancel(ROUND));
+        federation.runFor(REPLY_MILLIS);
+
+        assertThat(cancelled.round().toProto().getAbortReason()).isEqualTo(ABORT_REASON_CANCELLED);
+        assertThat(cancelled.round().getOutcomeLocation()).isNotNull();
+        assertThat(federation.execute("home", OPERATOR, createCancel(ROUND))).isInstanceOf(CommandResult.OfRound.class);
+        assertThat(getPledge("west:crossing").getRefusal().getCode()).isEqualTo(ERROR_CODE_ROUND_DECIDED);
+        assertThat(getHeldKw("east:plant") + getHeldKw("west:plant")).isZero();
+    }
+
+    @Test
+    void callsACappedRoundInMeritOrder() {
+        openRound(ROUND, createRoundTerms(40).setCapKw(50));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40).setPricePerMwh(90));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40).setPricePerMwh(10));
+        submitAccepted(
+                ROUND, "p", createFirm("west:plant", 40).setPricePerMwh(50).setMinKw(5));
+
+        federation.runUntil(DEADLINE + 200);
+
+        assertThat(getRound(ROUND).getPledgesList())
+                .extracting(Pledge::getDisposition, Pledge::getCommittedKw)
+                .containsExactly(
+                        tuple(DISPOSITION_SURPLUS, 0L),
+                        tuple(DISPOSITION_COMMITTED, 40L),
+                        tuple(DISPOSITION_COMMITTED, 10L));
+        assertThat(getResource("west:plant").getEscrow(0).getFreeKw()).isEqualTo(30);
+    }
+
+    @Test
+    void commitsCapacitySharedByThirtyRoundsOnce() {
+        List<String> roundIds = IntStream.range(0, 30)
+                .mapToObj(index -> (index % 2 == 0 ? "home:r" : "north:r") + index)
+                .toList();
+        for (String roundId : roundIds) {
+            openRound(roundId, createRoundTerms(80));
+            submitPledge(roundId, Identifiers.getName(roundId), createShared("east:plant", 40));
+            submitPledge(roundId, Identifiers.getName(roundId), createShared("west:plant", 40));
+        }
+
+        federation.runUntil(DEADLINE + 1_000);
+
+        List<String> winners = roundIds.stream()
+                .filter(id -> getRound(id).getStatus() == ROUND_STATUS_FINALIZED)
+                .toList();
+        assertThat(winners).hasSize(1);
+        assertThat(roundIds.stream().filter(id -> !winners.contains(id)).map(this::getRound))
+                .allSatisfy(round -> {
+                    assertThat(round.getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
+                    assertThat(round.getPledgesList())
+                            .anySatisfy(pledge ->
+                                    assertThat(pledge.getTakenByList()).isEqualTo(winners));
+                });
+    }
+
+    @Test
+    void recallsLocksToBreakADeadlock() {
+        // Each home locks its own resource first, so each round has one of the two locks that it needs.
+        for (String roundId : List.of("east:a", "west:b")) {
+            openRound(roundId, createRoundTerms(80));
+            submitAccepted(roundId, Identifiers.getName(roundId), createShared("east:plant", 40));
+            submitAccepted(roundId, Identifiers.getName(roundId), createShared("west:plant", 40));
+        }
+
+        federation.runUntil(DEADLINE + 300);
+
+        assertThat(hasRoundEvent("west:b", event -> event.getLocksReleased().getRequeue()))
+                .isTrue();
+        assertThat(getRound("east:a").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(getRound("west:b").getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
+    }
+
+    @Test
+    void keepsAStalledRoundFromBlockingOthers() {
+        openRound("home:stalled", createRoundTerms(80));
+        openRound("north:later", createRoundTerms(40).setDeadlineMillis(DEADLINE + 100));
+        submitAccepted("home:stalled", "a", createFirm("east:plant", 40));
+        submitAccepted("home:stalled", "a", createShared("west:plant", 40));
+        submitAccepted("north:later", "b", createShared("west:plant", 40));
+        federation.isolate("east", HEAL);
+
+        federation.runUntil(DEADLINE + 3_500);
+
+        assertThat(getRound("north:later").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        federation.runUntil(HEAL + 500);
+        assertThat(getPledge("west:a").getTakenByList()).containsExactly("north:later");
+    }
+
+    @Test
+    void spreadsSimultaneousDeadlinesOverBlocks() {
+        int roundCount = 5_000;
+        federation.executeCommands(
+                "home",
+                OPERATOR,
+                IntStream.range(0, roundCount)
+                        .mapToObj(index ->
+                                createOpen("home:r" + index, createRoundTerms(1).addAudience("home")))
+                        .toList());
+        TestOrganization home = federation.getOrganization("home");
+
+        federation.runUntil(DEADLINE);
+
+        List<Event> decisions = home.events.stream()
+                .filter(event -> event.getRound().hasDecided())
+                .toList();
+        assertThat(decisions).hasSize(roundCount);
+        assertThat(decisions.stream().map(Event::getHeight).distinct()).hasSize(3);
+    }
+
+    private void openRoundWithSilentSharedPledge() {
+        openRound(ROUND, createRoundTerms(40));
+        submitAccepted(ROUND, "p", createFirm("west:plant", 40));
+        submitAccepted(ROUND, "p", createShared("east:plant", 40));
+        federation.isolate("east", HEAL);
+    }
+}

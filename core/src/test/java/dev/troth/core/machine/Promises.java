@@ -1,0 +1,241 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.HOUR;
+import static dev.troth.core.machine.Requests.START;
+import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
+import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.Escrow.ESCROW_FIRM;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.troth.core.round.RoundReplay;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.Condition;
+import dev.troth.proto.Effect;
+import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.EscrowHolder;
+import dev.troth.proto.Event;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.Round;
+import dev.troth.proto.Window;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** Checks the promises against the event logs of a federation, with a brute-force oracle for conditions and capacity. */
+final class Promises {
+    private record Commitment(String pledgeName, Window window, long kw) {}
+
+    private Promises() {}
+
+    /** Requires a federation of correct organizations in which every partition has healed. */
+    static void checkAll(TestFederation federation) throws VerificationException {
+        assertThat(federation.isQuiescent()).as("quiescent").isTrue();
+        for (TestOrganization organization : federation.getOrganizations()) {
+            assertThat(organization.listInvalidMessageReasons()).isEmpty();
+            checkCapacity(organization);
+            checkNothingIsHeld(organization);
+            for (Event event : organization.events) {
+                if (event.getRound().hasOpened()) {
+                    checkRound(federation, organization, event.getActorId());
+                    checkReplay(federation, organization, event.getActorId());
+                }
+            }
+        }
+    }
+
+    /** After each commitment, all of them fit. Declined ones are exempt only once the terms have changed. */
+    static void checkCapacity(TestOrganization organization) {
+        Map<String, Window> windowByRound = new HashMap<>();
+        Map<String, ResourceTerms> termsByResource = new HashMap<>();
+        Map<String, List<Commitment>> commitmentsByResource = new HashMap<>();
+        Set<String> declinedNames = new HashSet<>();
+        for (Event event : organization.events) {
+            EscrowEvent escrow = event.getEscrow();
+            List<Commitment> commitments =
+                    commitmentsByResource.computeIfAbsent(event.getActorId(), _ -> new ArrayList<>());
+            if (escrow.hasResourcePut()) {
+                termsByResource.put(event.getActorId(), escrow.getResourcePut().getTerms());
+                commitments.removeIf(commitment -> declinedNames.contains(commitment.pledgeName()));
+            } else if (escrow.getResolved().getCommittedKw() > 0) {
+                commitments.add(new Commitment(
+                        escrow.getPledgeName(),
+                        windowByRound.get(escrow.getRoundId()),
+                        escrow.getResolved().getCommittedKw()));
+            } else {
+                if (escrow.hasRecorded()) {
+                    windowByRound.put(escrow.getRoundId(), escrow.getRecorded().getWindow());
+                } else if (escrow.getEffectResponded().getResponse() == EFFECT_RESPONSE_DECLINED) {
+                    declinedNames.add(escrow.getPledgeName());
+                }
+                continue;
+            }
+            checkFits(event.getActorId(), termsByResource.get(event.getActorId()), commitments);
+        }
+    }
+
+    private static void checkFits(String resourceId, ResourceTerms terms, List<Commitment> commitments) {
+        for (int hour = 0; hour < 6; hour++) {
+            Window instant = Window.newBuilder()
+                    .setStartMillis(START + hour * HOUR)
+                    .setEndMillis(START + hour * HOUR + 1)
+                    .build();
+            long capacityKw = terms.getScheduleList().stream()
+                    .filter(step -> getOverlapMillis(step.getWindow(), instant) > 0)
+                    .mapToLong(CapacityStep::getCapacityKw)
+                    .findFirst()
+                    .orElse(terms.getCapacityKw());
+            assertThat(sumKwMillis(commitments, instant))
+                    .as("kW committed of %s in hour %d", resourceId, hour)
+                    .isLessThanOrEqualTo(capacityKw);
+        }
+        for (EnergyBudget budget : terms.getEnergyBudgetsList()) {
+            assertThat(sumKwMillis(commitments, budget.getPeriod()))
+                    .as("energy committed of %s", resourceId)
+                    .isLessThanOrEqualTo(budget.getEnergyKwh() * HOUR);
+        }
+    }
+
+    private static void checkNothingIsHeld(TestOrganization organization) {
+        for (Resource listed :
+                organization.query(queries -> queries.listResources("", 100)).getResourcesList()) {
+            Resource resource = organization.query(queries -> queries.getResource(Identifiers.getName(listed.getId())));
+            assertThat(resource.getHoldersList())
+                    .as("holders of %s", resource.getId())
+                    .allMatch(EscrowHolder::getCommitted);
+            assertThat(resource.getEscrowList())
+                    .allMatch(interval -> interval.getFirmKw() + interval.getLockedKw() + interval.getSharedKw() == 0);
+        }
+    }
+
+    private static void checkRound(TestFederation federation, TestOrganization home, String roundId) {
+        Round round = home.query(queries -> queries.getRound(roundId, "", 1_000).toProto());
+        assertThat(round.getSettled()).as("%s is settled", roundId).isTrue();
+        assertThat(home.listRoundEvents(roundId))
+                .filteredOn(event -> event.getRound().hasDecided())
+                .hasSize(1);
+        assertThat(home.listRoundEvents(roundId))
+                .filteredOn(event -> event.getRound().getOfferAnswered().hasNumber())
+                .allMatch(event -> event.getTimeMillis() < round.getTerms().getDeadlineMillis());
+        for (TestOrganization organization : federation.getOrganizations()) {
+            Round view = organization.query(
+                    queries -> queries.getRound(roundId, "", 1_000).toProto());
+            List<Pledge> own =
+                    filter(round.getPledgesList(), pledge -> pledge.getId().startsWith(organization.id + ":"));
+            assertThat(view.getStatus()).isEqualTo(round.getStatus());
+            assertThat(filter(view.getPledgesList(), pledge -> pledge.getId().startsWith(organization.id + ":")))
+                    .extracting(pledge -> pledge.toBuilder().clearRefusal().build())
+                    .isEqualTo(own);
+            assertThat(organization.listEffects())
+                    .filteredOn(effect -> effect.getRoundId().equals(roundId))
+                    .extracting(Effect::getId, Effect::getKw)
+                    .containsExactlyInAnyOrderElementsOf(filter(own, Promises::isCommitted).stream()
+                            .map(pledge -> tuple(pledge.getId(), pledge.getCommittedKw()))
+                            .toList());
+        }
+        checkDecision(round);
+    }
+
+    private static void checkDecision(Round round) {
+        List<Pledge> active = filter(round.getPledgesList(), pledge -> pledge.getStatus() == PLEDGE_STATUS_ACCEPTED);
+        List<Pledge> committed = filter(round.getPledgesList(), Promises::isCommitted);
+        ToLongFunction<Pledge> pledgedKw = pledge -> pledge.getTerms().getKw();
+        if (round.getStatus() == ROUND_STATUS_FINALIZED) {
+            assertThat(solve(round, committed, Pledge::getCommittedKw))
+                    .as("conditions in %s", round.getId())
+                    .isEqualTo(committed);
+            assertThat(committed.stream().mapToLong(Pledge::getCommittedKw).sum())
+                    .isEqualTo(round.getCommittedKw())
+                    .isGreaterThanOrEqualTo(round.getTerms().getTargetKw());
+            assertThat(solve(round, filter(active, pledge -> pledge.getTerms().getEscrow() == ESCROW_FIRM), pledgedKw))
+                    .as("firm pledges of %s", round.getId())
+                    .allMatch(pledge -> isCommitted(pledge) || pledge.getDisposition() == DISPOSITION_SURPLUS);
+            return;
+        }
+        assertThat(committed).isEmpty();
+        if (round.getAbortReason() == ABORT_REASON_TARGET_NOT_MET) {
+            List<Pledge> possible = solve(
+                    round, filter(active, pledge -> pledge.getDisposition() != DISPOSITION_CAPACITY_TAKEN), pledgedKw);
+            assertThat(round.getShortfallKw())
+                    .as("shortfall of %s", round.getId())
+                    .isPositive()
+                    .isEqualTo(round.getTerms().getTargetKw()
+                            - possible.stream().mapToLong(pledgedKw).sum());
+        }
+    }
+
+    private static void checkReplay(TestFederation federation, TestOrganization home, String roundId)
+            throws VerificationException {
+        List<RoundReplay.SentMessage> replayed = RoundReplay.replay(
+                roundId,
+                home.listRoundEvents(roundId),
+                location -> federation
+                        .getOrganization(location.getSender())
+                        .sent
+                        .get(home.id)
+                        .get((int) location.getSequence()));
+        home.sent.forEach((receiver, stream) -> assertThat(
+                        filter(replayed, message -> message.receiver().equals(receiver)))
+                .extracting(RoundReplay.SentMessage::message)
+                .isEqualTo(filter(
+                        stream,
+                        message -> message.getRoundName().equals(Identifiers.getName(roundId))
+                                && !InputPreparer.isAddressedToHome(message))));
+    }
+
+    private static List<Pledge> solve(Round round, List<Pledge> members, ToLongFunction<Pledge> amount) {
+        List<Pledge> holding = filter(members, pledge -> {
+            Condition condition = pledge.getTerms().getCondition();
+            return condition.hasRequiresPledge()
+                    ? members.stream()
+                            .anyMatch(other ->
+                                    other.getId().equals(followReplacements(round, condition.getRequiresPledge())))
+                    : members.stream().mapToLong(amount).sum() >= condition.getTotalAtLeastKw();
+        });
+        return holding.size() == members.size() ? holding : solve(round, holding, amount);
+    }
+
+    private static String followReplacements(Round round, String pledgeId) {
+        return round.getPledgesList().stream()
+                .filter(pledge -> pledge.getTerms().getReplaces().equals(pledgeId))
+                .findFirst()
+                .map(replacement -> followReplacements(round, replacement.getId()))
+                .orElse(pledgeId);
+    }
+
+    private static boolean isCommitted(Pledge pledge) {
+        return pledge.getDisposition() == DISPOSITION_COMMITTED;
+    }
+
+    private static long sumKwMillis(List<Commitment> commitments, Window period) {
+        return commitments.stream()
+                .mapToLong(commitment -> commitment.kw() * getOverlapMillis(commitment.window(), period))
+                .sum();
+    }
+
+    private static long getOverlapMillis(Window first, Window second) {
+        return Math.max(
+                0,
+                Math.min(first.getEndMillis(), second.getEndMillis())
+                        - Math.max(first.getStartMillis(), second.getStartMillis()));
+    }
+
+    private static <T> List<T> filter(List<T> elements, Predicate<T> predicate) {
+        return elements.stream().filter(predicate).toList();
+    }
+}

@@ -1,0 +1,99 @@
+package dev.troth.core.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.core.round.RoundReplay;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.AbortReason;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
+import dev.troth.proto.LockState;
+import dev.troth.proto.RoundEvent;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Set {@code -Dtroth.core.seeds} for a longer run. Every run also compares each block with a restarted machine. */
+class RandomFederationTest {
+    private static final int SEED_COUNT = Integer.getInteger("troth.core.seeds", 150);
+
+    @Test
+    void keepsThePromisesAndDecidesEveryRoundAfterHealing() {
+        Set<Object> observed = new HashSet<>();
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            RandomWorkload workload = new RandomWorkload(seed);
+            try {
+                workload.run();
+                Promises.checkAll(workload.federation);
+            } catch (AssertionError | RuntimeException | VerificationException e) {
+                throw new AssertionError("seed=" + seed, e);
+            }
+            workload.federation
+                    .getOrganizations()
+                    .forEach(organization -> organization.events.forEach(event -> observed.addAll(List.of(
+                            event.getRound().getKindCase(),
+                            event.getRound().getDecided().getSummary().getAbortReason(),
+                            event.getEscrow().getKindCase(),
+                            event.getEscrow().getLockChanged().getState(),
+                            event.getEscrow().getResolved().getDisposition()))));
+        }
+        assertThat(observed)
+                .as("the workload reaches every kind of event")
+                .contains((Object[]) RoundEvent.KindCase.values())
+                .contains((Object[]) EscrowEvent.KindCase.values())
+                .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
+                .containsAll(EnumSet.complementOf(EnumSet.of(LockState.UNRECOGNIZED)))
+                .containsAll(EnumSet.complementOf(EnumSet.of(Disposition.UNRECOGNIZED)));
+    }
+
+    @Test
+    void neverThrowsOrOvercommitsWhenPeersAreFaulty() {
+        int invalidCount = 0;
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            RandomWorkload workload = new RandomWorkload(seed);
+            workload.federation.corruptBatches(new MessageMutator(seed)::mutateBatch);
+            try {
+                workload.run();
+                workload.federation.getOrganizations().forEach(Promises::checkCapacity);
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed=" + seed, e);
+            }
+            for (TestOrganization organization : workload.federation.getOrganizations()) {
+                invalidCount += organization.listInvalidMessageReasons().size();
+            }
+        }
+        assertThat(invalidCount).isGreaterThan(SEED_COUNT);
+    }
+
+    @Test
+    void replayRejectsALogWithoutItsVotes() {
+        RandomWorkload workload = new RandomWorkload(0);
+        workload.run();
+        TestFederation federation = workload.federation;
+        String roundId = federation.getOrganizations().stream()
+                .flatMap(organization -> organization.events.stream())
+                .filter(event -> event.getRound().hasVotesReceived())
+                .findFirst()
+                .orElseThrow()
+                .getActorId();
+        TestOrganization home = federation.getOwner(roundId);
+        List<Event> altered = home.listRoundEvents(roundId).stream()
+                .filter(event -> !event.getRound().hasVotesReceived())
+                .toList();
+
+        assertThatThrownBy(() -> RoundReplay.replay(
+                        roundId,
+                        altered,
+                        location -> federation
+                                .getOrganization(location.getSender())
+                                .sent
+                                .get(home.id)
+                                .get((int) location.getSequence())))
+                .isInstanceOf(VerificationException.class)
+                .hasMessageContaining("does not re-execute");
+    }
+}

@@ -1,0 +1,200 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.START;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.block.BlockOutput;
+import dev.troth.core.view.CommandResult;
+import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.OutgoingMessages;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
+import dev.troth.proto.CommandBatch;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Organization;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * Organizations on one simulated clock, joined by ordered streams with delays and partitions. The member
+ * {@link #SCRIPTED} has no state machine: a test sends its messages.
+ */
+final class TestFederation {
+    static final String SCRIPTED = "scripted";
+
+    private record InFlight(long arrivalMillis, long order, String receiver, Delivery delivery) {}
+
+    private final SplittableRandom random;
+    private final NavigableMap<String, TestOrganization> organizations = new TreeMap<>();
+    private final PriorityQueue<InFlight> inFlight = new PriorityQueue<>(
+            Comparator.comparingLong(InFlight::arrivalMillis).thenComparingLong(InFlight::order));
+    private final Map<List<String>, Long> lastArrivalByLink = new HashMap<>();
+    private final Map<List<String>, Long> deliveredCountByLink = new HashMap<>();
+    private final Map<String, Long> isolatedUntil = new HashMap<>();
+    private final Map<String, Long> pausedUntil = new HashMap<>();
+    private UnaryOperator<List<ByteString>> corruption = UnaryOperator.identity();
+    private long nowMillis = START;
+    private long batchCount;
+
+    TestFederation(long seed, String... organizationIds) {
+        random = new SplittableRandom(seed);
+        Federation.Builder federation = Federation.newBuilder()
+                .setId("test")
+                .addOrganizations(Organization.newBuilder().setId(SCRIPTED));
+        for (String id : organizationIds) {
+            federation.addOrganizations(Organization.newBuilder().setId(id));
+        }
+        for (String id : organizationIds) {
+            organizations.put(id, new TestOrganization(id, federation.build()));
+            executeBlock(id, List.of(), List.of(), /* checkpoint= */ false);
+        }
+    }
+
+    long getTimeMillis() {
+        return nowMillis;
+    }
+
+    TestOrganization getOrganization(String id) {
+        return organizations.get(id);
+    }
+
+    TestOrganization getOwner(String objectId) {
+        return getOrganization(Identifiers.getOrganizationId(objectId));
+    }
+
+    Collection<TestOrganization> getOrganizations() {
+        return organizations.values();
+    }
+
+    /** Delays every message to or from the organization, including those in flight. */
+    void isolate(String organizationId, long untilMillis) {
+        isolatedUntil.merge(organizationId, untilMillis, Math::max);
+    }
+
+    /** Isolates the organization and also stops its timers. */
+    void pause(String organizationId, long untilMillis) {
+        isolate(organizationId, untilMillis);
+        pausedUntil.merge(organizationId, untilMillis, Math::max);
+    }
+
+    /** Rewrites each later batch between two organizations, as if its sender were faulty. */
+    void corruptBatches(UnaryOperator<List<ByteString>> rewrite) {
+        corruption = rewrite;
+    }
+
+    BlockOutput executeCommands(String organizationId, Caller caller, List<Command> commands) {
+        CommandBatch batch = CommandBatch.newBuilder()
+                .setCaller(caller)
+                .addAllCommands(commands)
+                .build();
+        return executeBlock(organizationId, List.of(), List.of(batch), random.nextBoolean());
+    }
+
+    CommandResult execute(String organizationId, Caller caller, Command command) {
+        return executeCommands(organizationId, caller, List.of(command))
+                .results()
+                .getFirst()
+                .getFirst();
+    }
+
+    /** Executes enough checkpoints for every store to cover all earlier blocks, and for memory to be evicted. */
+    void storeCheckpoints() {
+        for (int count = 0; count < 3; count++) {
+            organizations.keySet().forEach(id -> executeBlock(id, List.of(), List.of(), /* checkpoint= */ true));
+        }
+    }
+
+    void deliverScripted(String receiver, ByteString message) {
+        Delivery delivery = numberDelivery(receiver, new Delivery(SCRIPTED, 0, List.of(message), 0));
+        executeBlock(receiver, List.of(delivery), List.of(), random.nextBoolean());
+    }
+
+    void runFor(long millis) {
+        runUntil(nowMillis + millis);
+    }
+
+    void runUntil(long endMillis) {
+        for (long nextMillis = getNextMillis(); nextMillis <= endMillis; nextMillis = getNextMillis()) {
+            nowMillis = Math.max(nowMillis, nextMillis);
+            Map<String, List<Delivery>> arrivals = takeArrivals();
+            for (TestOrganization organization : organizations.values()) {
+                if (arrivals.containsKey(organization.id) || getTimerMillis(organization) <= nowMillis) {
+                    executeBlock(
+                            organization.id,
+                            arrivals.getOrDefault(organization.id, List.of()),
+                            List.of(),
+                            random.nextInt(4) == 0);
+                }
+            }
+        }
+        nowMillis = Math.max(nowMillis, endMillis);
+    }
+
+    boolean isQuiescent() {
+        return getNextMillis() == Long.MAX_VALUE;
+    }
+
+    private long getNextMillis() {
+        long nextMillis = inFlight.isEmpty() ? Long.MAX_VALUE : inFlight.peek().arrivalMillis();
+        for (TestOrganization organization : organizations.values()) {
+            nextMillis = Math.min(nextMillis, getTimerMillis(organization));
+        }
+        return nextMillis;
+    }
+
+    private long getTimerMillis(TestOrganization organization) {
+        return Math.max(organization.getNextTimerMillis(), pausedUntil.getOrDefault(organization.id, 0L));
+    }
+
+    private Map<String, List<Delivery>> takeArrivals() {
+        List<InFlight> due = new ArrayList<>();
+        while (!inFlight.isEmpty() && inFlight.peek().arrivalMillis() <= nowMillis) {
+            due.add(inFlight.poll());
+        }
+        due.sort(Comparator.comparingLong(InFlight::order));
+        Map<String, List<Delivery>> arrivals = new HashMap<>();
+        for (InFlight batch : due) {
+            long healMillis = Math.max(
+                    isolatedUntil.getOrDefault(batch.receiver(), 0L),
+                    isolatedUntil.getOrDefault(batch.delivery().sender(), 0L));
+            if (healMillis > nowMillis) {
+                inFlight.add(new InFlight(healMillis, batch.order(), batch.receiver(), batch.delivery()));
+            } else {
+                arrivals.computeIfAbsent(batch.receiver(), _ -> new ArrayList<>())
+                        .add(numberDelivery(batch.receiver(), batch.delivery()));
+            }
+        }
+        return arrivals;
+    }
+
+    private Delivery numberDelivery(String receiver, Delivery delivery) {
+        int count = delivery.messages().size();
+        long firstSequence =
+                deliveredCountByLink.merge(List.of(delivery.sender(), receiver), (long) count, Long::sum) - count;
+        return new Delivery(delivery.sender(), firstSequence, delivery.messages(), delivery.acknowledgedCount());
+    }
+
+    private BlockOutput executeBlock(
+            String id, List<Delivery> deliveries, List<CommandBatch> batches, boolean checkpoint) {
+        BlockOutput output = organizations.get(id).executeBlock(nowMillis, deliveries, batches, checkpoint);
+        for (OutgoingMessages batch : output.outgoing()) {
+            if (!batch.receiver().equals(id) && organizations.containsKey(batch.receiver())) {
+                long arrivalMillis = lastArrivalByLink.merge(
+                        List.of(id, batch.receiver()), nowMillis + random.nextInt(25, 36), Math::max);
+                Delivery delivery = new Delivery(id, 0, corruption.apply(batch.messages()), batch.acknowledgedCount());
+                inFlight.add(new InFlight(arrivalMillis, batchCount++, batch.receiver(), delivery));
+            }
+        }
+        return output;
+    }
+}

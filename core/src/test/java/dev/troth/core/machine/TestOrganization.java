@@ -1,0 +1,173 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.ADMIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.block.BlockOutput;
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.MemoryStateStore;
+import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.RoundView;
+import dev.troth.core.view.StateQueries;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.OutgoingMessages;
+import dev.troth.proto.Block;
+import dev.troth.proto.CommandBatch;
+import dev.troth.proto.Effect;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Genesis;
+import dev.troth.proto.OrganizationEvent;
+import dev.troth.proto.RegisterToken;
+import dev.troth.proto.StreamMessage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * One organization as two state machines that execute the same blocks. The first never restarts and its store lags by
+ * one checkpoint; the second is loaded from its store after every checkpoint. Any difference between them fails the test.
+ */
+final class TestOrganization {
+    final String id;
+    final List<Event> events = new ArrayList<>();
+    final Map<String, List<StreamMessage>> sent = new TreeMap<>();
+    final MemoryStateStore store = new MemoryStateStore();
+    long leaderTerm = 1;
+
+    private final Genesis genesis;
+    private final StateMachine machine = StateMachine.load(store);
+    private final MemoryStateStore restartedStore = new MemoryStateStore();
+    private StateMachine restarted = StateMachine.load(restartedStore);
+    private List<EncodedRow> unstoredRows = List.of();
+    private long checkpointHeight;
+    private long storedHeight;
+    private long height;
+
+    TestOrganization(String id, Federation federation) {
+        this.id = id;
+        genesis = Genesis.newBuilder()
+                .setFederation(federation)
+                .setOrganizationId(id)
+                .setAdminToken(
+                        RegisterToken.newBuilder().setHolder(ADMIN).setSecretHash(Hashes.sha256(ByteString.EMPTY)))
+                .build();
+    }
+
+    BlockOutput executeBlock(
+            long timeMillis, List<Delivery> deliveries, List<CommandBatch> batches, boolean checkpoint) {
+        Block.Builder builder = Block.newBuilder()
+                .setTimeMillis(timeMillis)
+                .setLeaderTerm(leaderTerm)
+                .setSaltSeed(Hashes.sha256(ByteString.copyFromUtf8(id + height)))
+                .setCheckpoint(checkpoint)
+                .addAllCommandBatches(batches);
+        Block block = (++height == 1 ? builder.setGenesis(genesis) : builder).build();
+        PreparedInput input = machine.prepare(height, block, deliveries, storedHeight);
+        // The store advances between prepare and execute, as it can in a pipeline.
+        if (checkpoint) {
+            store.write(unstoredRows);
+            storedHeight = checkpointHeight;
+        }
+        BlockOutput output = machine.execute(input);
+        BlockOutput restartedOutput = restarted.execute(restarted.prepare(height, block, deliveries, checkpointHeight));
+        assertThat(describeOutput(restartedOutput))
+                .as("block %d of %s after a restart", height, id)
+                .isEqualTo(describeOutput(output));
+        if (checkpoint) {
+            unstoredRows = encodeRows(output);
+            checkpointHeight = height;
+            List<EncodedRow> restartedRows = encodeRows(restartedOutput);
+            assertThat(describeRows(restartedRows))
+                    .as("rows at block %d of %s", height, id)
+                    .isEqualTo(describeRows(unstoredRows));
+            restartedStore.write(restartedRows);
+            restarted = StateMachine.load(restartedStore);
+            assertThat(restarted.getNextTimerMillis()).isEqualTo(output.nextTimerMillis());
+        }
+        output.events().forEach(logged -> events.add(logged.event()));
+        for (OutgoingMessages batch : output.outgoing()) {
+            List<StreamMessage> stream = sent.computeIfAbsent(batch.receiver(), _ -> new ArrayList<>());
+            assertThat(batch.firstSequence()).isEqualTo(stream.size());
+            batch.messages()
+                    .forEach(bytes -> stream.add(Protobufs.parseTrusted(StreamMessage.parser(), bytes, "message")));
+        }
+        return output;
+    }
+
+    long getNextTimerMillis() {
+        return machine.getNextTimerMillis();
+    }
+
+    boolean isInMemory(String roundId) {
+        return machine.getActors().participations.getTable().isResident(roundId)
+                || machine.getActors().rounds.getTable().isResident(roundId);
+    }
+
+    <T> T query(Function<StateQueries, T> query) {
+        T answer = query.apply(machine.getQueries());
+        assertThat(query.apply(restarted.getQueries()))
+                .as("query at %s after a restart", id)
+                .isEqualTo(answer);
+        return answer;
+    }
+
+    List<Effect> listEffects() {
+        return events.stream()
+                .map(Event::getEscrow)
+                .filter(EscrowEvent::hasEffectIssued)
+                .map(EscrowEvent::getEffectIssued)
+                .toList();
+    }
+
+    List<String> listInvalidMessageReasons() {
+        return events.stream()
+                .map(Event::getOrganization)
+                .filter(OrganizationEvent::hasInvalidMessage)
+                .map(event -> event.getInvalidMessage().getReason())
+                .toList();
+    }
+
+    List<Event> listRoundEvents(String roundId) {
+        return events.stream()
+                .filter(event -> event.hasRound() && event.getActorId().equals(roundId))
+                .toList();
+    }
+
+    private static List<Object> describeOutput(BlockOutput output) {
+        List<Object> results = output.results().stream()
+                .flatMap(List::stream)
+                .<Object>map(
+                        result -> result instanceof CommandResult.OfRound(RoundView round) ? round.toProto() : result)
+                .toList();
+        return List.of(output.events(), output.outgoing(), results, output.answeredPledges(), output.nextTimerMillis());
+    }
+
+    private static List<EncodedRow> encodeRows(BlockOutput output) {
+        List<EncodedRow> rows = new ArrayList<>();
+        output.changedState().forEach(source -> source.encodeRows(rows::add));
+        rows.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
+        assertThat(rows.stream()
+                        .map(row -> ByteBuffer.wrap(row.key()))
+                        .distinct()
+                        .count())
+                .as("distinct keys")
+                .isEqualTo(rows.size());
+        return rows;
+    }
+
+    private static List<List<Object>> describeRows(List<EncodedRow> rows) {
+        return rows.stream()
+                .map(row -> List.<Object>of(
+                        ByteBuffer.wrap(row.key()), row.value() == null ? "deleted" : ByteBuffer.wrap(row.value())))
+                .toList();
+    }
+}
