@@ -99,24 +99,21 @@ public final class Benchmark {
             violations.add("missing_receipt");
         }
         if (measurement.drained()) {
-            progress.accept("checking the history");
+            progress.accept("resending pledges and sampling reads");
             RunVerifier verifier = new RunVerifier(workload, requests, clients, measurement.pledges(), history);
-            verify(verifier, sender, clock.toEpochMillis(workload.getLastDeadlineNanos()), report, violations);
+            verifier.collectObservations(sender);
+            progress.accept("checking the history");
+            verify(verifier, clock.toEpochMillis(workload.getLastDeadlineNanos()), report, violations);
         } else {
             violations.add("drain_timeout");
         }
         return report.put("correct", violations.isEmpty()).put("violations", new JsonArray(violations));
     }
 
-    private void verify(
-            RunVerifier verifier,
-            PledgeSender sender,
-            long settledByMillis,
-            JsonObject report,
-            List<String> violations) {
+    private void verify(RunVerifier verifier, long settledByMillis, JsonObject report, List<String> violations) {
         long startNanos = System.nanoTime();
         HistoryChecker checker = new HistoryChecker(cluster.getFederation()).withSettledBy(settledByMillis);
-        CheckReport check = verifier.verify(options.replay() ? checker.withReplay() : checker, sender);
+        CheckReport check = verifier.checkHistory(options.replay() ? checker.withReplay() : checker);
         progress.accept(check.toString());
         check.violationCounts()
                 .keySet()

@@ -33,7 +33,7 @@ final class RequestFactory {
 
     RequestFactory(Workload workload, List<String> organizationIds, long nowMillis) {
         this.workload = workload;
-        this.prefix = Long.toString(nowMillis / 1_000, Character.MAX_RADIX) + "-";
+        this.prefix = Long.toString(nowMillis, Character.MAX_RADIX) + "-";
         this.firstWindowMillis = Math.ceilDiv(nowMillis + OPEN_ROUND_LIFETIME_MILLIS, WINDOW_MILLIS) * WINDOW_MILLIS;
         this.resourceIds = workload.resources().stream()
                 .map(resource ->

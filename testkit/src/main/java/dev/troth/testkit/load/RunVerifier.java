@@ -50,13 +50,16 @@ final class RunVerifier {
         this.history = history;
     }
 
-    CheckReport verify(HistoryChecker checker, PledgeSender sender) {
+    /** Completes the history. */
+    void collectObservations(PledgeSender sender) {
         history.recordSeries(workload.pledges().size(), this::createReply);
         resendPledges(sender);
         waitUntilQuiescent();
         readRounds();
         IntStream.range(0, clients.getOrganizationCount()).parallel().forEach(this::readEffects);
+    }
 
+    CheckReport checkHistory(HistoryChecker checker) {
         // Each replica's last block is read before the full logs, so that it cannot be ahead of them.
         List<ReplicaLog> lastBlocks = readLastBlocks();
         List<ReplicaLog> logs = new ArrayList<>();
@@ -68,7 +71,7 @@ final class RunVerifier {
         return checker.check(history, logs);
     }
 
-    /** Returns the replicas whose last block {@link #verify} could not read, each with the cause. */
+    /** Returns the replicas whose last block {@link #checkHistory} could not read, each with the cause. */
     synchronized List<String> getUnavailableReplicas() {
         return List.copyOf(unavailableReplicas);
     }

@@ -1,0 +1,85 @@
+package dev.troth.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.cli.Main;
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.node.deployment.ClusterSpec;
+import dev.troth.node.deployment.TemporaryCluster;
+import io.vertx.core.json.JsonObject;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Runs short benchmarks on two organizations of three processes. The history checker makes most of the assertions. */
+class BenchCommandTest {
+    private static TemporaryCluster temporary;
+
+    private final StringWriter output = new StringWriter();
+    private final StringWriter errors = new StringWriter();
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        temporary = TemporaryCluster.create(new ClusterSpec(2, List.of(3)));
+        temporary.getCluster().start();
+    }
+
+    @AfterAll
+    static void removeCluster() {
+        temporary.close();
+    }
+
+    @Test
+    void aStampedeHasNoConflictsAndRefusesEveryLatePledge() {
+        JsonObject report = runBenchmark("stampede --pledges 3000 --late-pledges 100 --rate 200 --warmup 1");
+
+        assertThat(report.getJsonObject("errors")).isEmpty();
+        assertThat(report.getInteger("acknowledged")).isPositive();
+        assertThat(report.getInteger("refused_late")).isGreaterThanOrEqualTo(100);
+        assertThat(report.getInteger("acknowledged") + report.getInteger("refused_late"))
+                .isEqualTo(3_100);
+    }
+
+    @Test
+    void sharedCapacityIsCommittedExactlyOnceWhileAnOrganizationIsPaused() {
+        JsonObject report = runBenchmark("gridlock --resources 4 --pause-seconds 5 --rate 20 --warmup 1");
+
+        // Two resources are each needed by 30 rounds, and two are each offered to 30 rounds that do not need them.
+        JsonObject blocked = report.getJsonObject("other_rounds").getJsonObject("blocked");
+        JsonObject fallback = report.getJsonObject("other_rounds").getJsonObject("fallback");
+        assertThat(report.getJsonArray("faults")).hasSize(1);
+        assertThat(report.getInteger("finalized") + blocked.getInteger("finalized"))
+                .isEqualTo(2);
+        assertThat(report.getInteger("aborted") + blocked.getInteger("aborted")).isEqualTo(58);
+        assertThat(fallback.getInteger("finalized")).isEqualTo(60);
+    }
+
+    @Test
+    void refusesOptionsThatAreOutOfRangeOrContradictory() {
+        assertThat(execute("steady --rate 0")).isEqualTo(ExitStatus.FAILURE);
+        assertThat(execute("steady --organizations 8")).isEqualTo(ExitStatus.FAILURE);
+
+        assertThat(output.toString()).isEmpty();
+        assertThat(errors.toString()).contains("--rate=0 must be from 1 to", "--organizations describes a new cluster");
+    }
+
+    private JsonObject runBenchmark(String arguments) {
+        int exitStatus = execute(arguments);
+        assertThat(exitStatus).as("%s%s", errors, output).isEqualTo(ExitStatus.SUCCESS);
+        return new JsonObject(output.toString());
+    }
+
+    private int execute(String arguments) {
+        List<String> command = new ArrayList<>(List.of(("bench " + arguments).split(" ")));
+        command.addAll(List.of("--dir", temporary.getCluster().getDirectory().toString()));
+        return Main.createCommandLine()
+                .setOut(new PrintWriter(output, true))
+                .setErr(new PrintWriter(errors, true))
+                .execute(command.toArray(String[]::new));
+    }
+}
