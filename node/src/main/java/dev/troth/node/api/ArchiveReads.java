@@ -1,11 +1,15 @@
 package dev.troth.node.api;
 
+import dev.troth.audit.bundle.BundleExporter;
 import dev.troth.node.replica.BlockHistory;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListBlocksResponse;
+import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -28,6 +32,26 @@ final class ArchiveReads {
         long firstHeight = Math.max(1, request.getFirstHeight());
         return replica.read(request.getStale(), _ -> true)
                 .thenApplyAsync(_ -> readBlocks(firstHeight, limit), executor);
+    }
+
+    CompletableFuture<BundleSource> exportRound(ExportRoundRequest request) {
+        String roundId = request.getRoundId();
+        Parameters.requireId("round_id", roundId);
+        if (!Identifiers.getOrganizationId(roundId).equals(replica.getOrganizationId())) {
+            throw InputErrors.createMismatch(
+                    "round_id",
+                    "a round of " + replica.getOrganizationId() + ", because only the home has a round's log",
+                    roundId);
+        }
+        return replica.read(false, queries -> Optional.ofNullable(queries.getRound(roundId, "", 1)))
+                .thenApply(round -> {
+                    long height = round.orElseThrow(
+                                    () -> StateReads.createUnknownRoundError(replica.getOrganizationId(), roundId))
+                            .getLastEventHeight();
+                    BlockHistory history = replica.getHistory();
+                    return output -> new BundleExporter(history::readBlock, history::getKeyHistory)
+                            .export(roundId, height, output);
+                });
     }
 
     private ListBlocksResponse readBlocks(long firstHeight, int limit) {

@@ -17,12 +17,15 @@ import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ApiError;
+import dev.troth.proto.BundleChunk;
 import dev.troth.proto.Caller;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.Command;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.Effect;
 import dev.troth.proto.Event;
+import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
@@ -56,6 +59,7 @@ import dev.troth.protocol.json.InputErrors;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The client API of one replica, with one method for each RPC of {@code api.proto}. Any thread may call it. A future
@@ -75,6 +79,8 @@ public final class TrothService {
     private final EffectReads effectReads;
     private final ArchiveReads archiveReads;
     private final OutcomeSubscriptions outcomes;
+    private final AtomicLong effectCount = new AtomicLong();
+    private final AtomicLong lateEffectCount = new AtomicLong();
 
     /** Registers listeners with {@code replica}, so call it before {@link Replica#start}. */
     public TrothService(Environment environment, Replica replica) {
@@ -229,6 +235,29 @@ public final class TrothService {
         return access.runRead(caller, Permission.READ_LOG, ARCHIVE_COST, () -> archiveReads.listBlocks(request));
     }
 
+    /** The caller writes the bundle to {@code output} and ends it. Throws {@link ApiException} if it is refused. */
+    public CompletableFuture<BundleSource> exportRound(
+            Caller caller, ExportRoundRequest request, ResponseStream<BundleChunk> output) {
+        access.openStream(caller, Permission.EXPORT, ARCHIVE_COST, output);
+        return access.runRead(caller, Permission.EXPORT, REQUEST_COST, () -> archiveReads.exportRound(request));
+    }
+
+    /** Answers even while the replica is not ready, with what it knows then. */
+    public CompletableFuture<MetricsSnapshot> readMetrics(Caller caller) {
+        return access.runRead(caller, Permission.READ, REQUEST_COST, () -> {
+            ReplicaStatus status = replica.getStatus();
+            long nowMillis = environment.getWallMillis() - status.getClockSkewMillis();
+            return replica.read(true, queries -> MetricsSnapshot.Overdue.read(queries, nowMillis))
+                    .handle((overdue, _) -> new MetricsSnapshot(
+                            status,
+                            overdue,
+                            effectCount.get(),
+                            lateEffectCount.get(),
+                            admission.getUsedBytes(),
+                            admission.getRefusedCount()));
+        });
+    }
+
     private void onCertified(CertifiedBlock block) {
         pledges.onCertified(block);
         OutcomeBatch.Builder applied = OutcomeBatch.newBuilder();
@@ -242,13 +271,21 @@ public final class TrothService {
                             .setSummary(event.getParticipation().getOutcomeApplied()));
                 }
             } else if (event.getEscrow().hasEffectIssued()) {
-                effectReads.onEffectIssued(event.getEscrow().getEffectIssued());
+                onEffectIssued(event.getEscrow().getEffectIssued());
             } else if (event.getOrganization().hasTokenRevoked()) {
                 access.endRevokedStreams();
             }
         }
         if (applied.getOutcomesCount() > 0) {
             outcomes.publish(applied.build());
+        }
+    }
+
+    private void onEffectIssued(Effect effect) {
+        effectReads.onEffectIssued(effect);
+        effectCount.incrementAndGet();
+        if (effect.getLate()) {
+            lateEffectCount.incrementAndGet();
         }
     }
 

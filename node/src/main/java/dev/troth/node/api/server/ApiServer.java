@@ -17,7 +17,6 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.ext.web.Router;
-import io.vertx.grpc.server.GrpcServer;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
@@ -48,8 +47,9 @@ public final class ApiServer implements AutoCloseable {
                 .setFileSystemOptions(new FileSystemOptions()
                         .setClassPathResolvingEnabled(false)
                         .setFileCachingEnabled(false)));
+        PrometheusMetrics metrics = new PrometheusMetrics();
         Supplier<Deployable> listener = () -> _ -> vertx.createHttpServer(options)
-                .requestHandler(createHandler(vertx, service))
+                .requestHandler(createHandler(vertx, service, metrics))
                 .listen();
         try {
             vertx.deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount))
@@ -69,9 +69,10 @@ public final class ApiServer implements AutoCloseable {
         vertx.close().await();
     }
 
-    private static Handler<HttpServerRequest> createHandler(Vertx vertx, TrothService service) {
-        GrpcServer grpc = GrpcRoutes.createServer(vertx, service);
-        Router http = HttpRoutes.createRouter(vertx, service);
+    private static Handler<HttpServerRequest> createHandler(
+            Vertx vertx, TrothService service, PrometheusMetrics metrics) {
+        Handler<HttpServerRequest> grpc = GrpcRoutes.createHandler(vertx, service, metrics);
+        Router http = HttpRoutes.createRouter(vertx, service, metrics);
         return request -> {
             String contentType = request.getHeader(HttpHeaders.CONTENT_TYPE);
             if (contentType != null && contentType.startsWith("application/grpc")) {

@@ -1,36 +1,25 @@
 package dev.troth.node.api.server;
 
-import com.google.protobuf.Descriptors.MethodDescriptor;
-import com.google.protobuf.Descriptors.ServiceDescriptor;
 import com.google.protobuf.Message;
 import dev.troth.node.api.TrothService;
-import dev.troth.proto.ApiProto;
 import dev.troth.proto.Caller;
-import io.vertx.core.http.HttpMethod;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/**
- * One unary RPC with its HTTP route.
- *
- * @param path has a {@code {field}} segment for each request field that the URL carries
- */
-record Endpoint<T extends Message>(
-        MethodDescriptor rpc, HttpMethod httpMethod, String path, T requestPrototype, Operation<T> operation) {
-    static final ServiceDescriptor SERVICE = ApiProto.getDescriptor().findServiceByName("Troth");
-
+/** One unary RPC: its route, and the method of the service that answers it. */
+record Endpoint<T extends Message>(Route route, T requestPrototype, Operation<T> operation) {
     @FunctionalInterface
     interface Operation<T> {
         CompletableFuture<? extends Message> call(TrothService service, Caller caller, T request);
     }
 
-    CompletableFuture<? extends Message> call(TrothService service, Caller caller, Message request) {
-        @SuppressWarnings("unchecked") // The request was parsed from the prototype.
-        T typedRequest = (T) request;
-        return operation.call(service, caller, typedRequest);
-    }
-
-    /** Without a body, the request's other fields are query parameters. */
-    boolean hasBody() {
-        return httpMethod.equals(HttpMethod.PUT) || httpMethod.equals(HttpMethod.POST);
+    /** {@code request} is of the prototype's type. What it throws fails the future, and is timed like any refusal. */
+    CompletableFuture<Message> call(
+            TrothService service, PrometheusMetrics metrics, Caller caller, Supplier<Message> request) {
+        return metrics.time(route.rpc().getName(), () -> {
+            @SuppressWarnings("unchecked")
+            T typedRequest = (T) request.get();
+            return operation.call(service, caller, typedRequest).thenApply(Message.class::cast);
+        });
     }
 }

@@ -106,11 +106,12 @@ final class Endpoints {
                     TrothService::declareDiskIntact),
             create("ListBlocks", GET, "/v1/blocks", ListBlocksRequest.getDefaultInstance(), TrothService::listBlocks));
 
+    static final Route EXPORT_ROUND = new Route("ExportRound", GET, "/v1/rounds/{round_id}/bundle");
+
     private Endpoints() {}
 
     private static <T extends Message> Endpoint<T> create(
             String rpcName, HttpMethod httpMethod, String path, T requestPrototype, Endpoint.Operation<T> operation) {
-        return new Endpoint<>(
-                Endpoint.SERVICE.findMethodByName(rpcName), httpMethod, path, requestPrototype, operation);
+        return new Endpoint<>(new Route(rpcName, httpMethod, path), requestPrototype, operation);
     }
 }

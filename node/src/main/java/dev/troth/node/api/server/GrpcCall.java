@@ -8,8 +8,6 @@ import dev.troth.node.api.ResponseStream;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
-import dev.troth.proto.ErrorCode;
-import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import io.vertx.core.Context;
@@ -108,10 +106,10 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
         Requests.continueOn(
                 context,
                 result,
-                message -> {
+                message -> runGuarded(() -> {
                     writeNow(message);
                     endNow(null);
-                },
+                }),
                 this::endNow);
     }
 
@@ -130,10 +128,7 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
 
     @Override
     public CompletionStage<?> write(R message) {
-        CompletableFuture<Boolean> written = new CompletableFuture<>();
-        context.runOnContext(
-                _ -> writeNow(message).onComplete(_ -> written.complete(true), written::completeExceptionally));
-        return written;
+        return Requests.writeOn(context, closed, () -> writeNow(message));
     }
 
     @Override
@@ -147,13 +142,8 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
     }
 
     private Future<Void> writeNow(R message) {
-        if (closed.isDone()) {
-            return Future.failedFuture(createClosedError());
-        }
         addHeaders();
-        return response.write(Buffer.buffer(message.toByteArray()))
-                .recover(_ -> Future.failedFuture(createClosedError()))
-                .onSuccess(_ -> writeListener.accept(message));
+        return response.write(Buffer.buffer(message.toByteArray())).onSuccess(_ -> writeListener.accept(message));
     }
 
     private void endNow(@Nullable ApiError error) {
@@ -171,8 +161,6 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
                     .set(ERROR_TRAILER, Base64.getEncoder().withoutPadding().encodeToString(shortened.toByteArray()));
         }
         response.end();
-        // Unread messages would keep their part of the connection's flow control window.
-        context.runOnContext(_ -> request.handler(null).resume());
     }
 
     private void addHeaders() {
@@ -190,9 +178,5 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
         } catch (RuntimeException e) {
             endNow(Futures.toApiError(e));
         }
-    }
-
-    private static ApiException createClosedError() {
-        return ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "the stream is closed");
     }
 }

@@ -1,15 +1,27 @@
 package dev.troth.node.api.server;
 
-import com.google.protobuf.Descriptors.MethodDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.troth.node.api.ApiLimits;
 import dev.troth.node.api.TrothService;
+import dev.troth.proto.BundleChunk;
+import dev.troth.proto.Caller;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.WatchOutcomesRequest;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.json.InputErrors;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.reflection.v1.ServerReflectionRequest;
+import io.grpc.reflection.v1.ServerReflectionResponse;
+import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.grpc.common.GrpcMessageDecoder;
 import io.vertx.grpc.common.GrpcMessageEncoder;
 import io.vertx.grpc.common.ServiceMethod;
@@ -18,55 +30,98 @@ import io.vertx.grpc.common.WireFormat;
 import io.vertx.grpc.server.GrpcProtocol;
 import io.vertx.grpc.server.GrpcServer;
 import io.vertx.grpc.server.GrpcServerOptions;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Registers the gRPC methods. They take raw buffers, so that a malformed message gets an ApiError too. */
 final class GrpcRoutes {
+    /** The standard services need no token, so they must not buffer a large request. */
+    private static final int MAX_STANDARD_REQUEST_BYTES = 4 << 10;
+
     private final GrpcServer server;
     private final TrothService service;
 
-    private GrpcRoutes(GrpcServer server, TrothService service) {
-        this.server = server;
-        this.service = service;
-    }
-
-    static GrpcServer createServer(Vertx vertx, TrothService service) {
+    private GrpcRoutes(Vertx vertx, TrothService service, int maxRequestBytes) {
         GrpcServerOptions options = new GrpcServerOptions()
-                .setMaxMessageSize(ApiLimits.MAX_REQUEST_BYTES)
+                .setMaxMessageSize(maxRequestBytes)
                 .removeEnabledProtocol(GrpcProtocol.WEB)
                 .removeEnabledProtocol(GrpcProtocol.WEB_TEXT)
                 .removeEnabledProtocol(GrpcProtocol.TRANSCODING)
                 .removeEnabledFormat(WireFormat.JSON);
-        GrpcRoutes routes = new GrpcRoutes(GrpcServer.server(vertx, options), service);
-        Endpoints.UNARY.forEach(routes::addUnary);
-        routes.addStreams();
-        return routes.server;
+        this.server = GrpcServer.server(vertx, options);
+        this.service = service;
     }
 
-    private void addUnary(Endpoint<?> endpoint) {
+    static Handler<HttpServerRequest> createHandler(Vertx vertx, TrothService service, PrometheusMetrics metrics) {
+        GrpcRoutes troth = new GrpcRoutes(vertx, service, ApiLimits.MAX_REQUEST_BYTES);
+        Endpoints.UNARY.forEach(endpoint -> troth.addUnary(endpoint, metrics));
+        troth.addStreams();
+        GrpcRoutes standard = new GrpcRoutes(vertx, service, MAX_STANDARD_REQUEST_BYTES);
+        standard.add("grpc.health.v1.Health", "Check", standard::checkHealth);
+        // The two versions have the same wire format.
+        standard.add("grpc.reflection.v1.ServerReflection", "ServerReflectionInfo", GrpcRoutes::reflect);
+        standard.add("grpc.reflection.v1alpha.ServerReflection", "ServerReflectionInfo", GrpcRoutes::reflect);
+        return request -> (request.path().startsWith("/grpc.") ? standard : troth).server.handle(request);
+    }
+
+    private void addUnary(Endpoint<?> endpoint, PrometheusMetrics metrics) {
         Parser<? extends Message> parser = endpoint.requestPrototype().getParserForType();
-        add(
-                endpoint.rpc(),
-                (GrpcCall<Message> call) -> call.authenticate(caller ->
-                        call.readSingle(parser, request -> call.reply(endpoint.call(service, caller, request)))));
+        addAuthenticated(
+                endpoint.route().rpc().getName(),
+                (GrpcCall<Message> call, Caller caller) -> call.readSingle(
+                        parser, request -> call.reply(endpoint.call(service, metrics, caller, () -> request))));
     }
 
     private void addStreams() {
-        add(
-                Endpoint.SERVICE.findMethodByName("StreamPledges"),
-                (GrpcCall<PledgeResultBatch> call) -> PledgeStreamCall.serve(service, call));
-        add(
-                Endpoint.SERVICE.findMethodByName("WatchOutcomes"),
-                (GrpcCall<OutcomeBatch> call) -> call.authenticate(caller ->
-                        call.readSingle(WatchOutcomesRequest.parser(), _ -> service.watchOutcomes(caller, call))));
+        addAuthenticated(
+                "StreamPledges",
+                (GrpcCall<PledgeResultBatch> call, Caller caller) ->
+                        new PledgeStreamCall(call).start(service.streamPledges(caller, call)));
+        addAuthenticated(
+                "WatchOutcomes",
+                (GrpcCall<OutcomeBatch> call, Caller caller) ->
+                        call.readSingle(WatchOutcomesRequest.parser(), _ -> service.watchOutcomes(caller, call)));
+        addAuthenticated(
+                "ExportRound",
+                (GrpcCall<BundleChunk> call, Caller caller) -> call.readSingle(
+                        ExportRoundRequest.parser(), request -> BundleTransfer.start(service, caller, request, call)));
     }
 
-    private <R extends Message> void add(MethodDescriptor rpc, Consumer<GrpcCall<R>> handler) {
+    private void checkHealth(GrpcCall<HealthCheckResponse> call) {
+        call.readSingle(HealthCheckRequest.parser(), request -> {
+            if (!request.getService().isEmpty() && !request.getService().equals(Route.SERVICE.getFullName())) {
+                throw ApiErrors.createException(
+                        ErrorCode.ERROR_CODE_NOT_FOUND, "unknown service " + InputErrors.quote(request.getService()));
+            }
+            ServingStatus status = service.isReady() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+            call.reply(CompletableFuture.completedFuture(
+                    HealthCheckResponse.newBuilder().setStatus(status).build()));
+        });
+    }
+
+    /** Reads the next request only once the last response has left. */
+    private static void reflect(GrpcCall<ServerReflectionResponse> call) {
+        call.setWriteListener(_ -> call.setReading(true));
+        call.readStream(
+                ServerReflectionRequest.parser(),
+                request -> {
+                    call.setReading(false);
+                    call.write(Reflection.answer(request));
+                },
+                () -> call.end(null));
+    }
+
+    private <R extends Message> void addAuthenticated(String methodName, BiConsumer<GrpcCall<R>, Caller> handler) {
+        add(
+                Route.SERVICE.getFullName(),
+                methodName,
+                (GrpcCall<R> call) -> call.authenticate(caller -> handler.accept(call, caller)));
+    }
+
+    private <R extends Message> void add(String serviceName, String methodName, Consumer<GrpcCall<R>> handler) {
         ServiceMethod<Buffer, Buffer> method = ServiceMethod.server(
-                ServiceName.create(rpc.getService().getFullName()),
-                rpc.getName(),
-                GrpcMessageEncoder.IDENTITY,
-                GrpcMessageDecoder.IDENTITY);
+                ServiceName.create(serviceName), methodName, GrpcMessageEncoder.IDENTITY, GrpcMessageDecoder.IDENTITY);
         server.callHandler(method, request -> handler.accept(new GrpcCall<>(service, request)));
     }
 }

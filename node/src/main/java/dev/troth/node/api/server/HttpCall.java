@@ -7,6 +7,7 @@ import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.protocol.json.InputErrors;
@@ -19,9 +20,8 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One HTTP/JSON request. It runs on its connection's event loop. */
 final class HttpCall {
@@ -42,17 +42,43 @@ final class HttpCall {
         this.context = routing.vertx().getOrCreateContext();
     }
 
-    void serve(Endpoint<?> endpoint) {
+    void serve(Endpoint<?> endpoint, PrometheusMetrics metrics) {
+        Route route = endpoint.route();
+        authenticate(caller -> readBody(body -> Requests.continueOn(
+                context,
+                endpoint.call(
+                        service,
+                        metrics,
+                        caller,
+                        () -> parseRequest(route, endpoint.requestPrototype().newBuilderForType(), body)
+                                .build()),
+                response -> sendMessage(route, response),
+                this::sendError)));
+    }
+
+    void serveBundle() {
         authenticate(caller -> readBody(body -> {
-            CompletableFuture<Message> response = Futures.call(() -> endpoint.call(
-                            service, caller, parseRequest(endpoint.requestPrototype(), endpoint.hasBody(), body))
-                    .thenApply(Message.class::cast));
-            Requests.continueOn(context, response, this::sendMessage, this::sendError);
+            try {
+                ExportRoundRequest export = parseRequest(Endpoints.EXPORT_ROUND, ExportRoundRequest.newBuilder(), body)
+                        .build();
+                BundleTransfer.start(service, caller, export, new HttpBundleStream(this, routing.response()));
+            } catch (RuntimeException e) {
+                sendError(Futures.toApiError(e));
+            }
         }));
     }
 
+    void serveMetrics(PrometheusMetrics metrics) {
+        authenticate(caller -> Requests.continueOn(
+                context,
+                service.readMetrics(caller),
+                snapshot -> sendFromWorker(
+                        200, PrometheusMetrics.CONTENT_TYPE, () -> Buffer.buffer(metrics.scrape(snapshot))),
+                this::sendError));
+    }
+
     /** No body is read before its sender is authenticated. */
-    void authenticate(Consumer<Caller> continuation) {
+    private void authenticate(Consumer<Caller> continuation) {
         CompletableFuture<Caller> caller = Requests.authenticate(service, request.headers());
         if (caller.state() == CompletableFuture.State.SUCCESS) {
             continuation.accept(caller.resultNow());
@@ -60,10 +86,6 @@ final class HttpCall {
             request.pause();
             Requests.continueOn(context, caller, continuation, this::sendError);
         }
-    }
-
-    <T> void sendWhenComplete(CompletionStage<T> future, String contentType, Function<T, Buffer> encoder) {
-        Requests.continueOn(context, future, value -> send(200, contentType, encoder.apply(value)), this::sendError);
     }
 
     void sendError(ApiError error) {
@@ -88,15 +110,18 @@ final class HttpCall {
         if (!request.isEnded()) {
             request.handler(null).resume();
         }
-        HttpServerResponse response = routing.response();
-        if (!response.closed()) {
-            Requests.addBlockTime(service, response.headers());
-            response.setStatusCode(status)
-                    .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
-                    .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
-                    .putHeader("x-content-type-options", "nosniff")
-                    .end(body);
+        if (!routing.response().closed()) {
+            setHead(status, contentType).end(body);
         }
+    }
+
+    HttpServerResponse setHead(int status, String contentType) {
+        Requests.addBlockTime(service, routing.response().headers());
+        return routing.response()
+                .setStatusCode(status)
+                .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
+                .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+                .putHeader("x-content-type-options", "nosniff");
     }
 
     /** The body is JSON whatever its declared type, because {@code curl -d} declares a form. */
@@ -113,39 +138,40 @@ final class HttpCall {
         request.endHandler(_ -> continuation.accept(body)).resume();
     }
 
-    private Message parseRequest(Message prototype, boolean hasBody, Buffer body) {
-        Message.Builder builder = prototype.newBuilderForType();
+    private <B extends Message.Builder> B parseRequest(Route route, B builder, Buffer body) {
         if (body.length() > 0) {
-            if (!hasBody) {
+            if (!route.hasBody()) {
                 throw InputErrors.create("a " + request.method() + " request has no body; use query parameters");
             }
             Json.parse(body.getBytes(), builder);
         }
-        if (hasBody && !routing.queryParams().isEmpty()) {
+        if (route.hasBody() && !routing.queryParams().isEmpty()) {
             throw InputErrors.create("a " + request.method() + " request has no query parameters; use the JSON body");
         }
         routing.pathParams().forEach((name, value) -> Json.setParameter(builder, name, value));
         routing.queryParams().forEach((name, value) -> Json.setParameter(builder, name, value));
-        return builder.build();
+        return builder;
     }
 
-    private void sendMessage(Message message) {
-        int status = isPending(message) ? 202 : 200;
+    private void sendMessage(Route route, Message message) {
+        int status = route.waitsForHome() && isUnanswered(route, (Pledge) message) ? 202 : 200;
         if (message.getSerializedSize() <= MAX_INLINE_RESPONSE_BYTES) {
             send(status, JSON_TYPE, toJson(message));
         } else {
-            context.executeBlocking(() -> toJson(message), false)
-                    .onSuccess(body -> send(status, JSON_TYPE, body))
-                    .onFailure(failure -> sendError(Futures.toApiError(failure)));
+            sendFromWorker(status, JSON_TYPE, () -> toJson(message));
         }
     }
 
-    /** Returns whether the home has not answered the change that this request asked for. */
-    private boolean isPending(Message message) {
-        return message instanceof Pledge pledge
-                && ((request.method().equals(HttpMethod.PUT)
-                                && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING)
-                        || (request.method().equals(HttpMethod.DELETE) && pledge.getChangePending()));
+    private void sendFromWorker(int status, String contentType, Supplier<Buffer> encoder) {
+        context.executeBlocking(encoder::get, false)
+                .onSuccess(body -> send(status, contentType, body))
+                .onFailure(failure -> sendError(Futures.toApiError(failure)));
+    }
+
+    private static boolean isUnanswered(Route route, Pledge pledge) {
+        return route.httpMethod().equals(HttpMethod.DELETE)
+                ? pledge.getChangePending()
+                : pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING;
     }
 
     private static Buffer toJson(Message message) {

@@ -5,9 +5,11 @@ import dev.troth.node.api.TrothService;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.json.InputErrors;
+import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
 
 /** Routes the HTTP requests that are not gRPC calls. Every error, the router's own included, is an ApiError. */
 final class HttpRoutes {
@@ -15,12 +17,16 @@ final class HttpRoutes {
 
     private HttpRoutes() {}
 
-    static Router createRouter(Vertx vertx, TrothService service) {
+    static Router createRouter(Vertx vertx, TrothService service, PrometheusMetrics metrics) {
         Router router = Router.router(vertx);
         for (Endpoint<?> endpoint : Endpoints.UNARY) {
-            router.route(endpoint.httpMethod(), toRouterPath(endpoint.path()))
-                    .handler(routing -> new HttpCall(service, routing).serve(endpoint));
+            addRoute(router, endpoint.route(), routing -> new HttpCall(service, routing).serve(endpoint, metrics));
         }
+        addRoute(router, Endpoints.EXPORT_ROUND, routing -> new HttpCall(service, routing).serveBundle());
+        router.get("/metrics").handler(routing -> new HttpCall(service, routing).serveMetrics(metrics));
+        router.get("/openapi.json")
+                .handler(routing -> new HttpCall(service, routing)
+                        .send(200, HttpCall.JSON_TYPE, Buffer.buffer(OpenApiDocument.TEXT)));
         router.get("/health/live")
                 .handler(routing -> new HttpCall(service, routing).send(200, TEXT_TYPE, Buffer.buffer("live\n")));
         router.get("/health/ready").handler(routing -> {
@@ -44,7 +50,8 @@ final class HttpRoutes {
         });
     }
 
-    private static String toRouterPath(String path) {
-        return path.replace('{', ':').replace("}", "");
+    private static void addRoute(Router router, Route route, Handler<RoutingContext> handler) {
+        router.route(route.httpMethod(), route.path().replace('{', ':').replace("}", ""))
+                .handler(handler);
     }
 }

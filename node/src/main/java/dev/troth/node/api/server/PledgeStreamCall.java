@@ -1,7 +1,6 @@
 package dev.troth.node.api.server;
 
 import dev.troth.node.api.PledgeIntake;
-import dev.troth.node.api.TrothService;
 import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PledgeResultBatch;
 
@@ -13,15 +12,11 @@ final class PledgeStreamCall {
     private final GrpcCall<PledgeResultBatch> call;
     private long outstandingCount;
 
-    private PledgeStreamCall(GrpcCall<PledgeResultBatch> call) {
+    PledgeStreamCall(GrpcCall<PledgeResultBatch> call) {
         this.call = call;
     }
 
-    static void serve(TrothService service, GrpcCall<PledgeResultBatch> call) {
-        call.authenticate(caller -> new PledgeStreamCall(call).start(service.streamPledges(caller, call)));
-    }
-
-    private void start(PledgeIntake intake) {
+    void start(PledgeIntake intake) {
         call.setWriteListener(results -> addOutstanding(-results.getResultsCount()));
         call.readStream(
                 PledgeBatch.parser(),

@@ -2,6 +2,7 @@ package dev.troth.node.api.server;
 
 import dev.troth.node.api.ApiLimits;
 import dev.troth.node.api.Futures;
+import dev.troth.node.api.ResponseStream;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
@@ -9,11 +10,13 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.json.Times;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What both protocols do for every request. */
 final class Requests {
@@ -43,6 +46,21 @@ final class Requests {
         return ApiErrors.create(
                 ErrorCode.ERROR_CODE_TOO_LARGE,
                 "the request body exceeds the limit of " + ApiLimits.MAX_REQUEST_BYTES + " bytes");
+    }
+
+    /** Runs {@code write} on the event loop, unless the stream is closed by then. See {@link ResponseStream#write}. */
+    static CompletionStage<?> writeOn(Context context, CompletableFuture<?> closed, Supplier<Future<?>> write) {
+        CompletableFuture<Boolean> written = new CompletableFuture<>();
+        Runnable fail = () -> written.completeExceptionally(
+                ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "the stream is closed"));
+        context.runOnContext(_ -> {
+            if (closed.isDone()) {
+                fail.run();
+            } else {
+                write.get().onSuccess(_ -> written.complete(true)).onFailure(_ -> fail.run());
+            }
+        });
+        return written;
     }
 
     /** Continues in a later task of the event loop {@code context}. */

@@ -1,0 +1,85 @@
+# Prometheus alert rules. docs/monitoring.md has the scrape configuration, which adds the `organization` label.
+groups:
+  - name: troth
+    rules:
+      - alert: TrothReplicaNotReady
+        expr: up{job="troth"} == 0 or troth_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready"
+          description: "GET /v1/status gives the wait_reason."
+
+      - alert: TrothNoLeader
+        expr: max by (organization) (troth_leader or 0 * up{job="troth"}) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.organization }} has no leader"
+          description: "It accepts no pledge and applies no outcome until a majority of its replicas is back."
+
+      - alert: TrothRoundUndecided
+        expr: max by (organization) (troth_oldest_undecided_round_seconds) > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.organization }} has no outcome {{ $value | humanizeDuration }} after a round's deadline"
+          description: "GET /v1/rounds lists the round first. Its home reports waiting_for."
+
+      - alert: TrothEscrowHeld
+        expr: max by (organization) (troth_oldest_hold_seconds) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.organization }} holds escrow {{ $value | humanizeDuration }} after a round's deadline"
+          description: "Only the home's outcome releases it. GET /v1/resources/{name} lists the holders."
+
+      # A stream's last message can be an acknowledgement, which is never acknowledged itself.
+      - alert: TrothOutboxLag
+        expr: >
+          max by (organization, peer) (troth_peer_sent_messages offset 1m)
+            - max by (organization, peer) (troth_peer_acknowledged_messages) > 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} has not acknowledged {{ $value }} messages older than a minute from {{ $labels.organization }}"
+
+      - alert: TrothPeerUnreachable
+        expr: max by (organization, peer) (troth_peer_reachable) == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.organization }} cannot reach {{ $labels.peer }}"
+          description: "New pledges to that organization's rounds get 503."
+
+      - alert: TrothClockSkew
+        expr: abs(troth_clock_skew_seconds) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value }} s from its organization's majority"
+
+      - alert: TrothPeerClockSkew
+        expr: max by (organization, peer) (abs(troth_peer_clock_skew_seconds)) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clocks of {{ $labels.organization }} and {{ $labels.peer }} differ by {{ $value }} s"
+          description: "A deadline follows the clock of the round's home."
+
+      - alert: TrothLateEffects
+        expr: max by (organization) (increase(troth_late_effects_total[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.organization }} told an agent to act after its window began"
+
+      - alert: TrothConflictingCertificates
+        expr: max by (organization, peer) (troth_peer_conflicts) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.peer }} certified two contradictory blocks"
+          description: "GET /v1/status has both certificates."
+
+      - alert: TrothOverloaded
+        expr: rate(troth_admission_refusals_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests with 429"

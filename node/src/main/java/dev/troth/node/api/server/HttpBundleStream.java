@@ -1,0 +1,60 @@
+package dev.troth.node.api.server;
+
+import dev.troth.node.api.ResponseStream;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.BundleChunk;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the chunks of a bundle as one HTTP response body. */
+final class HttpBundleStream implements ResponseStream<BundleChunk> {
+    static final String CONTENT_TYPE = "application/octet-stream";
+
+    private final HttpCall call;
+    private final HttpServerResponse response;
+    private final Context context = Vertx.currentContext();
+    private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+
+    HttpBundleStream(HttpCall call, HttpServerResponse response) {
+        this.call = call;
+        this.response = response;
+        response.closeHandler(_ -> closed.complete(true));
+    }
+
+    @Override
+    public CompletionStage<?> write(BundleChunk chunk) {
+        return Requests.writeOn(context, closed, () -> {
+            if (!response.headWritten()) {
+                call.setHead(200, CONTENT_TYPE).setChunked(true);
+            }
+            return response.write(Buffer.buffer(chunk.getData().toByteArray()));
+        });
+    }
+
+    @Override
+    public void end(@Nullable ApiError error) {
+        context.runOnContext(_ -> {
+            if (!closed.complete(true)) {
+                return;
+            }
+            if (error == null) {
+                response.end();
+            } else if (response.headWritten()) {
+                // The client must not mistake a truncated bundle for a whole one.
+                response.reset();
+            } else {
+                call.sendError(error);
+            }
+        });
+    }
+
+    @Override
+    public CompletionStage<?> getClosed() {
+        return closed;
+    }
+}

@@ -1,0 +1,148 @@
+package dev.troth.node.api.server;
+
+import dev.troth.node.api.Futures;
+import dev.troth.node.api.MetricsSnapshot;
+import dev.troth.node.api.MetricsSnapshot.Overdue;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.PeerStatus;
+import dev.troth.proto.ReplicaRole;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.json.JsonLayout;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
+
+/** Times unary calls, and renders them with a {@link MetricsSnapshot} in the Prometheus text format. Thread-safe. */
+final class PrometheusMetrics {
+    static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(5, 10, 25, 50, 100, 250, 500, 1_000, 5_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final Map<String, Timer> timersByOutcome = new ConcurrentHashMap<>();
+    private final Map<MultiGauge, ToDoubleFunction<PeerStatus>> peerGauges = new LinkedHashMap<>();
+    private MetricsSnapshot snapshot = new MetricsSnapshot(ReplicaStatus.getDefaultInstance(), null, 0, 0, 0, 0);
+
+    <T> CompletableFuture<T> time(String method, Supplier<CompletableFuture<T>> call) {
+        long startNanos = System.nanoTime();
+        // Translating the failure here logs a defect once, before the timer and the transport both see it.
+        return Futures.call(call).handle((value, failure) -> {
+            ApiError error = failure == null ? null : Futures.toApiError(failure);
+            String code = error == null
+                    ? "OK"
+                    : JsonLayout.getEnumName(error.getCode().getValueDescriptor());
+            getTimer(method, code).record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            if (error != null) {
+                throw new ApiException(error);
+            }
+            return value;
+        });
+    }
+
+    synchronized String scrape(MetricsSnapshot current) {
+        // Binding loads JMX, which would otherwise delay every start of a replica.
+        if (peerGauges.isEmpty()) {
+            bindMeters();
+        }
+        snapshot = current;
+        peerGauges.forEach((gauge, value) -> gauge.register(
+                current.status().getPeersList().stream()
+                        .<MultiGauge.Row<?>>map(peer ->
+                                MultiGauge.Row.of(Tags.of("peer", peer.getOrganizationId()), value.applyAsDouble(peer)))
+                        .toList(),
+                true));
+        return registry.scrape();
+    }
+
+    private Timer getTimer(String method, String code) {
+        return timersByOutcome.computeIfAbsent(
+                method + ' ' + code,
+                _ -> Timer.builder("troth.request")
+                        .description("Duration of unary API calls")
+                        .tags("method", method, "code", code)
+                        .serviceLevelObjectives(LATENCY_BUCKETS)
+                        .register(registry));
+    }
+
+    private void bindMeters() {
+        addStatusGauge("ready", "1 if the replica answers requests", status -> status.getReady() ? 1 : 0);
+        addStatusGauge(
+                "leader",
+                "1 if the replica leads",
+                status -> status.getRole() == ReplicaRole.REPLICA_ROLE_LEADER ? 1 : 0);
+        addStatusGauge("term", "Raft term", ReplicaStatus::getTerm);
+        addStatusGauge("committed.height", "Last committed block", ReplicaStatus::getCommittedHeight);
+        addStatusGauge("certified.height", "Last certified block", ReplicaStatus::getCertifiedHeight);
+        addStatusGauge(
+                "clock.skew.seconds", "This clock minus the majority's", status -> status.getClockSkewMillis() / 1e3);
+        addOverdueGauge(
+                "oldest.undecided.round.seconds", "Time since the earliest undecided deadline", Overdue::roundMillis);
+        addOverdueGauge(
+                "oldest.hold.seconds", "Time since the earliest deadline that still holds escrow", Overdue::holdMillis);
+        addGauge("admitted.bytes", "Estimated memory of the requests in flight", MetricsSnapshot::admittedBytes);
+        addCounter("admission.refusals", "Requests and pledge batches refused with 429", MetricsSnapshot::refusedCount);
+        addCounter("effects", "Effects issued", MetricsSnapshot::effectCount);
+        addCounter("late.effects", "Effects issued after their window began", MetricsSnapshot::lateEffectCount);
+        addPeerGauge("reachable", "1 if the peer is reachable", peer -> peer.getReachable() ? 1 : 0);
+        addPeerGauge("sent.messages", "Length of the stream to the peer", PeerStatus::getSentCount);
+        addPeerGauge(
+                "acknowledged.messages", "Messages that the peer has acknowledged", PeerStatus::getAcknowledgedCount);
+        addPeerGauge("received.messages", "Length of the stream from the peer", PeerStatus::getReceivedCount);
+        addPeerGauge("clock.skew.seconds", "The peer's clock minus ours", peer -> peer.getClockSkewMillis() / 1e3);
+        addPeerGauge("round.trip.seconds", "Round-trip time to the peer", peer -> peer.getRoundTripMillis() / 1e3);
+        addPeerGauge("conflicts", "Pairs of contradictory certificates", PeerStatus::getConflictsCount);
+        new JvmMemoryMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        new UptimeMetrics().bindTo(registry);
+    }
+
+    private void addStatusGauge(String name, String description, ToDoubleFunction<ReplicaStatus> value) {
+        addGauge(name, description, current -> value.applyAsDouble(current.status()));
+    }
+
+    private void addOverdueGauge(String name, String description, ToDoubleFunction<Overdue> millis) {
+        addGauge(name, description, current -> {
+            Overdue overdue = current.overdue();
+            return overdue == null ? Double.NaN : millis.applyAsDouble(overdue) / 1e3;
+        });
+    }
+
+    private void addGauge(String name, String description, ToDoubleFunction<MetricsSnapshot> value) {
+        Gauge.builder("troth." + name, this, metrics -> value.applyAsDouble(metrics.snapshot))
+                .description(description)
+                .register(registry);
+    }
+
+    private void addCounter(String name, String description, ToDoubleFunction<MetricsSnapshot> value) {
+        FunctionCounter.builder("troth." + name, this, metrics -> value.applyAsDouble(metrics.snapshot))
+                .description(description)
+                .register(registry);
+    }
+
+    private void addPeerGauge(String name, String description, ToDoubleFunction<PeerStatus> value) {
+        peerGauges.put(
+                MultiGauge.builder("troth.peer." + name)
+                        .description(description)
+                        .register(registry),
+                value);
+    }
+}

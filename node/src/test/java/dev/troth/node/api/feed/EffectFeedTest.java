@@ -1,0 +1,121 @@
+package dev.troth.node.api.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.block.LoggedEvent;
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.MemoryStateStore;
+import dev.troth.core.store.RowSource;
+import dev.troth.proto.Effect;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class EffectFeedTest {
+    /** The first id is a prefix of the second, so a wrong key encoding would mix their index rows. */
+    private static final List<String> RESOURCES = List.of("org:a", "org:a1", "org:b", "org:c");
+
+    private final MemoryStateStore store = new MemoryStateStore();
+
+    @Property(tries = 60, seed = "7")
+    void readsMatchAListAcrossCheckpointsAndRestarts(@ForAll long seed) {
+        Random random = new Random(seed);
+        MemoryStateStore replicaStore = new MemoryStateStore();
+        EffectFeed feed = new EffectFeed(replicaStore);
+        List<Effect> issued = new ArrayList<>();
+        TreeMap<Long, RowSource> unstoredByHeight = new TreeMap<>();
+        Map<Long, Integer> countsByHeight = new HashMap<>();
+        int storedCount = 0;
+        for (long height = 1; height <= 120; height++) {
+            List<Effect> effects = new ArrayList<>();
+            for (int remaining = random.nextInt(4) * random.nextInt(20); remaining > 0; remaining--) {
+                effects.add(createEffect(height + "-" + remaining, RESOURCES.get(random.nextInt(RESOURCES.size()))));
+            }
+            feed.append(height, toEvents(effects));
+            issued.addAll(effects);
+            if (random.nextBoolean()) {
+                unstoredByHeight.put(height, feed.captureChanges());
+                countsByHeight.put(height, issued.size());
+            }
+            if (!unstoredByHeight.isEmpty() && random.nextBoolean()) {
+                Map.Entry<Long, RowSource> checkpoint = unstoredByHeight.pollFirstEntry();
+                replicaStore.write(encode(checkpoint.getValue()));
+                storedCount = countsByHeight.get(checkpoint.getKey());
+                // A reader can find rows in the store before the feed is told that they are there.
+                assertReadMatches(feed, issued, random);
+                feed.onStored(checkpoint.getKey());
+            }
+            if (random.nextInt(40) == 0) {
+                feed = new EffectFeed(replicaStore);
+                unstoredByHeight.clear();
+                issued.subList(storedCount, issued.size()).clear();
+            }
+            assertReadMatches(feed, issued, random);
+        }
+    }
+
+    @Test
+    void cursorAheadOfThisReplicaDoesNotMoveBackwards() {
+        assertThat(new EffectFeed(store).read(7, null, 10)).isEqualTo(new EffectFeed.Page(List.of(), 7));
+    }
+
+    @Test
+    void checkpointWritesOneRowPerChunkAndPerResource() {
+        EffectFeed feed = new EffectFeed(store);
+        feed.append(
+                1,
+                toEvents(IntStream.range(0, 64_000)
+                        .mapToObj(index -> createEffect("p" + index, "org:r" + index % 1_000))
+                        .toList()));
+
+        assertThat(encode(feed.captureChanges())).hasSize(64_000 / 32 + 1_000 + 1);
+    }
+
+    private static void assertReadMatches(EffectFeed feed, List<Effect> issued, Random random) {
+        List<String> filter = random.nextInt(4) == 0
+                ? null
+                : RESOURCES.stream().filter(_ -> random.nextBoolean()).toList();
+        int start = random.nextInt(issued.size() + 1);
+        int limit = 1 + random.nextInt(random.nextBoolean() ? 5 : 500);
+        List<Effect> expected = issued.stream()
+                .skip(start)
+                .filter(effect -> filter == null || filter.contains(effect.getResource()))
+                .limit(limit)
+                .toList();
+
+        EffectFeed.Page page = feed.read(start, filter, limit);
+
+        assertThat(page.effects()).isEqualTo(expected);
+        assertThat(page.nextSequence())
+                .isEqualTo(expected.size() == limit ? issued.indexOf(expected.getLast()) + 1 : issued.size());
+    }
+
+    private static Effect createEffect(String id, String resourceId) {
+        return Effect.newBuilder().setId(id).setResource(resourceId).build();
+    }
+
+    private static List<LoggedEvent> toEvents(List<Effect> effects) {
+        return effects.stream()
+                .map(effect -> Event.newBuilder()
+                        .setEscrow(EscrowEvent.newBuilder().setEffectIssued(effect))
+                        .build())
+                .map(event -> new LoggedEvent(event, event.toByteString(), ByteString.EMPTY))
+                .toList();
+    }
+
+    private static List<EncodedRow> encode(RowSource source) {
+        List<EncodedRow> rows = new ArrayList<>();
+        source.encodeRows(rows::add);
+        return rows;
+    }
+}

@@ -1,0 +1,339 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.testkit.simulation.federation.SimulatedOrganization.ADMIN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.node.api.MetricsSnapshot;
+import dev.troth.node.api.PledgeIntake;
+import dev.troth.node.api.ResponseStream;
+import dev.troth.node.api.TrothService;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.EscrowHolder;
+import dev.troth.proto.Federation;
+import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListRoundsRequest;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeBatch;
+import dev.troth.proto.PledgeResult;
+import dev.troth.proto.PledgeResultBatch;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.Role;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Window;
+import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.protocol.ApiException;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import dev.troth.testkit.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The API's waits, timeouts and refusals, which need partitions, restarts and a clock that the test controls. */
+class ApiScenarioTest {
+    private static final String ROUND_ID = "org-1:round";
+
+    private final RunContext context = new RunContext(1, _ -> {});
+    private final Simulation simulation = context.getSimulation();
+    private final SimulatedOrganization home = new SimulatedOrganization(context, "org-1", 3, _ -> {});
+    private final SimulatedOrganization participant = new SimulatedOrganization(context, "org-2", 3, _ -> {});
+
+    /** A client that reads nothing until it is told to. */
+    private static final class StalledStream implements ResponseStream<PledgeResultBatch> {
+        final List<PledgeResult> results = new ArrayList<>();
+        final CompletableFuture<Boolean> read = new CompletableFuture<>();
+
+        @Override
+        public CompletionStage<?> write(PledgeResultBatch batch) {
+            results.addAll(batch.getResultsList());
+            return read;
+        }
+
+        @Override
+        public void end(ApiError error) {
+            throw new AssertionError("the stream ended: " + error);
+        }
+
+        @Override
+        public CompletionStage<?> getClosed() {
+            return new CompletableFuture<>();
+        }
+    }
+
+    @BeforeEach
+    void startFederation() {
+        Federation federation = Federation.newBuilder()
+                .setId(SimulatedFederation.ID)
+                .addOrganizations(home.getDescription())
+                .addOrganizations(participant.getDescription())
+                .build();
+        for (SimulatedOrganization organization : List.of(home, participant)) {
+            organization.getKeySet().getMembersList().forEach(member -> organization.startReplica(member, federation));
+            waitUntilReady(organization);
+        }
+        call(
+                getReplica(0),
+                service -> service.putResource(
+                        ADMIN,
+                        PutResourceRequest.newBuilder()
+                                .setName("plant")
+                                .setTerms(ResourceTerms.newBuilder().setCapacityKw(1_000))
+                                .build()));
+    }
+
+    @Test
+    void pledgeIsPendingThenNewOnesAreRefusedWhileTheHomeIsCutOff() {
+        openRound(Duration.ofHours(1));
+        call(getReplica(0), submit("withdrawn"));
+        simulation.getNetwork().isolate(home.getMachines());
+
+        var withdrawal = send(
+                getReplica(1),
+                service -> service.withdrawPledge(
+                        ADMIN,
+                        WithdrawPledgeRequest.newBuilder()
+                                .setRoundId(ROUND_ID)
+                                .setName("withdrawn")
+                                .build()));
+        Pledge pending = call(getReplica(0), submit("pending"));
+        assertThat(pending.getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_PENDING);
+        assertThat(pending.hasReceipt()).isFalse();
+        assertThat(await(withdrawal).getChangePending()).isTrue();
+
+        simulation.runFor(Duration.ofSeconds(10));
+        assertRefused(getReplica(0), submit("new"), ErrorCode.ERROR_CODE_UNAVAILABLE);
+        assertThat(call(getReplica(1), submit("pending")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_PENDING);
+        Resource plant = call(
+                getReplica(0),
+                service -> service.getResource(
+                        ADMIN, GetResourceRequest.newBuilder().setName("plant").build()));
+        assertThat(plant.getHoldersList())
+                .extracting(EscrowHolder::getPledgeId)
+                .containsExactlyInAnyOrder("org-2:withdrawn", "org-2:pending");
+
+        simulation.getNetwork().heal();
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(call(getReplica(2), submit("pending")).hasReceipt()).isTrue();
+        assertThat(call(getReplica(2), submit("new")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+    }
+
+    @Test
+    void unknownRoundWaitsForItsAnnouncementAndBindsNoName() {
+        assertRefused(getReplica(0), submit("early"), ErrorCode.ERROR_CODE_UNKNOWN_ROUND);
+
+        var pledge = send(getReplica(0), submit("early"));
+        simulation.runFor(Duration.ofMillis(400));
+        assertThat(pledge).isNotDone();
+        openRound(Duration.ofHours(1));
+
+        assertThat(await(pledge).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+    }
+
+    @Test
+    void metricsShowAHoldThatOutlivesItsDeadlineAndTheLateEffect() {
+        openRound(Duration.ofSeconds(5));
+        call(getReplica(0), submit("held"));
+        simulation.getNetwork().isolate(home.getMachines());
+        simulation.runFor(Duration.ofSeconds(65));
+
+        MetricsSnapshot.Overdue overdue =
+                call(getReplica(0), service -> service.readMetrics(ADMIN)).overdue();
+        assertThat(List.of(overdue.roundMillis(), overdue.holdMillis()))
+                .allSatisfy(millis -> assertThat(millis).isBetween(59_000L, 63_000L));
+
+        simulation.getNetwork().heal();
+        var poll = ListEffectsRequest.newBuilder().setWaitMillis(15_000).build();
+        assertThat(call(getReplica(0), service -> service.listEffects(ADMIN, poll))
+                        .getEffects(0)
+                        .getLate())
+                .isTrue();
+        MetricsSnapshot after = call(getReplica(0), service -> service.readMetrics(ADMIN));
+        assertThat(after.overdue()).isEqualTo(new MetricsSnapshot.Overdue(0, 0));
+        assertThat(after.lateEffectCount()).isEqualTo(1);
+    }
+
+    @Test
+    void restartedReplicaAuthenticatesWithoutAQuorum() {
+        String keptSecret = createToken("kept");
+        String revokedSecret = createToken("revoked");
+        call(
+                getReplica(0),
+                service -> service.revokeToken(
+                        ADMIN,
+                        RevokeTokenRequest.newBuilder().setName("revoked").build()));
+        // Each command makes a block, and a block after a pause is a checkpoint.
+        for (int index = 0; index < 3; index++) {
+            simulation.runFor(Duration.ofSeconds(10));
+            createToken("filler-" + index);
+        }
+        List<Runnable> restarts = participant.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList();
+        restarts.getFirst().run();
+
+        Caller caller = call(getReplica(0), service -> service.authenticate(keptSecret));
+        assertThat(call(getReplica(0), service -> service.getStatus(caller)).getReady())
+                .isFalse();
+        assertThat(call(getReplica(0), service -> service.readMetrics(caller)).overdue())
+                .isNull();
+        assertRefused(
+                getReplica(0), service -> service.authenticate(revokedSecret), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
+        assertRefused(getReplica(0), service -> service.authenticate("unknown"), ErrorCode.ERROR_CODE_UNAVAILABLE);
+    }
+
+    @Test
+    void replicaThatMissedARevocationGrantsNothing() {
+        String secret = createToken("leaver");
+        SimulatedReplica lagging = participant.getReplicas().stream()
+                .filter(replica -> !replica.equals(participant.findLeader()))
+                .findFirst()
+                .orElseThrow();
+        Caller caller = call(lagging, service -> service.authenticate(secret));
+        simulation.getNetwork().isolate(List.of(lagging.getMachine()));
+        call(
+                participant.findLeader(),
+                service -> service.revokeToken(
+                        ADMIN, RevokeTokenRequest.newBuilder().setName("leaver").build()));
+
+        var read = send(lagging, service -> service.listRounds(caller, ListRoundsRequest.getDefaultInstance()));
+        var command = send(
+                lagging,
+                service -> service.createToken(
+                        caller,
+                        CreateTokenRequest.newBuilder()
+                                .setName("another")
+                                .setRole(Role.ROLE_ADMIN)
+                                .build()));
+        simulation.runFor(Duration.ofMillis(10));
+        simulation.getNetwork().heal();
+
+        assertThatThrownBy(() -> await(read)).hasMessageContaining("revoked");
+        assertThatThrownBy(() -> await(command)).hasMessageContaining("revoked");
+    }
+
+    @Test
+    void clientThatDoesNotReadIsRefusedAndOthersAreNot() {
+        String secret = createToken("other");
+        Caller other = call(getReplica(0), service -> service.authenticate(secret));
+        StalledStream stream = new StalledStream();
+        // Invalid pledges cost as much as valid ones until their results are read, and need no block.
+        PledgeBatch batch = PledgeBatch.newBuilder()
+                .addAllPledges(Collections.nCopies(10_000, SubmitPledgeRequest.getDefaultInstance()))
+                .build();
+        call(getReplica(0), service -> {
+            PledgeIntake intake = service.streamPledges(ADMIN, stream);
+            for (int count = 0; count < 8; count++) {
+                intake.submit(batch);
+            }
+            return service.listRounds(other, ListRoundsRequest.getDefaultInstance());
+        });
+
+        assertThat(stream.results).hasSize(80_000);
+        assertThat(stream.results)
+                .filteredOn(result -> result.getError().getCode() == ErrorCode.ERROR_CODE_OVERLOADED)
+                .hasSize(20_000);
+        assertThat(call(getReplica(0), service -> service.readMetrics(other)).admittedBytes())
+                .isGreaterThan(60_000_000);
+        stream.read.complete(true);
+        assertThat(call(getReplica(0), service -> service.readMetrics(other)).admittedBytes())
+                .isLessThan(100_000);
+    }
+
+    private SimulatedReplica getReplica(int index) {
+        return participant.getReplicas().get(index);
+    }
+
+    private void waitUntilReady(SimulatedOrganization organization) {
+        simulation.runUntil(
+                organization + " is ready",
+                () -> organization.getReplicas().stream()
+                        .allMatch(replica -> replica.getStatus().getReady()),
+                Duration.ofSeconds(60));
+    }
+
+    private String createToken(String name) {
+        var request = CreateTokenRequest.newBuilder()
+                .setName(name)
+                .setRole(Role.ROLE_ADMIN)
+                .build();
+        return call(getReplica(0), service -> service.createToken(ADMIN, request))
+                .getSecret();
+    }
+
+    private void openRound(Duration untilDeadline) {
+        long deadlineMillis = simulation.getWallMillis() + untilDeadline.toMillis();
+        RoundTerms.Builder terms = RoundTerms.newBuilder()
+                .setTargetKw(1)
+                .setDeadlineMillis(deadlineMillis)
+                .setWindow(Window.newBuilder()
+                        .setStartMillis(deadlineMillis + 30_000)
+                        .setEndMillis(deadlineMillis + 900_000));
+        call(
+                home.findLeader(),
+                service -> service.openRound(
+                        ADMIN,
+                        OpenRoundRequest.newBuilder()
+                                .setName("round")
+                                .setTerms(terms)
+                                .build()));
+    }
+
+    private static Function<TrothService, CompletableFuture<Pledge>> submit(String name) {
+        return service -> service.submitPledge(
+                ADMIN,
+                SubmitPledgeRequest.newBuilder()
+                        .setRoundId(ROUND_ID)
+                        .setName(name)
+                        .setTerms(PledgeTerms.newBuilder()
+                                .setResource("org-2:plant")
+                                .setKw(1))
+                        .build());
+    }
+
+    private <T> void assertRefused(
+            SimulatedReplica replica, Function<TrothService, CompletableFuture<T>> request, ErrorCode expected) {
+        assertThatThrownBy(() -> call(replica, request))
+                .cause()
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        e -> assertThat(e.getError().getCode()).isEqualTo(expected));
+    }
+
+    private <T> T call(SimulatedReplica replica, Function<TrothService, CompletableFuture<T>> request) {
+        return await(send(replica, request));
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        simulation.runUntil("the reply arrives", future::isDone, Duration.ofSeconds(30));
+        return future.join();
+    }
+
+    private static <T> CompletableFuture<T> send(
+            SimulatedReplica replica, Function<TrothService, CompletableFuture<T>> request) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        replica.call(request, reply -> {
+            switch (reply) {
+                case Reply.Success<T>(T value) -> future.complete(value);
+                case Reply.Failure<T>(ApiError error) -> future.completeExceptionally(new ApiException(error));
+            }
+        });
+        return future;
+    }
+}
