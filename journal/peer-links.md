@@ -40,7 +40,7 @@ slices into 128 KiB fragments removed both patches: a fragment shows liveness, a
 The same livelock remained one level up, where a relay that completed no slice for 3 s was replaced. That timeout now
 grows with the bytes of the partial slice. When I removed the fix to check its test, the test still passed, and that
 exposed a second bug: on slow links, a relay was replaced after 1 s, before its first answer could arrive. With a single
-possible relay and a 360 ms round trip, the stream never connected. Both have tests that fail without their fix.
+possible relay and a 360 ms round trip, that kept the message from arriving within the 4 s that its test allows. Both have tests that fail without their fix.
 
 ## Delaying batches that are not urgent
 

@@ -31,6 +31,9 @@ final class ScriptedReplica implements GroupLinks, BlockHistory {
     /** Cut off from its own group only: it gets no block and no group message. */
     boolean isolatedFromGroup;
 
+    /** It hears its group but publishes no block, as with a stalled disk. */
+    boolean stalled;
+
     /** Reading this height fails as a damaged block does. */
     long damagedHeight;
 
@@ -127,7 +130,7 @@ final class ScriptedReplica implements GroupLinks, BlockHistory {
     }
 
     private void step() {
-        if (!isolatedFromGroup) {
+        if (!isolatedFromGroup && !stalled) {
             publishBlocks();
         }
         boolean isLeader = equals(group.leader);

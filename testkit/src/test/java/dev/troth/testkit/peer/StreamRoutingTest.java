@@ -18,6 +18,7 @@ class StreamRoutingTest {
         CRASH,
         POWER_LOSS,
         PAUSE,
+        STALLED_EXECUTION,
         ISOLATION_FROM_GROUP
     }
 
@@ -30,6 +31,7 @@ class StreamRoutingTest {
         switch (fault) {
             case CRASH -> server.machine.crash();
             case POWER_LOSS -> server.machine.losePower();
+            case STALLED_EXECUTION -> server.stalled = true;
             case PAUSE -> server.machine.pause();
             case ISOLATION_FROM_GROUP -> server.isolatedFromGroup = true;
         }
