@@ -34,6 +34,7 @@ public final class GroupMesh implements GroupLinks {
     private final long incarnation;
     private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
     private final Map<String, OutboundLink> outboundLinks = new ConcurrentSkipListMap<>();
+    private final Map<String, Member> knownMembers = new ConcurrentSkipListMap<>();
     private final Map<String, Connection> inboundConnections = new ConcurrentHashMap<>();
 
     private volatile KeySet keySet;
@@ -124,13 +125,14 @@ public final class GroupMesh implements GroupLinks {
     }
 
     private void updateLinks(KeySet reported) {
-        addLinks(keySet);
-        addLinks(reported);
+        keySet.getMembersList().forEach(this::addMember);
+        reported.getMembersList().forEach(this::addMember);
         if (reported.getEpoch() > keySet.getEpoch()) {
             keySet = reported;
         }
         outboundLinks.values().forEach(link -> link.setMember(false));
         for (Member member : keySet.getMembersList()) {
+            knownMembers.put(member.getId(), extractAddress(member));
             OutboundLink link = outboundLinks.get(member.getId());
             if (link != null && started) {
                 link.setMember(true);
@@ -140,20 +142,25 @@ public final class GroupMesh implements GroupLinks {
         }
     }
 
-    private void addLinks(KeySet members) {
-        for (Member member : members.getMembersList()) {
-            String targetId = member.getId();
-            if (!targetId.equals(replicaId) && !outboundLinks.containsKey(targetId)) {
-                outboundLinks.put(
-                        targetId,
-                        new OutboundLink(
-                                executor,
-                                member.getPeerAddress(),
-                                (address, listener) -> network.connect(organizationId, targetId, address, listener),
-                                this::createHeartbeat,
-                                frame -> receiveHeartbeat(targetId, frame)));
-            }
+    private void addMember(Member member) {
+        String targetId = member.getId();
+        if (knownMembers.putIfAbsent(targetId, extractAddress(member)) == null && !targetId.equals(replicaId)) {
+            outboundLinks.put(
+                    targetId,
+                    new OutboundLink(
+                            executor,
+                            member.getPeerAddress(),
+                            (address, listener) -> network.connect(organizationId, targetId, address, listener),
+                            this::createHeartbeat,
+                            frame -> receiveHeartbeat(targetId, frame)));
         }
+    }
+
+    private static Member extractAddress(Member member) {
+        return Member.newBuilder()
+                .setId(member.getId())
+                .setPeerAddress(member.getPeerAddress())
+                .build();
     }
 
     private ByteString createHeartbeat() {
@@ -162,6 +169,7 @@ public final class GroupMesh implements GroupLinks {
                 LinkHeartbeat.newBuilder()
                         .setIncarnation(incarnation)
                         .setKeySet(keySet)
+                        .addAllKnownMembers(knownMembers.values())
                         .build()
                         .toByteString());
     }
@@ -175,6 +183,7 @@ public final class GroupMesh implements GroupLinks {
         if (heartbeat.getKeySet().getEpoch() != keySet.getEpoch()) {
             updateLinks(heartbeat.getKeySet());
         }
+        heartbeat.getKnownMembersList().forEach(this::addMember);
         OutboundLink link = outboundLinks.get(senderId);
         if (link != null) {
             link.onRemoteIncarnation(heartbeat.getIncarnation());

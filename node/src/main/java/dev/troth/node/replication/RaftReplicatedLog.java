@@ -20,7 +20,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The thread-safe face of a {@link GroupMember}: it moves calls and messages to one executor, and reports changes. */
+/** The thread-safe interface to a {@link GroupMember}: it moves calls and messages to one executor, and reports changes. */
 public final class RaftReplicatedLog implements ReplicatedLog {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 

@@ -21,7 +21,7 @@ public interface ReplicatedLog {
 
     /**
      * Returns the committed block at {@code height}, which is durable on this replica's disk, or null if the log no
-     * longer holds it. In that case it is certified, and another replica's archive or log has it.
+     * longer holds it. In that case some replica has reported it through {@link #setArchivedHeight}.
      */
     @Nullable
     ByteString readBlock(long height);

@@ -108,7 +108,7 @@ final class RestoredLog {
     RestoredRaftState toRaftState(
             String replicaId, List<String> initialVoterIds, RaftVote currentVote, int batchBytes) {
         String candidateId = currentVote.getCandidateId();
-        // MicroRaft fails to restore a snapshot that promotes or demotes this replica, so its voters pose as the
+        // MicroRaft fails to restore a snapshot that promotes or demotes this replica, so its voters are passed as the
         // initial ones.
         List<String> voterIds = getSnapshotVoterIds(initialVoterIds);
         return new RestoredRaftState(

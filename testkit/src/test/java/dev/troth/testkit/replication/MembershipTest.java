@@ -45,6 +45,19 @@ class MembershipTest {
     }
 
     @Test
+    void admitsAMemberThatNeverSawTheEpochOfTheCurrentVoters() {
+        var group = SimulatedGroup.start(7, 3);
+        List<TestReplica> second = List.of(startReplica(group), startReplica(group), startReplica(group));
+        changeMembers(group, second);
+        List<TestReplica> third = List.of(second.getFirst(), group.addReplica(), group.addReplica());
+        group.changeMembers(third, group.getLeader());
+        group.runFor(ofSeconds(2));
+
+        third.subList(1, 3).forEach(TestReplica::start);
+        group.waitUntilCommitting(third);
+    }
+
+    @Test
     void shrinksFromFiveToThreeWithoutItsLeader() {
         var group = SimulatedGroup.start(4, 5);
         TestReplica formerLeader = group.getLeader();

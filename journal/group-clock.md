@@ -1,0 +1,27 @@
+# Block time from a majority of clocks
+
+## Problem
+
+Deadlines are judged by block time, which never decreases. One leader whose clock steps forward by hours would close every
+round, and could not be undone.
+
+## Options (reasoning; only the last was built)
+
+| Option | Weakness |
+| --- | --- |
+| Followers reject a block whose time is far from theirs | Raft has no way to reject a proposal, and a wrong follower would reject good ones. |
+| The median of the members' clocks | With 2 of 3 running it is undefined, so one dead replica and one wrong clock stop time. |
+| Each replica ignores steps of its own clock | It cannot follow a correction, and a restart accepts a wrong clock. |
+| Among the clocks that a majority bounds, take the nearest to the previous result | Chosen. With all members it is the median. With a bare majority, the monotonic clock shows which one stepped. |
+
+A replica that has just started has no previous result, and takes another member's. If nobody has one and the clocks
+disagree, there is no time and no block: a wrong guess could not be taken back.
+
+A sample is an interval, because the other clock was read somewhere within the round trip. The estimate is the point of
+that interval nearest to the replica's own time, so a delayed reply does not appear as skew, as it would with the midpoint.
+
+## Evidence and limits
+
+`GroupClockTest` steps one clock by 5 hours either way in groups of 3, 4 and 5, with up to a minority dead. Every
+replica's result stays within 25 ms of the true time. With only a bare majority running, a clock that drifts in steps of
+under 1 s is still followed by its own replica, because nothing says which clock is right.
