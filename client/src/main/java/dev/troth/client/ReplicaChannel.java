@@ -75,6 +75,10 @@ final class ReplicaChannel {
         openCalls.forEach(call -> call.cancel(reason));
     }
 
+    void connect() {
+        channel.getState(true);
+    }
+
     /** Drops a connection that may be half-open. The next call connects again. */
     void dropConnection() {
         channel.enterIdle();

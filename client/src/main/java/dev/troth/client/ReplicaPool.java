@@ -84,7 +84,11 @@ final class ReplicaPool implements AutoCloseable {
 
     /** Moves new calls to the next replica, unless another failure has already moved them. */
     void reportFailure(ReplicaChannel failed) {
-        current.compareAndSet(failed, channels.get((channels.indexOf(failed) + 1) % channels.size()));
+        current.compareAndSet(failed, getSuccessor(failed));
+    }
+
+    private ReplicaChannel getSuccessor(ReplicaChannel channel) {
+        return channels.get((channels.indexOf(channel) + 1) % channels.size());
     }
 
     private void checkSilentReplicas() {
@@ -102,6 +106,8 @@ final class ReplicaPool implements AutoCloseable {
 
     private CompletableFuture<Void> checkReplica(ReplicaChannel suspect) {
         long lastProgressNanos = suspect.getLastProgressNanos();
+        // The TLS handshake of a possible failover overlaps the probe.
+        getSuccessor(suspect).connect();
         return probe(suspect, failoverTimeout.multipliedBy(2).dividedBy(3)).thenCompose(ready -> {
             if (ready) {
                 suspect.recordProgress();

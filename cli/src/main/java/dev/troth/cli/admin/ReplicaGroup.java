@@ -1,5 +1,11 @@
 package dev.troth.cli.admin;
 
+import dev.troth.protocol.ApiErrors;
+import java.util.stream.Collectors;
+import dev.troth.proto.ErrorCode;
+import java.util.Optional;
+import dev.troth.node.deployment.StatusClient;
+
 import static dev.troth.client.TrothClient.await;
 
 import dev.troth.cli.common.ConnectionOptions;
@@ -22,9 +28,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Asks each of an organization's replicas for its own status, which a client with failover cannot do. */
+/** Finds an organization's current replicas, and the status of each. */
 final class ReplicaGroup implements AutoCloseable {
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+    
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     /** The latest key set that any replica reports, and the status of each of its members by replica id. */
@@ -43,57 +49,42 @@ final class ReplicaGroup implements AutoCloseable {
         }
     }
 
-    private final ConnectionOptions connection;
     private final String organizationId;
-    private final Map<String, TrothClient> clientsByUrl = new LinkedHashMap<>();
+    private final List<String> configuredUrls;
+    private final String token;
+    private final StatusClient client;
 
     ReplicaGroup(ConnectionOptions connection, String organizationId) {
-        this.connection = connection;
         this.organizationId = organizationId;
+        this.configuredUrls = connection.listUrls(organizationId);
+        this.token = connection.readToken(organizationId);
+        this.client = connection.createStatusClient(organizationId);
     }
 
-    /** Starts from the configured URLs, and follows the key set to replicas that were added since. */
     View fetchView() {
-        Map<String, CompletableFuture<ReplicaStatus>> requests = new HashMap<>();
-        List<CompletableFuture<ReplicaStatus>> initial = connection.listUrls(organizationId).stream()
-                .map(url -> requests.computeIfAbsent(url, this::requestStatus))
-                .toList();
-        KeySet keySet = initial.stream()
-                .map(request -> request.exceptionally(_ -> ReplicaStatus.getDefaultInstance())
-                        .join())
-                .filter(ReplicaStatus::hasKeySet)
-                .map(ReplicaStatus::getKeySet)
-                .max(Comparator.comparingLong(KeySet::getEpoch))
-                .orElseGet(() -> await(initial.getFirst()).getKeySet());
-        keySet.getMembersList().forEach(member -> requests.computeIfAbsent(member.getUrl(), this::requestStatus));
+        Map<String, ReplicaStatus> statusesByUrl = fetchStatuses();
+        KeySet keySet = findLatestKeySet(statusesByUrl)
+                .orElseThrow(() -> ApiErrors.createException(
+                        ErrorCode.ERROR_CODE_UNAVAILABLE,
+                        statusesByUrl.values().stream()
+                                .map(ReplicaStatus::getWaitReason)
+                                .collect(Collectors.joining("; ", "no replica gave its status: ", ""))));
         Map<String, ReplicaStatus> statuses = new LinkedHashMap<>();
         for (Member member : keySet.getMembersList()) {
-            statuses.put(member.getId(), resolveStatus(member, Objects.requireNonNull(requests.get(member.getUrl()))));
+            ReplicaStatus status = statusesByUrl.getOrDefault(member.getUrl(), ReplicaStatus.getDefaultInstance());
+            statuses.put(member.getId(), StatusClient.attributeStatus(status, organizationId, member.getId()));
         }
         return new View(keySet, statuses);
     }
 
-    /**
-     * Returns the URL at which a replica answers under its own id. The configured URLs are tried too, because a
-     * recovering replica may report a key set from before it was added.
-     */
+    /** Does not rely on the key set: a recovering replica may report one from before it was added. */
     String findUrl(String replicaId) {
-        List<String> urls = Stream.concat(
-                        connection.listUrls(organizationId).stream(),
-                        fetchView().keySet().getMembersList().stream().map(Member::getUrl))
-                .distinct()
-                .toList();
-        List<CompletableFuture<String>> replicaIds = urls.stream()
-                .map(url -> requestStatus(url)
-                        .thenApply(ReplicaStatus::getReplicaId)
-                        .exceptionally(_ -> ""))
-                .toList();
-        for (int index = 0; index < urls.size(); index++) {
-            if (replicaIds.get(index).join().equals(replicaId)) {
-                return urls.get(index);
-            }
-        }
-        throw InputErrors.create("replica=" + replicaId + " does not answer at any of " + urls);
+        Map<String, ReplicaStatus> statusesByUrl = fetchStatuses();
+        return statusesByUrl.entrySet().stream()
+                .filter(entry -> entry.getValue().getReplicaId().equals(replicaId))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElseThrow(() -> InputErrors.create("replica=" + replicaId + " answers at none of " + statusesByUrl.keySet()));
     }
 
     /** Returns the first view that meets {@code condition}, or the last one when {@code timeout} elapses. */
@@ -107,7 +98,7 @@ final class ReplicaGroup implements AutoCloseable {
                     return view;
                 }
             } catch (ApiException e) {
-                if (expired || !e.getError().getRetryable()) {
+                if (expired) {
                     throw e;
                 }
             }
@@ -115,34 +106,31 @@ final class ReplicaGroup implements AutoCloseable {
         }
     }
 
-    private ReplicaStatus resolveStatus(Member member, CompletableFuture<ReplicaStatus> request) {
-        String failure;
-        try {
-            ReplicaStatus status = await(request);
-            if (status.getReplicaId().equals(member.getId())) {
-                return status;
-            }
-            failure = member.getUrl() + " is served by " + status.getReplicaId();
-        } catch (ApiException e) {
-            failure = e.getError().getMessage();
+    /** Starts from the configured URLs, and follows the key set to replicas that were added since. */
+    private Map<String, ReplicaStatus> fetchStatuses() {
+        Map<String, ReplicaStatus> statusesByUrl = new LinkedHashMap<>();
+        List<String> urls = configuredUrls;
+        while (!urls.isEmpty()) {
+            Map<String, CompletableFuture<ReplicaStatus>> requests = new LinkedHashMap<>();
+            urls.forEach(url -> requests.put(url, client.fetchStatus(url, token)));
+            requests.forEach((url, request) -> statusesByUrl.put(url, request.join()));
+            urls = findLatestKeySet(statusesByUrl).orElse(KeySet.getDefaultInstance()).getMembersList().stream()
+                    .map(Member::getUrl)
+                    .filter(url -> !statusesByUrl.containsKey(url))
+                    .toList();
         }
-        return ClusterMonitor.createDownStatus(organizationId, member.getId(), failure);
+        return statusesByUrl;
     }
 
-    private CompletableFuture<ReplicaStatus> requestStatus(String url) {
-        return clientsByUrl
-                .computeIfAbsent(
-                        url,
-                        _ -> connection
-                                .createBuilder(organizationId)
-                                .setUrls(List.of(url))
-                                .setTimeout(STATUS_TIMEOUT)
-                                .build())
-                .getStatus();
+    private static Optional<KeySet> findLatestKeySet(Map<String, ReplicaStatus> statusesByUrl) {
+        return statusesByUrl.values().stream()
+                .filter(ReplicaStatus::hasKeySet)
+                .map(ReplicaStatus::getKeySet)
+                .max(Comparator.comparingLong(KeySet::getEpoch));
     }
 
     @Override
     public void close() {
-        clientsByUrl.values().forEach(TrothClient::close);
+        client.close();
     }
 }

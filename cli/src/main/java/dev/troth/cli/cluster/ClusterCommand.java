@@ -35,6 +35,10 @@ import picocli.CommandLine.Spec;
             ClusterCommand.StopCommand.class
         })
 public final class ClusterCommand {
+    private static String formatCount(List<ClusterReplica> replicas) {
+        return replicas.size() == 1 ? replicas.getFirst().toString() : replicas.size() + " replicas";
+    }
+
     abstract static class DirectoryCommand implements Callable<Integer> {
         @Option(
                 names = "--dir",
@@ -133,8 +137,7 @@ public final class ClusterCommand {
                 cluster.start(replicas, timeout);
             }
             getOut().printf(
-                            "%d replicas are %s. Their URLs and admin tokens are in %s%n",
-                            replicas.size(), noWait ? "running" : "ready", directory.resolve("cluster.json"));
+                            "%s %s. URLs and admin tokens are in %s%n", noWait ? "Started" : "Ready:", formatCount(replicas), directory.resolve("cluster.json"));
             return ExitStatus.SUCCESS;
         }
 
@@ -190,7 +193,7 @@ public final class ClusterCommand {
                     .filter(ClusterReplica::isRunning)
                     .toList();
             cluster.stop(running);
-            getOut().printf("Stopped %d replicas%n", running.size());
+            getOut().println("Stopped " + formatCount(running));
             return ExitStatus.SUCCESS;
         }
     }

@@ -1,5 +1,7 @@
 package dev.troth.cli.common;
 
+import dev.troth.node.deployment.StatusClient;
+
 import dev.troth.client.TrothClient;
 import dev.troth.client.TrothClientBuilder;
 import dev.troth.node.deployment.Cluster;
@@ -75,6 +77,10 @@ public final class ConnectionOptions extends FederationOptions {
                         .toList();
     }
 
+    public StatusClient createStatusClient(String resolvedOrganizationId) {
+        return new StatusClient(findOrganization(readFederation(), resolvedOrganizationId).getCaCertificate());
+    }
+
     public Duration getTimeout() {
         return timeout;
     }
@@ -95,7 +101,7 @@ public final class ConnectionOptions extends FederationOptions {
         return federation.getOrganizations(ids.indexOf(id));
     }
 
-    private String readToken(String resolvedOrganizationId) {
+    public String readToken(String resolvedOrganizationId) {
         String token = tokenFile != null ? ConfigFiles.read(tokenFile) : System.getenv(TOKEN_VARIABLE);
         if (token != null) {
             return token.strip();

@@ -1,5 +1,7 @@
 package dev.troth.cli.resource;
 
+import dev.troth.core.validation.Defaults;
+
 import dev.troth.cli.resource.SheetHeader.Column;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
@@ -95,7 +97,7 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                 }
             }
             if (!errors.isEmpty()) {
-                throw InputErrors.create("%s has %d invalid rows, so nothing was imported. %s"
+                throw InputErrors.create("nothing was imported from %s; invalid rows: %d. %s"
                         .formatted(
                                 fileName,
                                 errors.size(),
@@ -129,25 +131,23 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                 owner = Identifiers.getOrganizationId(name);
                 name = Identifiers.getName(name);
             }
+            if (name.equalsIgnoreCase("total")) {
+                throw new IllegalArgumentException("'" + name + "' is a sum, not a resource; delete the row");
+            }
             requireName("name", name);
-            if (!requireName("organization", owner).equals(organizationId)) {
-                if (owner.equalsIgnoreCase(organizationId)) {
-                    throw new IllegalArgumentException(
-                            "organization '" + owner + "' must be spelled " + organizationId);
-                }
+            refuseMisspelling("organization", requireName("organization", owner), organizationId);
+            if (!owner.equals(organizationId)) {
                 otherOrganizationIds.add(owner);
                 otherRowCount++;
                 return;
             }
-            if (name.equalsIgnoreCase("total")) {
-                throw new IllegalArgumentException("'" + name + "' is a sum, not a resource; delete the row");
-            }
+            String product = requireOptionalName("product", header.findCell(cells, Column.PRODUCT));
+            refuseMisspelling("product", Objects.requireNonNullElse(product, ""), Defaults.PRODUCT);
             String agents = header.findCell(cells, Column.AGENTS);
             var row = new ResourceRow(
                     name,
                     parseCapacityKw(header, cells),
-                    requireOptionalName("product", header.findCell(cells, Column.PRODUCT)),
-                    requireOptionalName("zone", header.findCell(cells, Column.ZONE)),
+                    product, requireOptionalName("zone", header.findCell(cells, Column.ZONE)),
                     agents == null ? null : parseAgents(agents));
             ResourceRow earlier = rows.putIfAbsent(name, row);
             if (earlier != null && !earlier.equals(row)) {
@@ -168,6 +168,13 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             } catch (ArithmeticException e) {
                 throw new IllegalArgumentException(
                         "capacity " + InputErrors.quote(cell) + " is not a whole number of kW that fits 64 bits", e);
+            }
+        }
+
+        /** A near miss is a valid name, so it would skip the row, or make the resource count toward no round's total. */
+        private static void refuseMisspelling(String column, String cell, String expected) {
+            if (!cell.equals(expected) && SheetHeader.normalize(cell).equals(SheetHeader.normalize(expected))) {
+                throw new IllegalArgumentException(column + " '" + cell + "' must be spelled " + expected);
             }
         }
 

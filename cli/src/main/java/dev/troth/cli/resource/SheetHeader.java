@@ -26,9 +26,9 @@ final class SheetHeader {
             this.spellings = List.of(spellings);
         }
 
-        /** Ignores case, spaces and punctuation, so "Capacity (kW)" is capacity_kw. */
+        
         static Optional<Column> find(String title) {
-            String spelling = title.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "");
+            String spelling = normalize(title);
             return Arrays.stream(values())
                     .filter(column -> column.spellings.contains(spelling))
                     .findFirst();
@@ -50,6 +50,11 @@ final class SheetHeader {
         if (has(Column.CAPACITY_KW) && has(Column.CAPACITY_MW)) {
             throw new IllegalArgumentException("the header has both capacity_kw and capacity_mw; remove one");
         }
+    }
+
+    /** Drops case, spaces and punctuation, so that "Capacity (kW)" equals "capacity_kw". */
+    static String normalize(String text) {
+        return text.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "");
     }
 
     static boolean isHeader(List<String> cells) {

@@ -33,7 +33,7 @@ final class SheetNumbers {
                 .distinct()
                 .toList();
         if (readings.isEmpty()) {
-            throw new IllegalArgumentException("is not a non-negative number in plain notation"
+            throw new IllegalArgumentException("is not a non-negative number in plain notation, without a unit or an exponent"
                     + (decimalMark == null ? "" : " with --decimal-mark '" + decimalMark + "'"));
         }
         if (readings.size() > 1) {

@@ -57,8 +57,14 @@ class ResourceSheetTest {
                 .hasMessageContainingAll("row 4", cause);
     }
 
-    @Test
-    void refusesATruncatedQuotedCell() {
+    @ParameterizedTest
+    @ValueSource(strings = {"ORG-02,shed", "org-02.,shed", "org02,shed", "org-02,Shed"})
+    void refusesANearMissInsteadOfMisreadingTheRow(String cells) {
+        assertThatThrownBy(() -> parse("name,capacity_kw,organization,product\na,1," + cells, null))
+                .hasMessageContaining("must be spelled");
+    }
+
+    @Test void refusesATruncatedQuotedCell() {
         assertThatThrownBy(() -> parse("name,capacity_kw\na,\"1", null)).hasMessageContaining("fleet.csv");
     }
 

@@ -221,12 +221,14 @@ public final class Cluster {
         }
     }
 
+    String readCaCertificates() {
+        return getFederation().getOrganizationsList().stream()
+                .map(Organization::getCaCertificate)
+                .collect(Collectors.joining());
+    }
+
     private void writeSummary() {
-        ConfigFiles.writePublic(
-                getCaFile(),
-                getFederation().getOrganizationsList().stream()
-                        .map(Organization::getCaCertificate)
-                        .collect(Collectors.joining()));
+        ConfigFiles.writePublic(getCaFile(), readCaCertificates());
         var summary = ClusterSummary.newBuilder()
                 .setCaFile(getCaFile().toString())
                 .setFederationFile(getFederationFile().toString());

@@ -23,24 +23,14 @@ public final class ClusterMonitor implements AutoCloseable {
 
     public ClusterMonitor(Cluster cluster) {
         this.cluster = cluster;
-        this.client = new StatusClient(cluster.getCaFile());
-    }
-
-    /** Describes a replica that gave no status. */
-    public static ReplicaStatus createDownStatus(String organizationId, String replicaId, String reason) {
-        return ReplicaStatus.newBuilder()
-                .setOrganizationId(organizationId)
-                .setReplicaId(replicaId)
-                .setWaitReason(reason)
-                .build();
+        this.client = new StatusClient(cluster.readCaCertificates());
     }
 
     /** Returns one status for each replica. One that does not answer has no role, and the cause as its wait reason. */
     public List<ReplicaStatus> fetchStatuses(List<ClusterReplica> replicas) {
         List<CompletableFuture<ReplicaStatus>> statuses = replicas.stream()
-                .map(replica -> client.fetchStatus(
-                        replica,
-                        cluster.getOrganization(replica.getOrganizationId()).adminToken()))
+                .map(replica -> client.fetchStatus(replica.getUrl(), cluster.getOrganization(replica.getOrganizationId()).adminToken())
+                        .thenApply(status -> StatusClient.attributeStatus(status, replica.getOrganizationId(), replica.getId())))
                 .toList();
         return statuses.stream().map(CompletableFuture::join).toList();
     }

@@ -1,5 +1,10 @@
 package dev.troth.node.deployment;
 
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import java.net.ConnectException;
+import org.jspecify.annotations.Nullable;
+
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.json.Json;
@@ -21,45 +26,55 @@ import java.util.concurrent.CompletionException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** Reads the status of individual replicas over HTTPS. */
-final class StatusClient implements AutoCloseable {
+/** Asks individual replicas for their own status, once each, which a client with failover and retries cannot do. */
+public final class StatusClient implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final int HTTP_OK = 200;
 
     private final HttpClient client;
 
-    StatusClient(Path caFile) {
+    public StatusClient(String caCertificatesPem) {
         client = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
-                .sslContext(createSslContext(caFile))
+                .sslContext(createSslContext(caCertificatesPem))
                 .build();
     }
 
-    /** Never fails: a replica that gives no status is reported as not ready, with the cause as its wait reason. */
-    CompletableFuture<ReplicaStatus> fetchStatus(ClusterReplica replica, String token) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(replica.getUrl() + "/v1/status"))
+    /** Never fails: without an answer, the status holds only the cause, as its wait reason. */
+    public CompletableFuture<ReplicaStatus> fetchStatus(String url, String token) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(url).resolve("/v1/status"))
                 .header("Authorization", "Bearer " + token)
                 .timeout(REQUEST_TIMEOUT)
                 .build();
         return client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
                 .thenApply(response -> response.statusCode() == HTTP_OK
-                        ? Json.parse(response.body(), ReplicaStatus.newBuilder())
-                                .build()
-                        : createDownStatus(
-                                replica,
-                                Json.parse(response.body(), ApiError.newBuilder())
-                                        .getMessage()))
-                .exceptionally(error -> createDownStatus(
-                        replica, "no answer: " + (error instanceof CompletionException ? error.getCause() : error)));
+                        ? Json.parse(response.body(), ReplicaStatus.newBuilder()).build()
+                        : createFailure(url, Json.parse(response.body(), ApiError.newBuilder()).getMessage()))
+                .exceptionally(error -> createFailure(url, error instanceof CompletionException ? error.getCause() : error));
     }
 
-    private static ReplicaStatus createDownStatus(ClusterReplica replica, String reason) {
-        return ClusterMonitor.createDownStatus(replica.getOrganizationId(), replica.getId(), reason);
+    /** Returns {@code status} if that replica gave it, and otherwise a status that reports the replica as down. */
+    public static ReplicaStatus attributeStatus(ReplicaStatus status, String organizationId, String replicaId) {
+        if (status.getOrganizationId().equals(organizationId) && status.getReplicaId().equals(replicaId)) {
+            return status;
+        }
+        return ReplicaStatus.newBuilder()
+                .setOrganizationId(organizationId)
+                .setReplicaId(replicaId)
+                .setWaitReason(status.getReplicaId().isEmpty()
+                        ? status.getWaitReason()
+                        : "its URL is served by " + status.getOrganizationId() + ":" + status.getReplicaId())
+                .build();
     }
 
-    private static SSLContext createSslContext(Path caFile) {
-        try (InputStream input = Files.newInputStream(caFile)) {
+    private static ReplicaStatus createFailure(String url, @Nullable Object cause) {
+        return ReplicaStatus.newBuilder()
+                .setWaitReason(url + ": " + (cause instanceof ConnectException ? "cannot connect" : cause))
+                .build();
+    }
+
+    private static SSLContext createSslContext(String caCertificatesPem) { try (InputStream input = new ByteArrayInputStream(caCertificatesPem.getBytes(StandardCharsets.UTF_8))) {
             KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
             trustStore.load(null, null);
             for (Certificate certificate :
@@ -72,7 +87,7 @@ final class StatusClient implements AutoCloseable {
             context.init(null, trustManagers.getTrustManagers(), null);
             return context;
         } catch (IOException | GeneralSecurityException e) {
-            throw new DeploymentException("cannot load the CA certificates in " + caFile, e);
+            throw new DeploymentException("cannot load the CA certificates", e);
         }
     }
 
