@@ -1,42 +1,42 @@
 package dev.troth.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.ledger.stream.BlockProofs;
+import dev.troth.ledger.stream.Outbox;
+import dev.troth.ledger.stream.OutgoingMessages;
+import dev.troth.ledger.stream.StreamHeads;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
-import dev.troth.ledger.stream.BlockProofs;
-import com.google.protobuf.ByteString;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Federation;
-import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.KeySet;
-import java.util.List;
 import dev.troth.proto.Member;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Organization;
-import dev.troth.ledger.stream.Outbox;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
-import dev.troth.ledger.stream.OutgoingMessages;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PledgeTerms;
-import java.util.Random;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.ReplicaSignature;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
-import dev.troth.ledger.key.SigningKey;
-import java.util.stream.Stream;
-import dev.troth.ledger.stream.StreamHeads;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.SubmitPledgeRequest;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 /** Every receipt here is validly signed. The checker must still reject one that says something else. */
 class ReceiptCheckerTest {
@@ -55,12 +55,14 @@ class ReceiptCheckerTest {
             .build();
 
     private final Random random = new Random(1);
-    private final List<SigningKey> keys = Stream.generate(() -> SigningKey.generate(random)).limit(3).toList();
+    private final List<SigningKey> keys =
+            Stream.generate(() -> SigningKey.generate(random)).limit(3).toList();
     private final ReceiptChecker checker = new ReceiptChecker(createFederation());
 
     @Test
     void acceptsTheAnswerToTheSamePledge() {
-        assertThatCode(() -> checker.checkAcceptance(REQUEST, certify(ACCEPTANCE))).doesNotThrowAnyException();
+        assertThatCode(() -> checker.checkAcceptance(REQUEST, certify(ACCEPTANCE)))
+                .doesNotThrowAnyException();
     }
 
     @Test
@@ -68,7 +70,9 @@ class ReceiptCheckerTest {
         List<PledgeAnswer> answers = List.of(
                 ACCEPTANCE.toBuilder().setName("p2").build(),
                 ACCEPTANCE.toBuilder().setTerms(TERMS.toBuilder().setKw(41_000)).build(),
-                ACCEPTANCE.toBuilder().setTerms(TERMS.toBuilder().setEscrow(Escrow.ESCROW_SHARED)).build(),
+                ACCEPTANCE.toBuilder()
+                        .setTerms(TERMS.toBuilder().setEscrow(Escrow.ESCROW_SHARED))
+                        .build(),
                 ACCEPTANCE.toBuilder().setRefusal(ApiError.getDefaultInstance()).build());
 
         assertThat(answers)
@@ -79,7 +83,8 @@ class ReceiptCheckerTest {
     @ParameterizedTest
     @ValueSource(strings = {"org-01:other", "org-03:peak"})
     void rejectsAnAnswerAboutAnotherRound(String roundId) {
-        assertThatThrownBy(() -> checker.checkAcceptance(REQUEST.toBuilder().setRoundId(roundId).build(), certify(ACCEPTANCE)))
+        assertThatThrownBy(() -> checker.checkAcceptance(
+                        REQUEST.toBuilder().setRoundId(roundId).build(), certify(ACCEPTANCE)))
                 .hasMessageContaining("it is about round org-01:peak");
     }
 
@@ -90,14 +95,18 @@ class ReceiptCheckerTest {
 
     @Test
     void rejectsAnOutcomeThatDiffersFromItsReceipt() {
-        var summary = OutcomeSummary.newBuilder().setStatus(RoundStatus.ROUND_STATUS_FINALIZED).setCommittedKw(800);
+        var summary = OutcomeSummary.newBuilder()
+                .setStatus(RoundStatus.ROUND_STATUS_FINALIZED)
+                .setCommittedKw(800);
         Round.Builder round = Round.newBuilder()
                 .setStatus(RoundStatus.ROUND_STATUS_FINALIZED)
                 .setCommittedKw(800)
-                .setReceipt(certify(StreamMessage.newBuilder().setOutcome(Outcome.newBuilder().setSummary(summary))));
+                .setReceipt(certify(StreamMessage.newBuilder()
+                        .setOutcome(Outcome.newBuilder().setSummary(summary))));
         checker.checkOutcome("org-01:peak", round.build());
 
-        assertThatThrownBy(() -> checker.checkOutcome("org-01:peak", round.setCommittedKw(900).build()))
+        assertThatThrownBy(() -> checker.checkOutcome(
+                        "org-01:peak", round.setCommittedKw(900).build()))
                 .hasMessageContaining("does not certify the reported outcome");
     }
 
@@ -128,13 +137,18 @@ class ReceiptCheckerTest {
                 .addAllOutgoing(heads.getBatches())
                 .build();
         return BlockProofs.fromArchive(block, _ -> List.of())
-                .getReceipt(MessageLocation.newBuilder().setSender(HOME).setHeight(1).build());
+                .getReceipt(MessageLocation.newBuilder()
+                        .setSender(HOME)
+                        .setHeight(1)
+                        .build());
     }
 
     private Federation createFederation() {
         var keySet = KeySet.newBuilder();
         for (SigningKey key : keys) {
-            keySet.addMembers(Member.newBuilder().setId("replica-" + keySet.getMembersCount()).setPublicKey(key.getPublicKey()));
+            keySet.addMembers(Member.newBuilder()
+                    .setId("replica-" + keySet.getMembersCount())
+                    .setPublicKey(key.getPublicKey()));
         }
         return Federation.newBuilder()
                 .setId("grid")

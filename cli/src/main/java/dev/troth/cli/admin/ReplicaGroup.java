@@ -1,36 +1,28 @@
 package dev.troth.cli.admin;
 
-import dev.troth.protocol.ApiErrors;
-import java.util.stream.Collectors;
-import dev.troth.proto.ErrorCode;
-import java.util.Optional;
-import dev.troth.node.deployment.StatusClient;
-
-import static dev.troth.client.TrothClient.await;
-
 import dev.troth.cli.common.ConnectionOptions;
-import dev.troth.client.TrothClient;
-import dev.troth.node.deployment.ClusterMonitor;
+import dev.troth.node.deployment.StatusClient;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /** Finds an organization's current replicas, and the status of each. */
 final class ReplicaGroup implements AutoCloseable {
-    
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     /** The latest key set that any replica reports, and the status of each of its members by replica id. */
@@ -84,7 +76,8 @@ final class ReplicaGroup implements AutoCloseable {
                 .filter(entry -> entry.getValue().getReplicaId().equals(replicaId))
                 .map(Map.Entry::getKey)
                 .findFirst()
-                .orElseThrow(() -> InputErrors.create("replica=" + replicaId + " answers at none of " + statusesByUrl.keySet()));
+                .orElseThrow(() ->
+                        InputErrors.create("replica=" + replicaId + " answers at none of " + statusesByUrl.keySet()));
     }
 
     /** Returns the first view that meets {@code condition}, or the last one when {@code timeout} elapses. */

@@ -137,7 +137,8 @@ public final class ClusterCommand {
                 cluster.start(replicas, timeout);
             }
             getOut().printf(
-                            "%s %s. URLs and admin tokens are in %s%n", noWait ? "Started" : "Ready:", formatCount(replicas), directory.resolve("cluster.json"));
+                            "%s %s. URLs and admin tokens are in %s%n",
+                            noWait ? "Started" : "Ready:", formatCount(replicas), directory.resolve("cluster.json"));
             return ExitStatus.SUCCESS;
         }
 

@@ -1,11 +1,10 @@
 package dev.troth.cli.common;
 
-import dev.troth.node.deployment.StatusClient;
-
 import dev.troth.client.TrothClient;
 import dev.troth.client.TrothClientBuilder;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ConfigFiles;
+import dev.troth.node.deployment.StatusClient;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Member;
 import dev.troth.proto.Organization;
@@ -78,7 +77,8 @@ public final class ConnectionOptions extends FederationOptions {
     }
 
     public StatusClient createStatusClient(String resolvedOrganizationId) {
-        return new StatusClient(findOrganization(readFederation(), resolvedOrganizationId).getCaCertificate());
+        return new StatusClient(
+                findOrganization(readFederation(), resolvedOrganizationId).getCaCertificate());
     }
 
     public Duration getTimeout() {

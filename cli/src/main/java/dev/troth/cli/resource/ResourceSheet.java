@@ -1,8 +1,7 @@
 package dev.troth.cli.resource;
 
-import dev.troth.core.validation.Defaults;
-
 import dev.troth.cli.resource.SheetHeader.Column;
+import dev.troth.core.validation.Defaults;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
@@ -147,7 +146,8 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             var row = new ResourceRow(
                     name,
                     parseCapacityKw(header, cells),
-                    product, requireOptionalName("zone", header.findCell(cells, Column.ZONE)),
+                    product,
+                    requireOptionalName("zone", header.findCell(cells, Column.ZONE)),
                     agents == null ? null : parseAgents(agents));
             ResourceRow earlier = rows.putIfAbsent(name, row);
             if (earlier != null && !earlier.equals(row)) {

@@ -26,7 +26,6 @@ final class SheetHeader {
             this.spellings = List.of(spellings);
         }
 
-        
         static Optional<Column> find(String title) {
             String spelling = normalize(title);
             return Arrays.stream(values())

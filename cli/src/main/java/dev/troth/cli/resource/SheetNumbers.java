@@ -33,8 +33,9 @@ final class SheetNumbers {
                 .distinct()
                 .toList();
         if (readings.isEmpty()) {
-            throw new IllegalArgumentException("is not a non-negative number in plain notation, without a unit or an exponent"
-                    + (decimalMark == null ? "" : " with --decimal-mark '" + decimalMark + "'"));
+            throw new IllegalArgumentException(
+                    "is not a non-negative number in plain notation, without a unit or an exponent"
+                            + (decimalMark == null ? "" : " with --decimal-mark '" + decimalMark + "'"));
         }
         if (readings.size() > 1) {
             throw new IllegalArgumentException("could be %s or %s; give --decimal-mark '.' or --decimal-mark ','"

@@ -64,7 +64,8 @@ class ResourceSheetTest {
                 .hasMessageContaining("must be spelled");
     }
 
-    @Test void refusesATruncatedQuotedCell() {
+    @Test
+    void refusesATruncatedQuotedCell() {
         assertThatThrownBy(() -> parse("name,capacity_kw\na,\"1", null)).hasMessageContaining("fleet.csv");
     }
 

@@ -29,8 +29,12 @@ public final class ClusterMonitor implements AutoCloseable {
     /** Returns one status for each replica. One that does not answer has no role, and the cause as its wait reason. */
     public List<ReplicaStatus> fetchStatuses(List<ClusterReplica> replicas) {
         List<CompletableFuture<ReplicaStatus>> statuses = replicas.stream()
-                .map(replica -> client.fetchStatus(replica.getUrl(), cluster.getOrganization(replica.getOrganizationId()).adminToken())
-                        .thenApply(status -> StatusClient.attributeStatus(status, replica.getOrganizationId(), replica.getId())))
+                .map(replica -> client.fetchStatus(
+                                replica.getUrl(),
+                                cluster.getOrganization(replica.getOrganizationId())
+                                        .adminToken())
+                        .thenApply(status ->
+                                StatusClient.attributeStatus(status, replica.getOrganizationId(), replica.getId())))
                 .toList();
         return statuses.stream().map(CompletableFuture::join).toList();
     }

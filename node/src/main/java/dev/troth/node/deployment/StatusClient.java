@@ -1,21 +1,17 @@
 package dev.troth.node.deployment;
 
-import java.io.ByteArrayInputStream;
-import java.nio.charset.StandardCharsets;
-import java.net.ConnectException;
-import org.jspecify.annotations.Nullable;
-
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.json.Json;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
@@ -25,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Asks individual replicas for their own status, once each, which a client with failover and retries cannot do. */
 public final class StatusClient implements AutoCloseable {
@@ -49,22 +46,29 @@ public final class StatusClient implements AutoCloseable {
                 .build();
         return client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
                 .thenApply(response -> response.statusCode() == HTTP_OK
-                        ? Json.parse(response.body(), ReplicaStatus.newBuilder()).build()
-                        : createFailure(url, Json.parse(response.body(), ApiError.newBuilder()).getMessage()))
-                .exceptionally(error -> createFailure(url, error instanceof CompletionException ? error.getCause() : error));
+                        ? Json.parse(response.body(), ReplicaStatus.newBuilder())
+                                .build()
+                        : createFailure(
+                                url,
+                                Json.parse(response.body(), ApiError.newBuilder())
+                                        .getMessage()))
+                .exceptionally(
+                        error -> createFailure(url, error instanceof CompletionException ? error.getCause() : error));
     }
 
     /** Returns {@code status} if that replica gave it, and otherwise a status that reports the replica as down. */
     public static ReplicaStatus attributeStatus(ReplicaStatus status, String organizationId, String replicaId) {
-        if (status.getOrganizationId().equals(organizationId) && status.getReplicaId().equals(replicaId)) {
+        if (status.getOrganizationId().equals(organizationId)
+                && status.getReplicaId().equals(replicaId)) {
             return status;
         }
         return ReplicaStatus.newBuilder()
                 .setOrganizationId(organizationId)
                 .setReplicaId(replicaId)
-                .setWaitReason(status.getReplicaId().isEmpty()
-                        ? status.getWaitReason()
-                        : "its URL is served by " + status.getOrganizationId() + ":" + status.getReplicaId())
+                .setWaitReason(
+                        status.getReplicaId().isEmpty()
+                                ? status.getWaitReason()
+                                : "its URL is served by " + status.getOrganizationId() + ":" + status.getReplicaId())
                 .build();
     }
 
@@ -74,7 +78,8 @@ public final class StatusClient implements AutoCloseable {
                 .build();
     }
 
-    private static SSLContext createSslContext(String caCertificatesPem) { try (InputStream input = new ByteArrayInputStream(caCertificatesPem.getBytes(StandardCharsets.UTF_8))) {
+    private static SSLContext createSslContext(String caCertificatesPem) {
+        try (InputStream input = new ByteArrayInputStream(caCertificatesPem.getBytes(StandardCharsets.UTF_8))) {
             KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
             trustStore.load(null, null);
             for (Certificate certificate :
