@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -29,6 +31,7 @@ final class BlockMonitor implements BlockListener {
     private final RunContext context;
     private final Map<String, List<ByteString>> headersByOrganization = new HashMap<>();
     private final SortedSet<String> unsettledRoundIds = new TreeSet<>();
+    private final SortedMap<String, Event> lastEventsByRound = new TreeMap<>();
     private long lastBlockMillis;
 
     BlockMonitor(RunContext context) {
@@ -69,12 +72,20 @@ final class BlockMonitor implements BlockListener {
         return unsettledRoundIds;
     }
 
+    /** Returns the latest event of each round that was opened. */
+    List<Event> listLastRoundEvents() {
+        return List.copyOf(lastEventsByRound.values());
+    }
+
     long getIdleMillis() {
         return context.getSimulation().getWallMillis() - lastBlockMillis;
     }
 
     private void observeEvent(Event event) {
         RoundEvent round = event.getRound();
+        if (round.hasOpened() || (event.hasRound() && lastEventsByRound.containsKey(event.getActorId()))) {
+            lastEventsByRound.put(event.getActorId(), event);
+        }
         if (round.hasOpened()) {
             unsettledRoundIds.add(event.getActorId());
         } else if (round.hasSettled()) {

@@ -10,10 +10,15 @@ import java.util.Map;
  * run with every kind spends too little time in any one combination.
  */
 final class FaultSchedule {
+    private static final List<String> CLOSING_FAULT_NAMES =
+            List.of("isolate_organization", "cut_link_between_organizations", "pause", "power_loss");
+
     private final RunContext context;
     private final Choices choices;
     private final SimulatedFederation federation;
     private final List<Fault> enabledFaults;
+    private final List<Fault> closingFaults;
+    private final double closingFaultProbability;
     private final long maxGapMillis;
     private final long maxDurationMillis;
     private final boolean focused;
@@ -26,7 +31,11 @@ final class FaultSchedule {
         this.choices = context.createChoices();
         this.federation = federation;
         this.enabledFaults = choices.drawSubset(faults, choices.drawElement(List.of(0.15, 0.3, 0.6)));
-        this.maxGapMillis = choices.drawElement(List.of(1_500L, 4_000L, 8_000L));
+        this.closingFaults = faults.stream()
+                .filter(fault -> CLOSING_FAULT_NAMES.contains(fault.name()))
+                .toList();
+        this.closingFaultProbability = choices.drawElement(List.of(0.0, 0.3, 0.7));
+        this.maxGapMillis = choices.drawElement(List.of(600L, 1_500L, 4_000L, 8_000L));
         this.maxDurationMillis = maxDuration.toMillis();
         this.focused = choices.drawChance(0.4);
     }
@@ -38,6 +47,17 @@ final class FaultSchedule {
                 start();
             }
         });
+    }
+
+    /** Closing takes a few round trips, which faults at uniformly random times would seldom hit. */
+    void onDeadlinePlanned(Duration timeUntilDeadline) {
+        if (choices.drawChance(closingFaultProbability)) {
+            context.schedule(timeUntilDeadline.plusMillis(choices.drawInt(-50, 150)), () -> {
+                if (!stopped) {
+                    injectFault(choices.drawElement(closingFaults));
+                }
+            });
+        }
     }
 
     /** Ends every active fault, and injects no more. */

@@ -3,7 +3,6 @@ package dev.troth.testkit.simulation.federation;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeTerms;
-import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundTerms;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LivenessProbe {
     private static final String RESOURCE_NAME = "probe";
-    private static final Duration OPEN_DURATION = Duration.ofMillis(1_500);
+    private static final Duration OPEN_DURATION = Duration.ofMillis(1_000);
     private static final Duration ANNOUNCEMENT_DELAY = Duration.ofMillis(300);
 
     private final RunContext context;
@@ -35,13 +34,10 @@ final class LivenessProbe {
     }
 
     void start() {
-        var terms = ResourceTerms.newBuilder()
-                .setCapacityKw(1_000_000)
-                .addAgents(TermsGenerator.AGENT_NAME)
-                .build();
+
         for (OrganizationClient client : clients) {
             lastResultsByHome.put(client.getOrganizationId(), "no answer");
-            client.putResource(RESOURCE_NAME, terms, () -> openRound(client));
+            client.putResource(RESOURCE_NAME, TermsGenerator.LARGE_RESOURCE, () -> openRound(client));
         }
     }
 

@@ -153,7 +153,9 @@ final class OrganizationClient {
     void watchOutcomes() {
         var stream = new RecordingStream<OutcomeBatch>(batch -> batch.getOutcomesList()
                 .forEach(outcome -> history.record(new Observation.OutcomeReport(getOrganizationId(), outcome))));
-        organization.call(service -> stream.open(output -> service.watchOutcomes(OPERATOR, output)), _ -> {});
+        choices.drawElement(organization.getReplicas()).execute(service -> {
+            var _ = stream.open(output -> service.watchOutcomes(OPERATOR, output));
+        });
     }
 
     /** Reads the effect feed from the cursor to its end, in small pages, each from any replica. */

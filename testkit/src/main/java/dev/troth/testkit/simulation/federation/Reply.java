@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 sealed interface Reply<T> {
     record Success<T>(T value) implements Reply<T> {}
 
-    /** A lost connection and a client timeout appear as {@code UNAVAILABLE}, as they do in the SDK. */
+    /** A lost connection appears as {@code UNAVAILABLE}, as it does in the SDK. */
     record Failure<T>(ApiError error) implements Reply<T> {}
 
     default boolean isRetryable() {

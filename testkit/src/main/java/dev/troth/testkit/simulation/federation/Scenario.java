@@ -1,5 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.proto.Event;
+import dev.troth.protocol.Identifiers;
 import dev.troth.testkit.checker.CheckReport;
 import dev.troth.testkit.checker.HistoryChecker;
 import dev.troth.testkit.history.History;
@@ -61,6 +63,7 @@ public final class Scenario {
             scenario.runWithFaults();
             scenario.waitUntilRecovered();
             scenario.checkHistory();
+            scenario.checkBundles();
         } catch (RuntimeException failure) {
             throw context.createFailure("the run threw", failure);
         }
@@ -89,11 +92,11 @@ public final class Scenario {
 
     /** A few runs are long enough for a partition to outlast TCP's timeout. */
     private void runWithFaults() {
-        boolean isLong = choices.drawChance(0.03);
+        boolean isLong = choices.drawChance(0.02);
         var schedule = new FaultSchedule(context, federation, listFaults(), Duration.ofSeconds(isLong ? 45 : 6));
-        workload.start();
+        workload.start(schedule::onDeadlinePlanned);
         schedule.start();
-        context.getSimulation().runFor(Duration.ofSeconds(isLong ? 50 : 12));
+        context.getSimulation().runFor(Duration.ofSeconds(isLong ? 50 : 10));
         context.recordStep("healing", "");
         workload.stop();
         schedule.stop();
@@ -134,6 +137,11 @@ public final class Scenario {
         if (!monitor.getUnsettledRoundIds().isEmpty()) {
             return "rounds are not settled: " + monitor.getUnsettledRoundIds();
         }
+        for (SimulatedReplica replica : federation.getReplicas()) {
+            if (replica.hasPendingRequests()) {
+                return replica + " has not answered a request";
+            }
+        }
         return monitor.getIdleMillis() < IDLE_MILLIS ? "the federation still produces blocks" : null;
     }
 
@@ -153,6 +161,15 @@ public final class Scenario {
         CheckReport report = (choices.drawChance(0.1) ? checker.withReplay() : checker).check(history, logs.listLogs());
         if (!report.isCorrect()) {
             throw context.createFailure(report.toString());
+        }
+    }
+
+    private void checkBundles() {
+        var bundles = new BundleCheck(context, federation.getFile());
+        for (Event lastEvent : choices.drawSubset(monitor.listLastRoundEvents(), 0.15)) {
+            SimulatedOrganization home =
+                    federation.getOrganization(Identifiers.getOrganizationId(lastEvent.getActorId()));
+            bundles.checkRound(choices.drawElement(home.getReplicas()), lastEvent);
         }
     }
 }

@@ -50,6 +50,13 @@ final class SimulatedFederation {
         return List.copyOf(organizations);
     }
 
+    SimulatedOrganization getOrganization(String id) {
+        return organizations.stream()
+                .filter(organization -> organization.getId().equals(id))
+                .findFirst()
+                .orElseThrow();
+    }
+
     List<SimulatedReplica> getReplicas() {
         return organizations.stream()
                 .flatMap(organization -> organization.getReplicas().stream())

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
-import dev.troth.node.replica.BlockListener;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.ApiError;
@@ -41,7 +40,7 @@ final class SimulatedOrganization {
 
     private final RunContext context;
     private final Choices choices;
-    private final BlockListener monitor;
+    private final BlockMonitor monitor;
     private final Organization description;
     private final LogOptions logOptions;
     private final Duration minBlockInterval;
@@ -49,7 +48,7 @@ final class SimulatedOrganization {
     private final List<SimulatedReplica> replicas = new ArrayList<>();
     private KeySet keySet;
 
-    SimulatedOrganization(RunContext context, String id, int replicaCount, BlockListener monitor) {
+    SimulatedOrganization(RunContext context, String id, int replicaCount, BlockMonitor monitor) {
         this.context = context;
         this.choices = context.createChoices();
         this.monitor = monitor;

@@ -2,7 +2,6 @@ package dev.troth.testkit.simulation.federation;
 
 import dev.troth.node.api.TrothService;
 import dev.troth.node.replica.BlockHistory;
-import dev.troth.node.replica.BlockListener;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.proto.ErrorCode;
@@ -23,24 +22,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the production replica and its API, wired as a real process wires them. */
 final class SimulatedReplica {
-    /** Longer than every timeout of the server, so a healthy replica that exceeds it has lost the request. */
-    private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(20);
-
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
     private final RunContext context;
     private final SimulatedMachine machine;
     private final ReplicaConfig config;
-    private final BlockListener monitor;
+    private final BlockMonitor monitor;
     private final Map<Long, Runnable> connectionResets = new LinkedHashMap<>();
     private @Nullable Program program;
     private long requestCount;
     private int outageCount;
     private boolean decommissioned;
 
-    private record Program(Replica replica, TrothService service) {}
+    /** {@code requiredHeight} is the last height that the organization had certified when the process started. */
+    private record Program(Replica replica, TrothService service, long requiredHeight) {}
 
-    SimulatedReplica(RunContext context, SimulatedMachine machine, ReplicaConfig config, BlockListener monitor) {
+    SimulatedReplica(RunContext context, SimulatedMachine machine, ReplicaConfig config, BlockMonitor monitor) {
         this.context = context;
         this.machine = machine;
         this.config = config;
@@ -68,7 +65,10 @@ final class SimulatedReplica {
             replica.addListener(monitor);
             var service = new TrothService(environment, replica);
             replica.start();
-            return new Program(replica, service);
+            return new Program(
+                    replica,
+                    service,
+                    monitor.getHeaders(config.organizationId()).size());
         });
     }
 
@@ -106,6 +106,14 @@ final class SimulatedReplica {
         return Objects.requireNonNull(program).replica().getHistory();
     }
 
+    /** Runs {@code task} in the process, if there is one. */
+    void execute(Consumer<TrothService> task) {
+        Program current = program;
+        if (current != null) {
+            machine.execute(() -> task.accept(current.service()));
+        }
+    }
+
     /** Sends one request. {@code onReply} runs exactly once, outside the process. */
     <T> void call(Function<TrothService, CompletableFuture<T>> request, Consumer<Reply<T>> onReply) {
         long requestId = requestCount++;
@@ -122,16 +130,29 @@ final class SimulatedReplica {
             reset.run();
             return;
         }
-        context.schedule(CLIENT_TIMEOUT, reset);
         machine.execute(() -> {
             var _ = request.apply(current.service()).whenComplete((value, failure) -> {
                 if (failure == null) {
+                    long height = current.replica().getHistory().getCertifiedHeight();
+                    context.schedule(Duration.ZERO, () -> requireCaughtUp(height, current.requiredHeight()));
                     deliver.accept(new Reply.Success<>(value));
                 } else {
                     context.schedule(Duration.ZERO, () -> deliver.accept(toReply(failure)));
                 }
             });
         });
+    }
+
+    /** Requests have no client timeout, so that one that the replica loses stays visible here. */
+    boolean hasPendingRequests() {
+        return !connectionResets.isEmpty();
+    }
+
+    private void requireCaughtUp(long height, long requiredHeight) {
+        if (height < requiredHeight) {
+            throw context.createFailure(this + " answered at height=" + height + ", but height=" + requiredHeight
+                    + " was certified before it started");
+        }
     }
 
     private <T> Reply<T> toReply(Throwable failure) {

@@ -20,6 +20,10 @@ import java.util.stream.Stream;
 /** Draws resources, rounds and pledges from small ranges, so that they compete for capacity and refer to each other. */
 final class TermsGenerator {
     static final String AGENT_NAME = "agent";
+    static final ResourceTerms LARGE_RESOURCE = ResourceTerms.newBuilder()
+            .setCapacityKw(1_000_000)
+            .addAgents(AGENT_NAME)
+            .build();
 
     private static final long SLOT_MILLIS = Duration.ofMinutes(30).toMillis();
     private static final long FIRST_SLOT_MILLIS = Simulation.START_MILLIS + 8 * SLOT_MILLIS;
@@ -64,15 +68,15 @@ final class TermsGenerator {
     /** Rounds that are drawn for one {@code slot} have windows that usually overlap. */
     RoundTerms drawRound(long deadlineMillis, int slot, List<String> organizationIds) {
         RoundTerms.Builder terms = RoundTerms.newBuilder()
-                .setTargetKw(10L * choices.drawInt(1, 12))
+                .setTargetKw(10L * choices.drawInt(1, choices.drawChance(0.5) ? 4 : 12))
                 .setDeadlineMillis(deadlineMillis)
                 .setWindow(createWindow(slot + choices.drawInt(0, 1), choices.drawInt(1, 3)));
         if (choices.drawChance(0.1)) {
             // The window begins at once, so that effects are late.
             terms.setWindow(Window.newBuilder().setStartMillis(deadlineMillis).setEndMillis(deadlineMillis + 2_000));
         }
-        if (choices.drawChance(0.7)) {
-            terms.setGraceMillis(choices.drawDuration(100, 2_000).toMillis());
+        if (choices.drawChance(0.85)) {
+            terms.setGraceMillis(choices.drawDuration(100, 1_000).toMillis());
         }
         if (choices.drawChance(0.15)) {
             terms.setDecideByMillis(

@@ -9,10 +9,16 @@ import dev.troth.testkit.simulation.federation.TermsGenerator.PlannedPledge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Opens cohorts of rounds that share a deadline and compete for the same resources, and pledges into them. */
 final class Workload {
+    private static final double STAMPEDE_PROBABILITY = 0.0005;
+    private static final int STAMPEDE_BATCH_COUNT = 6;
+    private static final int STAMPEDE_BATCH_SIZE = 1_000;
+
     private final RunContext context;
     private final Choices choices;
     private final TermsGenerator generator;
@@ -49,10 +55,13 @@ final class Workload {
         return List.copyOf(roundIds);
     }
 
-    void start() {
-        scheduleOperation(choices.drawDuration(300, 3_000), () -> {
-            openCohort();
-            start();
+    /** {@code onDeadlinePlanned} is told the time until each cohort's deadline. */
+    void start(Consumer<Duration> onDeadlinePlanned) {
+        scheduleOperation(choices.drawDuration(500, 4_000), () -> {
+            Duration openDuration = choices.drawDuration(500, 3_000);
+            openCohort(openDuration);
+            onDeadlinePlanned.accept(openDuration);
+            start(onDeadlinePlanned);
         });
     }
 
@@ -61,8 +70,7 @@ final class Workload {
         stopped = true;
     }
 
-    private void openCohort() {
-        Duration openDuration = choices.drawDuration(300, 4_000);
+    private void openCohort(Duration openDuration) {
         long deadlineMillis = context.getSimulation().getWallMillis() + openDuration.toMillis();
         int slot = generator.drawSlot();
         List<String> organizationIds =
@@ -97,7 +105,10 @@ final class Workload {
             scheduleOperation(
                     burst ? burstDelay : drawDelayNear(openDuration), () -> submitPledge(roundId, pledge, pledges));
         }
-        for (int remaining = 3; remaining > 0; remaining--) {
+        if (choices.drawChance(STAMPEDE_PROBABILITY)) {
+            scheduleNear(openDuration, () -> submitStampede(roundId));
+        }
+        for (int remaining = 2; remaining > 0; remaining--) {
             scheduleNear(
                     openDuration.multipliedBy(2),
                     () -> choices.drawElement(clients).readRound(roundId, _ -> {}));
@@ -127,6 +138,29 @@ final class Workload {
             // A repeat: concurrent with the original, or long after its round has left memory.
             scheduleOperation(choices.drawDuration(1, 15_000), () -> client.submitPledge(request, _ -> {}));
         }
+    }
+
+    /** Enough pledges at once to fill several blocks, to fragment slices and to spread a closing over blocks. */
+    private void submitStampede(String roundId) {
+        OrganizationClient client = choices.drawElement(clients);
+        context.recordStep("stampede", roundId);
+        String resourceName = createName("fleet");
+        PledgeTerms terms = PledgeTerms.newBuilder()
+                .setResource(Identifiers.join(client.getOrganizationId(), resourceName))
+                .setKw(1)
+                .build();
+        Supplier<SubmitPledgeRequest> createRequest = () -> SubmitPledgeRequest.newBuilder()
+                .setRoundId(roundId)
+                .setName(createName("pledge"))
+                .setTerms(terms)
+                .build();
+        client.putResource(resourceName, TermsGenerator.LARGE_RESOURCE, () -> {
+            for (int index = 0; index < STAMPEDE_BATCH_COUNT; index++) {
+                client.streamPledges(Stream.generate(createRequest)
+                        .limit(STAMPEDE_BATCH_SIZE)
+                        .toList());
+            }
+        });
     }
 
     private void followUp(OrganizationClient client, SubmitPledgeRequest request, List<PlannedPledge> planned) {
@@ -175,7 +209,7 @@ final class Workload {
     private Duration drawDelayNear(Duration openDuration) {
         return choices.drawChance(0.15)
                 ? openDuration.plusMillis(choices.drawInt(-150, 100))
-                : Duration.ofMillis(choices.drawInt(50, (int) openDuration.toMillis()));
+                : Duration.ofMillis(choices.drawInt(150, (int) openDuration.toMillis()));
     }
 
     private void scheduleOperation(Duration delay, Runnable operation) {

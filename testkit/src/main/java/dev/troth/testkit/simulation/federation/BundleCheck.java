@@ -1,0 +1,32 @@
+package dev.troth.testkit.simulation.federation;
+
+import com.google.protobuf.ByteString;
+import dev.troth.audit.bundle.BundleExporter;
+import dev.troth.audit.bundle.BundleVerifier;
+import dev.troth.audit.bundle.VerifiedRound;
+import dev.troth.ledger.VerificationException;
+import dev.troth.node.replica.BlockHistory;
+import dev.troth.proto.Event;
+import dev.troth.proto.Federation;
+import java.io.IOException;
+
+/** Exports a round from a replica's archive, as a regulator would, and verifies it with the federation file alone. */
+record BundleCheck(RunContext context, Federation federation) {
+    /** {@code lastEvent} is the last event of a settled round whose home {@code replica} belongs to. */
+    void checkRound(SimulatedReplica replica, Event lastEvent) {
+        BlockHistory history = replica.getHistory();
+        ByteString.Output bundle = ByteString.newOutput();
+        try {
+            new BundleExporter(history::readBlock, history::getKeyHistory)
+                    .export(lastEvent.getActorId(), lastEvent.getHeight(), bundle);
+            VerifiedRound round = BundleVerifier.verify(federation, bundle.toByteString());
+            if (!round.isSettled() || !round.events().getLast().event().equals(lastEvent)) {
+                throw context.createFailure("the bundle of " + lastEvent.getActorId() + " lacks the end of its log");
+            }
+        } catch (IOException | VerificationException e) {
+            throw context.createFailure(
+                    "the bundle of " + lastEvent.getActorId() + " from " + replica + " is invalid", e);
+        }
+        context.incrementCounter("verified_bundle");
+    }
+}
