@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LivenessProbe {
     private static final String RESOURCE_NAME = "probe";
-    private static final Duration OPEN_DURATION = Duration.ofMillis(1_000);
+    private static final Duration OPEN_DURATION = Duration.ofSeconds(1);
     private static final Duration ANNOUNCEMENT_DELAY = Duration.ofMillis(300);
 
     private final RunContext context;

@@ -25,6 +25,7 @@ import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import dev.troth.testkit.history.History;
 import dev.troth.testkit.history.Observation;
@@ -118,17 +119,9 @@ final class OrganizationClient {
         });
     }
 
-    /** Submits {@code requests} as one batch of a streaming call, and resends the whole batch if the call breaks. */
+    /** Submits {@code requests} as one batch of a streaming call, and resends it while any result is unknown. */
     void streamPledges(List<SubmitPledgeRequest> requests) {
-        PledgeBatch batch = PledgeBatch.newBuilder().addAllPledges(requests).build();
-        send(
-                service -> new RecordingStream<PledgeResultBatch>(results -> recordResults(requests, results))
-                        .open(stream -> {
-                            PledgeIntake intake = service.streamPledges(AGENT, stream);
-                            intake.submit(batch);
-                            intake.finish();
-                        }),
-                _ -> {});
+        send(service -> callStream(service, requests), _ -> {});
     }
 
     void withdrawPledge(String roundId, String name) {
@@ -209,6 +202,26 @@ final class OrganizationClient {
     private void recordPledge(Pledge pledge) {
         history.record(new Observation.PledgeRead(getOrganizationId(), pledge));
         readOrder.observeRank(pledge.getId(), ReadOrderChecker.getRank(pledge));
+    }
+
+    private CompletableFuture<Boolean> callStream(TrothService service, List<SubmitPledgeRequest> requests) {
+        List<ApiError> retryableErrors = new ArrayList<>();
+        var stream = new RecordingStream<PledgeResultBatch>(results -> {
+            recordResults(requests, results);
+            results.getResultsList().stream()
+                    .map(PledgeResult::getError)
+                    .filter(ApiError::getRetryable)
+                    .forEach(retryableErrors::add);
+        });
+        return stream.open(output -> {
+                    PledgeIntake intake = service.streamPledges(AGENT, output);
+                    intake.submit(
+                            PledgeBatch.newBuilder().addAllPledges(requests).build());
+                    intake.finish();
+                })
+                .thenCompose(ended -> retryableErrors.isEmpty()
+                        ? CompletableFuture.completedFuture(ended)
+                        : CompletableFuture.failedFuture(new ApiException(retryableErrors.getFirst())));
     }
 
     private void recordResults(List<SubmitPledgeRequest> requests, PledgeResultBatch results) {
