@@ -42,10 +42,6 @@ public final class SimulatedStorage {
         return openDisk(name, () -> {});
     }
 
-    public List<String> listDirectories() {
-        return List.copyOf(directories.keySet());
-    }
-
     /** While the disk is full, a write that would grow a file stores a random prefix and throws. */
     public void setFull(boolean full) {
         this.full = full;
@@ -84,6 +80,11 @@ public final class SimulatedStorage {
     /** Replaces the disk with an empty one. The machine must have no running process. */
     public void erase() {
         restoreSnapshot(new Snapshot(new TreeMap<>(), List.of()));
+    }
+
+    /** Empties the state store alone. The machine must have no running process. */
+    public void eraseStateStore() {
+        restoreSnapshot(new Snapshot(directories, List.of()));
     }
 
     Disk openDisk(String name, Runnable beforeMutation) {

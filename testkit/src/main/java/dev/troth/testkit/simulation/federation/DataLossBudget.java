@@ -1,8 +1,8 @@
 package dev.troth.testkit.simulation.federation;
 
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -14,35 +14,41 @@ final class DataLossBudget {
     private static final Duration STABLE_DURATION = Duration.ofSeconds(1);
 
     private final RunContext context;
-    private final Map<String, Integer> lossCountsByOrganization = new HashMap<>();
+    private final List<SimulatedReplica> unrecoveredReplicas = new ArrayList<>();
 
     DataLossBudget(RunContext context) {
         this.context = context;
     }
 
-    /** Returns whether one more replica of {@code organization} may lose data, and counts it if so. */
-    boolean tryAcquire(SimulatedOrganization organization) {
-        int smallestGroupSize = Math.min(
-                organization.getKeySet().getMembersCount(),
-                organization.getDescription().getKeySet().getMembersCount());
-        if (lossCountsByOrganization.getOrDefault(organization.getId(), 0) >= (smallestGroupSize - 1) / 2) {
-            return false;
-        }
-        lossCountsByOrganization.merge(organization.getId(), 1, Integer::sum);
-        return true;
+    /** Returns whether one more replica of {@code organization} may lose data. */
+    boolean allowsLoss(SimulatedOrganization organization) {
+        return countLosses(organization) < (organization.getSmallestMemberCount() - 1) / 2;
     }
 
-    /** Ends the loss once {@code replica} has recovered, or has left the organization. */
-    void releaseWhenRecovered(SimulatedOrganization organization, SimulatedReplica replica) {
-        BooleanSupplier recovered =
-                () -> replica.isDecommissioned() || replica.getStatus().getReady();
+    long countLosses(SimulatedOrganization organization) {
+        return unrecoveredReplicas.stream()
+                .filter(replica -> replica.getMachine().getOrganizationId().equals(organization.getId()))
+                .count();
+    }
+
+    /** Counts {@code replica}'s data as lost until {@code isRecovered} has held for a while. */
+    void recordLoss(SimulatedReplica replica, BooleanSupplier isRecovered) {
+        unrecoveredReplicas.add(replica);
+        endLossWhen(replica, isRecovered);
+    }
+
+    boolean hasLostData(SimulatedReplica replica) {
+        return unrecoveredReplicas.contains(replica);
+    }
+
+    private void endLossWhen(SimulatedReplica replica, BooleanSupplier isRecovered) {
         context.scheduleWhen(
-                recovered,
+                isRecovered,
                 () -> context.schedule(STABLE_DURATION, () -> {
-                    if (recovered.getAsBoolean()) {
-                        lossCountsByOrganization.merge(organization.getId(), -1, Integer::sum);
+                    if (isRecovered.getAsBoolean()) {
+                        unrecoveredReplicas.remove(replica);
                     } else {
-                        releaseWhenRecovered(organization, replica);
+                        endLossWhen(replica, isRecovered);
                     }
                 }));
     }

@@ -23,6 +23,17 @@ record DiskFaults(
                 new Fault("old_disk", this::rollBackDisk),
                 new Fault("empty_disk_beside_lagging_replica", this::eraseDiskBesideLaggingReplica),
                 new Fault("corrupt_raft_log", this::corruptRaftLog),
+                new Fault(
+                        "lost_raft_log",
+                        organization -> loseData(
+                                organization,
+                                victims.drawReplica(organization),
+                                storage -> deleteFiles(storage, "raft"))),
+                new Fault(
+                        "lost_state_store",
+                        organization -> loseData(
+                                organization, victims.drawReplica(organization), SimulatedStorage::eraseStateStore)),
+                new Fault("truncated_archive", this::truncateArchive),
                 new Fault("corrupt_archive", this::corruptArchive));
     }
 
@@ -80,24 +91,47 @@ record DiskFaults(
      * copy of a block could be lost.
      */
     private @Nullable Runnable corruptArchive(SimulatedOrganization organization) {
-        SimulatedReplica replica = organization.getReplicas().getFirst();
-        if (!replica.getId().equals("replica-1")) {
+        SimulatedReplica replica = organization.findUnreliableReplica();
+        if (replica == null) {
             return null;
         }
         corruptFile(replica.getMachine().getStorage(), "archive");
         return choices.drawChance(0.5) ? replica.beginOutage(SimulatedMachine::crash) : () -> {};
     }
 
+    private @Nullable Runnable truncateArchive(SimulatedOrganization organization) {
+        SimulatedReplica replica = organization.findUnreliableReplica();
+        return replica == null
+                ? null
+                : loseData(organization, replica, storage -> {
+                    Disk disk = storage.openDisk("archive");
+                    for (String fileName : choices.drawSubset(disk.listFiles(), 0.7)) {
+                        try (DiskFile file = disk.open(fileName)) {
+                            file.truncate(choices.drawChance(0.3) ? 0 : choices.drawInt(0, (int) file.getSize()));
+                            file.sync();
+                            context.recordStep("truncate_file", fileName + " to " + file.getSize());
+                        }
+                    }
+                });
+    }
+
+    private static void deleteFiles(SimulatedStorage storage, String directoryName) {
+        Disk disk = storage.openDisk(directoryName);
+        disk.listFiles().forEach(disk::delete);
+        disk.syncDirectory();
+    }
+
     private @Nullable Runnable loseData(
             SimulatedOrganization organization, SimulatedReplica replica, Consumer<SimulatedStorage> damage) {
-        if (replica.isDecommissioned() || !budget.tryAcquire(organization)) {
+        if (replica.isDecommissioned() || !budget.allowsLoss(organization)) {
             return null;
         }
         context.recordStep("data_loss", replica);
         Runnable restart =
                 replica.beginOutage(choices.drawChance(0.5) ? SimulatedMachine::crash : SimulatedMachine::losePower);
         damage.accept(replica.getMachine().getStorage());
-        budget.releaseWhenRecovered(organization, replica);
+        budget.recordLoss(
+                replica, () -> replica.isDecommissioned() || replica.getStatus().getReady());
         return restart;
     }
 

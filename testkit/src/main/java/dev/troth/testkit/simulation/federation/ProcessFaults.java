@@ -39,10 +39,10 @@ record ProcessFaults(Choices choices, VictimSelector victims) {
         return () -> replicas.forEach(replica -> replica.getMachine().resume());
     }
 
-    /** The fault model allows one wrong clock in an organization. It is always that of the first replica. */
+    /** The fault model allows one wrong clock in an organization. */
     private @Nullable Runnable stepClock(SimulatedOrganization organization) {
-        SimulatedReplica replica = organization.getReplicas().getFirst();
-        if (!replica.getId().equals("replica-1")) {
+        SimulatedReplica replica = organization.findUnreliableReplica();
+        if (replica == null) {
             return null;
         }
         Duration step = choices.drawDuration(1_000, Duration.ofHours(24).toMillis());

@@ -52,8 +52,13 @@ final class Reconfigurations {
                 createProcedure(
                         "replace_replica",
                         organization -> !organizationsWithReplacement.contains(organization.getId())
-                                && budget.tryAcquire(organization),
+                                && budget.allowsLoss(organization),
                         this::replaceReplica),
+                createProcedure(
+                        "remove_replica",
+                        organization -> organization.getKeySet().getMembersCount() > KeySets.MIN_MEMBER_COUNT
+                                && budget.countLosses(organization) == 0,
+                        this::removeReplica),
                 createProcedure(
                         "rolling_restart",
                         _ -> true,
@@ -95,10 +100,33 @@ final class Reconfigurations {
     private void addReplica(SimulatedOrganization organization, Runnable onDone) {
         Member member = organization.createNextMember();
         SimulatedReplica added = organization.startReplica(member, federation.getFile());
+        if (choices.drawChance(0.3)) {
+            // The machine is not up until after it has become a member.
+            context.schedule(choices.drawDuration(500, 3_000), added.beginOutage(SimulatedMachine::losePower));
+        }
         changeKeySet(
                 organization,
                 organization.getKeySet().toBuilder().addMembers(member),
                 () -> context.scheduleWhen(() -> added.getStatus().getReady(), onDone));
+    }
+
+    /** The removed replica keeps running for a while, and must not disturb the group. */
+    private void removeReplica(SimulatedOrganization organization, Runnable onDone) {
+        SimulatedReplica retired = choices.drawElement(organization.getReplicas());
+        KeySet.Builder next = organization.getKeySet().toBuilder();
+        next.removeMembers(findMemberIndex(organization, retired));
+        budget.recordLoss(retired, () -> !isRunning(organization, "remove_replica"));
+        changeKeySet(
+                organization,
+                next,
+                () -> context.schedule(choices.drawDuration(100, 3_000), () -> {
+                    retired.decommission();
+                    endRecoveryWaits(organization, "remove_replica");
+                    context.scheduleWhen(
+                            () -> organization.getReplicas().stream()
+                                    .allMatch(replica -> replica.getStatus().getReady()),
+                            onDone);
+                }));
     }
 
     /** The old replica has either died beforehand, or is switched off once the new one is ready. */
@@ -107,47 +135,61 @@ final class Reconfigurations {
         SimulatedReplica retired = choices.drawElement(organization.getReplicas());
         Member member = organization.createNextMember();
         KeySet.Builder next = organization.getKeySet().toBuilder();
-        next.setMembers(
-                next.getMembersList().stream().map(Member::getId).toList().indexOf(retired.getId()), member);
+        next.setMembers(findMemberIndex(organization, retired), member);
         SimulatedReplica added = organization.startReplica(member, federation.getFile());
+        budget.recordLoss(
+                retired, () -> retired.isDecommissioned() && added.getStatus().getReady());
         if (choices.drawChance(0.5)) {
             retired.decommission();
-            endRecoveryWaits(organization, added);
+            endRecoveryWaits(organization, "replace_replica");
         }
         changeKeySet(
                 organization,
                 next,
                 () -> context.scheduleWhen(() -> added.getStatus().getReady(), () -> {
                     retired.decommission();
-                    budget.releaseWhenRecovered(organization, added);
+
                     onDone.run();
                 }));
     }
 
     /**
      * While a member is dead, a restarted replica may be unable to prove that its disk is current, and waits for an
-     * operator. No other disk is lost during a replacement, so the declaration is true.
+     * operator. The operator declares only the disks that really are intact.
      */
-    private void endRecoveryWaits(SimulatedOrganization organization, SimulatedReplica added) {
+    private void endRecoveryWaits(SimulatedOrganization organization, String procedureName) {
         context.schedule(OPERATOR_DELAY, () -> {
-            if (!"replace_replica".equals(proceduresByOrganization.get(organization.getId()))) {
+            if (!isRunning(organization, procedureName)) {
                 return;
             }
             var request = DeclareDiskIntactRequest.newBuilder()
                     .setReason("a member is dead")
                     .build();
             for (SimulatedReplica replica : organization.getReplicas()) {
-                if (!replica.equals(added) && replica.getStatus().getRole() == ReplicaRole.REPLICA_ROLE_RECOVERING) {
+                if (!budget.hasLostData(replica)
+                        && replica.getStatus().getRole() == ReplicaRole.REPLICA_ROLE_RECOVERING) {
                     context.recordStep("operator.declare_disk_intact", replica);
                     replica.call(service -> service.declareDiskIntact(SimulatedOrganization.ADMIN, request), _ -> {});
                 }
             }
-            endRecoveryWaits(organization, added);
+            endRecoveryWaits(organization, procedureName);
         });
+    }
+
+    private boolean isRunning(SimulatedOrganization organization, String procedureName) {
+        return procedureName.equals(proceduresByOrganization.get(organization.getId()));
+    }
+
+    private static int findMemberIndex(SimulatedOrganization organization, SimulatedReplica replica) {
+        return organization.getKeySet().getMembersList().stream()
+                .map(Member::getId)
+                .toList()
+                .indexOf(replica.getId());
     }
 
     private void changeKeySet(SimulatedOrganization organization, KeySet.Builder members, Runnable onChanged) {
         KeySet next = members.setEpoch(organization.getKeySet().getEpoch() + 1).build();
+        organization.announceMemberCount(next.getMembersCount());
         organization.callUntilAccepted(service -> service.changeKeySet(SimulatedOrganization.ADMIN, next), _ -> {
             organization.setKeySet(next);
             onChanged.run();

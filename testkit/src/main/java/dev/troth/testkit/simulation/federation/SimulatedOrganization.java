@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** An organization's replicas and keys, and a client that fails over between the replicas. */
 final class SimulatedOrganization {
@@ -47,6 +48,7 @@ final class SimulatedOrganization {
     private final Map<String, List<SigningKey>> keysByReplica = new LinkedHashMap<>();
     private final List<SimulatedReplica> replicas = new ArrayList<>();
     private KeySet keySet;
+    private int smallestMemberCount;
 
     SimulatedOrganization(RunContext context, String id, int replicaCount, BlockMonitor monitor) {
         this.context = context;
@@ -59,6 +61,7 @@ final class SimulatedOrganization {
             members.addMembers(createMember(id, "replica-" + number, generateKey("replica-" + number)));
         }
         this.keySet = members.build();
+        this.smallestMemberCount = replicaCount;
         this.description = createDescription(id, keySet);
     }
 
@@ -96,6 +99,21 @@ final class SimulatedOrganization {
 
     void setKeySet(KeySet keySet) {
         this.keySet = keySet;
+    }
+
+    /** Call it before a key set change is submitted, because the change can take effect before it is answered. */
+    void announceMemberCount(int memberCount) {
+        smallestMemberCount = Math.min(smallestMemberCount, memberCount);
+    }
+
+    int getSmallestMemberCount() {
+        return smallestMemberCount;
+    }
+
+    /** Returns the one replica whose clock and archive may be faulty, or null if it has been decommissioned. */
+    @Nullable
+    SimulatedReplica findUnreliableReplica() {
+        return replicas.getFirst().isDecommissioned() ? null : replicas.getFirst();
     }
 
     /** Returns the replicas that have not been decommissioned. */

@@ -24,6 +24,7 @@ final class Workload {
     private final TermsGenerator generator;
     private final History history;
     private final int resourcesPerOrganization;
+    private final int maxCohortSize;
     private final List<OrganizationClient> clients = new ArrayList<>();
     private final List<String> roundIds = new ArrayList<>();
     private int nameCount;
@@ -34,7 +35,8 @@ final class Workload {
         this.choices = context.createChoices();
         this.generator = new TermsGenerator(choices);
         this.history = history;
-        this.resourcesPerOrganization = choices.drawInt(1, 3);
+        this.resourcesPerOrganization = choices.drawElement(List.of(1, 1, 2, 3));
+        this.maxCohortSize = choices.drawElement(List.of(2, 3, 8));
     }
 
     /** Creates the organization's resources, and includes it in later cohorts. */
@@ -75,7 +77,7 @@ final class Workload {
         int slot = generator.drawSlot();
         List<String> organizationIds =
                 clients.stream().map(OrganizationClient::getOrganizationId).toList();
-        for (int remaining = choices.drawElement(List.of(1, 1, 2, 3, 5)); remaining > 0; remaining--) {
+        for (int remaining = choices.drawInt(1, maxCohortSize); remaining > 0; remaining--) {
             openRound(generator.drawRound(deadlineMillis, slot, organizationIds), openDuration);
         }
         OrganizationClient client = choices.drawElement(clients);

@@ -52,8 +52,9 @@ class ApiScenarioTest {
 
     private final RunContext context = new RunContext(1, _ -> {});
     private final Simulation simulation = context.getSimulation();
-    private final SimulatedOrganization home = new SimulatedOrganization(context, "org-1", 3, _ -> {});
-    private final SimulatedOrganization participant = new SimulatedOrganization(context, "org-2", 3, _ -> {});
+    private final BlockMonitor monitor = new BlockMonitor(context);
+    private final SimulatedOrganization home = new SimulatedOrganization(context, "org-1", 3, monitor);
+    private final SimulatedOrganization participant = new SimulatedOrganization(context, "org-2", 3, monitor);
 
     /** A client that reads nothing until it is told to. */
     private static final class StalledStream implements ResponseStream<PledgeResultBatch> {
