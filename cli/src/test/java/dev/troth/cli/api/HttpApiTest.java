@@ -16,6 +16,8 @@ import dev.troth.proto.Receipt;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -263,6 +266,23 @@ class HttpApiTest {
 
         assertThat(response.status()).as("%s", response.json()).isEqualTo(status);
         assertThat(response.json().get("message").asText()).contains(messagePart);
+    }
+
+    /** The JDK's HTTP client refuses to send these. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/effects?after=100%", "/v1/rounds/100%"})
+    void malformedPercentEncodingIsAClientError(String target) throws IOException {
+        URI url = URI.create(participant.url());
+        try (Socket socket =
+                participant.http().sslContext().getSocketFactory().createSocket(url.getHost(), url.getPort())) {
+            String request = "GET " + target + " HTTP/1.1\r\nHost: " + url.getHost() + "\r\nAuthorization: Bearer "
+                    + participant.token() + "\r\nConnection: close\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 400")
+                    .contains("INVALID_ARGUMENT");
+        }
     }
 
     @Test

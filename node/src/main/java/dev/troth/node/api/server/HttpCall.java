@@ -13,12 +13,14 @@ import dev.troth.proto.PledgeStatus;
 import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Json;
 import io.vertx.core.Context;
+import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.HttpException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -145,12 +147,21 @@ final class HttpCall {
             }
             Json.parse(body.getBytes(), builder);
         }
-        if (route.hasBody() && !routing.queryParams().isEmpty()) {
+        MultiMap query = decodeQuery();
+        if (route.hasBody() && !query.isEmpty()) {
             throw InputErrors.create("a " + request.method() + " request has no query parameters; use the JSON body");
         }
         routing.pathParams().forEach((name, value) -> Json.setParameter(builder, name, value));
-        routing.queryParams().forEach((name, value) -> Json.setParameter(builder, name, value));
+        query.forEach((name, value) -> Json.setParameter(builder, name, value));
         return builder;
+    }
+
+    private MultiMap decodeQuery() {
+        try {
+            return routing.queryParams();
+        } catch (HttpException e) {
+            throw InputErrors.createMismatch("the query string", "percent-encoded", request.query());
+        }
     }
 
     private void sendMessage(Route route, Message message) {
