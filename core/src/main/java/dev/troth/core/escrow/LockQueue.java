@@ -14,9 +14,6 @@ final class LockQueue {
     /** The holders that have not been recalled yet. */
     final NavigableSet<PledgeHandle> recallable = new TreeSet<>(PledgeHandle.PRIORITY);
 
-    /** Read at every escrow event, which for a firm pledge would otherwise touch the sets for this alone. */
-    private int requestCount;
-
     void movePledge(PledgeHandle pledge, LockState before, LockState after) {
         Set<PledgeHandle> source = findSet(before);
         if (source != null) {
@@ -26,11 +23,10 @@ final class LockQueue {
         if (destination != null) {
             destination.add(pledge);
         }
-        requestCount = waiters.size() + subscribers.size();
     }
 
     int getRequestCount() {
-        return requestCount;
+        return waiters.size() + subscribers.size();
     }
 
     /** Returns when the next waiter becomes a subscriber. */

@@ -91,8 +91,7 @@ public final class PledgeCommands {
             return new CommandResult.OfPledge(Objects.requireNonNull(escrow.peekPledge(request.getName())));
         }
         PledgeRecorded.Builder recorded = PledgeRecorded.newBuilder()
-                // The actor's own id string stays in the CPU cache for the lookups of this pledge's later events.
-                .setTerms(terms.toBuilder().setResource(resource.getId()))
+                .setTerms(terms)
                 .setSubject(caller.getSubject())
                 .setWindow(round.getWindow())
                 .setReplacedIndex(replaced == null ? 0 : replaced.index());

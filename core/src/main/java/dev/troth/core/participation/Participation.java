@@ -53,8 +53,7 @@ public final class Participation extends Actor {
 
     Participation(ParticipationRow row, StateReader store) {
         super(row.getRoundId(), row.getLog());
-        // Every message looks up its stream by this id, which is cheap only if all rounds of a home share one instance.
-        homeId = Identifiers.getOrganizationId(row.getRoundId()).intern();
+        homeId = Identifiers.getOrganizationId(row.getRoundId());
         name = Identifiers.getName(row.getRoundId());
         pledges = new ChunkedList<>(PLEDGE_FORMAT, store, row.getRoundId(), row.getOfferedCount());
         terms = row.getTerms();
