@@ -11,8 +11,10 @@ import dev.troth.node.deployment.DeploymentException;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
+import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.ApiErrors;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** A command that starts a new key epoch, and waits until a majority of its members work in it. */
@@ -25,6 +27,7 @@ abstract class KeySetChange extends ClientCommand {
         try (var group = new ReplicaGroup(connection, getOrganizationId())) {
             ReplicaGroup.View view = group.fetchView();
             List<Member> members = computeMembers(view);
+            long epoch = view.keySet().getEpoch();
             if (!members.equals(view.keySet().getMembersList())) {
                 KeySet next = KeySet.newBuilder()
                         .setEpoch(view.keySet().getEpoch() + 1)
@@ -33,14 +36,9 @@ abstract class KeySetChange extends ClientCommand {
                 KeySets.validate(next);
                 requireSurvivingMajority(view, next);
                 await(client.changeKeySet(next));
-                view = group.pollUntil(current -> isInForce(current, next), connection.getTimeout());
-                if (!isInForce(view, next)) {
-                    throw ApiErrors.createException(
-                            ErrorCode.ERROR_CODE_UNAVAILABLE,
-                            "epoch=" + next.getEpoch()
-                                    + " is logged, but a majority is not ready; see `troth replica status`");
-                }
+                epoch = next.getEpoch();
             }
+            view = waitUntilInForce(group, epoch);
             KeySet keySet = view.keySet();
             print(
                     keySet,
@@ -53,9 +51,28 @@ abstract class KeySetChange extends ClientCommand {
         }
     }
 
-    private static boolean isInForce(ReplicaGroup.View view, KeySet next) {
-        return view.keySet().getEpoch() >= next.getEpoch()
-                && view.statuses().keySet().stream().filter(view::isReady).count() >= KeySets.getQuorum(view.keySet());
+    private ReplicaGroup.View waitUntilInForce(ReplicaGroup group, long epoch) {
+        ReplicaGroup.View view = group.pollUntil(current -> isInForce(current, epoch), connection.getTimeout());
+        if (!isInForce(view, epoch)) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "epoch=" + epoch + " is logged, but a majority is not ready or a former member still votes;"
+                            + " see `troth replica status`, and repeat this command before stopping a former member");
+        }
+        return view;
+    }
+
+    /** While a former member is still a Raft voter, stopping it leaves a group that one restart can block. */
+    private static boolean isInForce(ReplicaGroup.View view, long epoch) {
+        List<String> memberIds =
+                view.keySet().getMembersList().stream().map(Member::getId).toList();
+        List<ReplicaStatus> readyStatuses = view.statuses().entrySet().stream()
+                .filter(entry -> view.isReady(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+        return view.keySet().getEpoch() >= epoch
+                && readyStatuses.size() >= KeySets.getQuorum(view.keySet())
+                && readyStatuses.stream().allMatch(status -> memberIds.containsAll(status.getVoterIdsList()));
     }
 
     /**

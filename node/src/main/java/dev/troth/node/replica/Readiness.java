@@ -94,7 +94,8 @@ final class Readiness {
                 .setCertifiedHeight(publishedHeight)
                 .setBlockTimeMillis(state == null ? 0 : state.getTimeMillis())
                 .setClockSkewMillis(clock.getSkewMillis())
-                .setKeySet(getKeySet());
+                .setKeySet(getKeySet())
+                .addAllVoterIds(logStatus.voterIds());
     }
 
     private KeySet getKeySet() {

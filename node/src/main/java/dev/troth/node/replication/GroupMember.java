@@ -111,7 +111,8 @@ final class GroupMember {
                 term,
                 leaderId,
                 local.blocks().getHeight(),
-                waitReason);
+                waitReason,
+                participant == null ? List.of() : participant.getCommittedVoterIds());
     }
 
     /** Keeps asking after the handshake has ended, because later answers can lower an unreachable minimum position. */

@@ -1,6 +1,7 @@
 package dev.troth.node.replication;
 
 import dev.troth.proto.ReplicaRole;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waitReason while the role is {@code RECOVERING}: what the replica waits for, and which operator command ends
  *     the wait; otherwise empty
+ * @param voterIds the committed voters; empty until the recovery handshake has ended
  */
 public record LogStatus(
-        ReplicaRole role, long term, @Nullable String leaderId, long committedHeight, String waitReason) {}
+        ReplicaRole role,
+        long term,
+        @Nullable String leaderId,
+        long committedHeight,
+        String waitReason,
+        List<String> voterIds) {}

@@ -84,6 +84,10 @@ final class RaftParticipant {
         return known ? ReplicaEndpoint.toId(node.state().leader()) : null;
     }
 
+    List<String> getCommittedVoterIds() {
+        return ReplicaEndpoint.toIds(node.state().committedGroupMembers().getVotingMembers());
+    }
+
     boolean isLeading() {
         return leadership != null && !leadership.hasResigned();
     }

@@ -13,6 +13,7 @@ import dev.troth.proto.RaftReplicaState;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.StateProbe;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,7 +44,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private @Nullable Listener listener;
     private long reportedLeadingTerm;
     private volatile LogStatus status =
-            new LogStatus(ReplicaRole.REPLICA_ROLE_RECOVERING, 0, null, 0, "reading the log from disk");
+            new LogStatus(ReplicaRole.REPLICA_ROLE_RECOVERING, 0, null, 0, "reading the log from disk", List.of());
 
     /** @param initialKeySet the key set of epoch 0, which need not list this replica */
     public RaftReplicatedLog(Environment environment, GroupMesh mesh, String replicaId, KeySet initialKeySet) {

@@ -110,56 +110,58 @@ final class Reconfigurations {
                 () -> context.scheduleWhen(() -> added.getStatus().getReady(), onDone));
     }
 
-    /** The removed replica keeps running for a while, and must not disturb the group. */
     private void removeReplica(SimulatedOrganization organization, Runnable onDone) {
         SimulatedReplica retired = choices.drawElement(organization.getReplicas());
-        KeySet.Builder next = organization.getKeySet().toBuilder();
-        next.removeMembers(findMemberIndex(organization, retired));
-        budget.recordLoss(retired, () -> !isRunning(organization, "remove_replica"));
-        changeKeySet(
-                organization,
-                next,
-                () -> context.schedule(choices.drawDuration(100, 3_000), () -> {
-                    retired.decommission();
-                    endRecoveryWaits(organization, "remove_replica");
-                    context.scheduleWhen(
-                            () -> organization.getReplicas().stream()
-                                    .allMatch(replica -> replica.getStatus().getReady()),
-                            onDone);
-                }));
+        KeySet.Builder next =
+                organization.getKeySet().toBuilder().removeMembers(findMemberIndex(organization, retired));
+        retireReplica(organization, retired, next, onDone);
     }
 
-    /** The old replica has either died beforehand, or is switched off once the new one is ready. */
     private void replaceReplica(SimulatedOrganization organization, Runnable onDone) {
         organizationsWithReplacement.add(organization.getId());
         SimulatedReplica retired = choices.drawElement(organization.getReplicas());
         Member member = organization.createNextMember();
-        KeySet.Builder next = organization.getKeySet().toBuilder();
-        next.setMembers(findMemberIndex(organization, retired), member);
-        SimulatedReplica added = organization.startReplica(member, federation.getFile());
-        budget.recordLoss(
-                retired, () -> retired.isDecommissioned() && added.getStatus().getReady());
+        organization.startReplica(member, federation.getFile());
+        KeySet.Builder next =
+                organization.getKeySet().toBuilder().setMembers(findMemberIndex(organization, retired), member);
+        retireReplica(organization, retired, next, onDone);
+    }
+
+    /** The retired replica has either died beforehand, or keeps running until some time after it has left the group. */
+    private void retireReplica(
+            SimulatedOrganization organization, SimulatedReplica retired, KeySet.Builder next, Runnable onDone) {
+        budget.recordLoss(retired, () -> retired.isDecommissioned() && hasLeftGroup(organization, retired));
         if (choices.drawChance(0.5)) {
             retired.decommission();
-            endRecoveryWaits(organization, "replace_replica");
+            endRecoveryWaits(organization, retired);
         }
+        Runnable finish = () -> {
+            retired.decommission();
+            onDone.run();
+        };
         changeKeySet(
                 organization,
                 next,
-                () -> context.scheduleWhen(() -> added.getStatus().getReady(), () -> {
-                    retired.decommission();
+                () -> context.scheduleWhen(
+                        () -> hasLeftGroup(organization, retired),
+                        () -> context.schedule(choices.drawDuration(1, 3_000), finish)));
+    }
 
-                    onDone.run();
-                }));
+    private static boolean hasLeftGroup(SimulatedOrganization organization, SimulatedReplica retired) {
+        return organization.getReplicas().stream()
+                .filter(replica -> !replica.equals(retired))
+                .map(SimulatedReplica::getStatus)
+                .allMatch(
+                        status -> status.getReady() && !status.getVoterIdsList().contains(retired.getId()));
     }
 
     /**
      * While a member is dead, a restarted replica may be unable to prove that its disk is current, and waits for an
      * operator. The operator declares only the disks that really are intact.
      */
-    private void endRecoveryWaits(SimulatedOrganization organization, String procedureName) {
+    private void endRecoveryWaits(SimulatedOrganization organization, SimulatedReplica dead) {
         context.schedule(OPERATOR_DELAY, () -> {
-            if (!isRunning(organization, procedureName)) {
+            if (!budget.hasLostData(dead)) {
                 return;
             }
             var request = DeclareDiskIntactRequest.newBuilder()
@@ -172,12 +174,8 @@ final class Reconfigurations {
                     replica.call(service -> service.declareDiskIntact(SimulatedOrganization.ADMIN, request), _ -> {});
                 }
             }
-            endRecoveryWaits(organization, procedureName);
+            endRecoveryWaits(organization, dead);
         });
-    }
-
-    private boolean isRunning(SimulatedOrganization organization, String procedureName) {
-        return procedureName.equals(proceduresByOrganization.get(organization.getId()));
     }
 
     private static int findMemberIndex(SimulatedOrganization organization, SimulatedReplica replica) {
