@@ -114,6 +114,11 @@ final class SimulatedReplica {
         }
     }
 
+    /** Requires a running process. */
+    TrothService getService() {
+        return Objects.requireNonNull(program).service();
+    }
+
     /** Sends one request. {@code onReply} runs exactly once, outside the process. */
     <T> void call(Function<TrothService, CompletableFuture<T>> request, Consumer<Reply<T>> onReply) {
         long requestId = requestCount++;

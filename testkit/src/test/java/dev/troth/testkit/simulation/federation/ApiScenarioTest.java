@@ -189,11 +189,11 @@ class ApiScenarioTest {
                 .toList();
         restarts.getFirst().run();
 
-        Caller caller = call(getReplica(0), service -> service.authenticate(keptSecret));
-        assertThat(call(getReplica(0), service -> service.getStatus(caller)).getReady())
-                .isFalse();
-        assertThat(call(getReplica(0), service -> service.readMetrics(caller)).overdue())
-                .isNull();
+        // These three are the only answers that a replica may give before it has caught up, which `call` forbids.
+        TrothService recovering = getReplica(0).getService();
+        Caller caller = await(recovering.authenticate(keptSecret));
+        assertThat(await(recovering.getStatus(caller)).getReady()).isFalse();
+        assertThat(await(recovering.readMetrics(caller)).overdue()).isNull();
         assertRefused(
                 getReplica(0), service -> service.authenticate(revokedSecret), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
         assertRefused(getReplica(0), service -> service.authenticate("unknown"), ErrorCode.ERROR_CODE_UNAVAILABLE);
