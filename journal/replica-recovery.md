@@ -64,7 +64,8 @@ different blocks at one height when the test strips the generations, or the repo
 `RandomFaults` injects 40 faults a seed into groups of 3, 4 and 5, half of them with membership changes. The first run of
 10,000 seeds (7.2 million blocks, 95,580 leaders) had no safety violation, and 4 groups that never resumed. In each, a
 replica had skipped a key epoch, and had no address for a voter whose answer it needed. I had assumed that the first and
-the latest key set cover all voters. Link heartbeats now carry the address of every known member.
+the latest key set cover all voters. Link heartbeats now carry the address of every known member, and all 10,000 seeds
+pass.
 
 In simulation an erased replica recovers in a median of 61 to 98 ms, and at most 191 ms (500 seeds a group size).
 
