@@ -15,6 +15,12 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The connection to one replica, with the calls that are open on it. */
 final class ReplicaChannel {
     private static final int MAX_RESPONSE_BYTES = 256 << 20;
+    /**
+     * A fixed window turns off gRPC's window auto-tuning. If the tuner resizes the window during a large response,
+     * Vert.x 5.2 can stop writing to that stream, and the call never ends. See journal/load-generator.md.
+     */
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -31,6 +37,7 @@ final class ReplicaChannel {
         this.url = url;
         this.channel = NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort())
                 .sslContext(sslContext)
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_RESPONSE_BYTES)
                 .disableRetry()
                 .disableServiceConfigLookUp()

@@ -19,6 +19,9 @@ public final class Benchmark {
     /** Lets the last announcements reach every organization before the first pledge. */
     private static final Duration SETUP_MARGIN = Duration.ofSeconds(2);
 
+    /** A run that refuses its load is correct, but its latency means nothing. */
+    private static final double MIN_ACKNOWLEDGED_PERCENT = 99.9;
+
     private static final int MIB_SHIFT = 20;
 
     private final Cluster cluster;
@@ -107,7 +110,11 @@ public final class Benchmark {
         } else {
             violations.add("drain_timeout");
         }
-        return report.put("correct", violations.isEmpty()).put("violations", new JsonArray(violations));
+        boolean valid =
+                violations.isEmpty() && report.getDouble("timely_acknowledged_percent") >= MIN_ACKNOWLEDGED_PERCENT;
+        return report.put("valid", valid)
+                .put("correct", violations.isEmpty())
+                .put("violations", new JsonArray(violations));
     }
 
     private void verify(RunVerifier verifier, long settledByMillis, JsonObject report, List<String> violations) {

@@ -17,18 +17,24 @@ import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Sends each pledge as JSON over pooled HTTP/1.1 connections. A retry goes to the next replica. */
+/**
+ * Sends each pledge as JSON, on one HTTP/2 connection to each replica. A retry goes to the next replica.
+ *
+ * <p>Under open-loop load, HTTP/1.1 opens a connection for each outstanding request, so one slow moment becomes
+ * thousands of TLS handshakes.
+ */
 final class HttpSender implements PledgeSender {
     private static final int EVENT_LOOP_COUNT = 4;
-    private static final int MAX_CONNECTIONS_PER_REPLICA = 256;
     private static final long RETRY_DELAY_MILLIS = 50;
     /** Longer than the server holds a request before it answers PENDING. */
     private static final long ATTEMPT_TIMEOUT_MILLIS = 7_000;
@@ -47,9 +53,12 @@ final class HttpSender implements PledgeSender {
         this.client = vertx.createHttpClient(
                 new HttpClientOptions()
                         .setSsl(true)
+                        .setUseAlpn(true)
+                        .setProtocolVersion(HttpVersion.HTTP_2)
+                        .setSslEngineOptions(new OpenSSLEngineOptions())
                         .setTrustOptions(new PemTrustOptions()
                                 .addCertPath(cluster.getCaFile().toString())),
-                new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS_PER_REPLICA).setEventLoopSize(EVENT_LOOP_COUNT));
+                new PoolOptions().setEventLoopSize(EVENT_LOOP_COUNT));
     }
 
     @Override
