@@ -11,10 +11,9 @@ import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
@@ -25,8 +24,17 @@ import org.jspecify.annotations.Nullable;
  * when one of them ended is counted as pending, and is neither proven nor a violation.
  */
 public final class CrossLogAudit {
-    /** {@code pendingCount} counts the (round, organization) pairs whose outcome is in only one of the two logs. */
-    public record Report(long decidedRoundCount, long effectCount, long pendingCount, List<Violation> violations) {}
+    /**
+     * The logs prove the promises if there is no violation and no missing organization.
+     *
+     * @param pendingCount the (round, organization) pairs whose outcome is in only one of the two logs
+     */
+    public record Report(
+            long decidedRoundCount,
+            long effectCount,
+            long pendingCount,
+            List<String> missingOrganizationIds,
+            List<Violation> violations) {}
 
     private record Entry(OrganizationLog log, ChainState end, LongFunction<ArchivedBlock> readBlock) {
         /** Returns the height up to which this organization has received the blocks of {@code senderId}. */
@@ -55,13 +63,8 @@ public final class CrossLogAudit {
         }
     }
 
-    /** Call it once, after adding a log for every organization of {@code federation}. */
-    public Report check(Federation federation) throws VerificationException {
-        for (Organization organization : federation.getOrganizationsList()) {
-            if (!entries.containsKey(organization.getId())) {
-                throw new VerificationException("the audit needs the archive of " + organization.getId() + " too");
-            }
-        }
+    /** Call it once, after adding the logs. */
+    public Report check(Federation federation) {
         for (Entry entry : entries.values()) {
             violations.addAll(entry.log().violations);
             entries.values().forEach(sender -> checkSameLog(sender, entry));
@@ -69,7 +72,11 @@ public final class CrossLogAudit {
             entry.log().appliedOutcomes.forEach((roundId, summary) -> checkAppliedOutcome(entry, roundId, summary));
             entry.log().pledges.forEach((pledgeId, pledge) -> checkPledgeOfOwner(entry, pledgeId, pledge));
         }
-        return new Report(decidedRoundCount, effectCount, pendingCount, List.copyOf(violations));
+        List<String> missingIds = federation.getOrganizationsList().stream()
+                .map(Organization::getId)
+                .filter(id -> !entries.containsKey(id))
+                .toList();
+        return new Report(decidedRoundCount, effectCount, pendingCount, missingIds, List.copyOf(violations));
     }
 
     /** One header suffices: it covers the stream's hash chain, and so every message that the receiver has accepted. */
@@ -102,14 +109,14 @@ public final class CrossLogAudit {
         }
         HomeRound.Decision decision = round.decisions.getFirst();
         String homeId = Identifiers.getOrganizationId(roundId);
-        Set<String> receiverIds = new HashSet<>();
+        Map<String, Entry> receivers = new HashMap<>();
         for (String memberId : round.audience) {
-            Entry member = getEntry(memberId);
-            if (member.getReceivedHeight(homeId) < decision.height()) {
+            Entry member = entries.get(memberId);
+            if (member == null || member.getReceivedHeight(homeId) < decision.height()) {
                 pendingCount++;
                 continue;
             }
-            receiverIds.add(memberId);
+            receivers.put(memberId, member);
             if (!member.log().appliedOutcomes.containsKey(roundId)) {
                 report(
                         Promise.ONE_OUTCOME,
@@ -117,14 +124,15 @@ public final class CrossLogAudit {
             }
         }
         decision.pledges().forEach((pledgeId, expected) -> {
-            if (receiverIds.contains(Identifiers.getOrganizationId(pledgeId)) && expected.committedKw() > 0) {
-                checkEffect(roundId, round, pledgeId, expected);
+            Entry owner = receivers.get(Identifiers.getOrganizationId(pledgeId));
+            if (owner != null && expected.committedKw() > 0) {
+                checkEffect(owner, roundId, round, pledgeId, expected);
             }
         });
     }
 
-    private void checkEffect(String roundId, HomeRound round, String pledgeId, HomeRound.Resolution expected) {
-        Entry owner = getEntry(Identifiers.getOrganizationId(pledgeId));
+    private void checkEffect(
+            Entry owner, String roundId, HomeRound round, String pledgeId, HomeRound.Resolution expected) {
         OrganizationLog.LocalPledge pledge = owner.log().pledges.get(pledgeId);
         boolean due = !expected.deferred()
                 || owner.getReceivedHeight(Identifiers.getOrganizationId(roundId))
@@ -174,21 +182,15 @@ public final class CrossLogAudit {
     }
 
     private HomeRound.@Nullable Decision findDecision(String roundId) {
-        HomeRound round = getEntry(Identifiers.getOrganizationId(roundId))
-                .log()
-                .homeRounds
-                .get(roundId);
+        Entry home = entries.get(Identifiers.getOrganizationId(roundId));
+        HomeRound round = home == null ? null : home.log().homeRounds.get(roundId);
         return round == null || round.decisions.isEmpty() ? null : round.decisions.getFirst();
     }
 
     private boolean isAheadOfHome(Entry member, String roundId) {
         String homeId = Identifiers.getOrganizationId(roundId);
-        return member.getReceivedHeight(homeId) > getEntry(homeId).end().getHeight();
-    }
-
-    /** A replay admits only organizations of the federation file, and {@link #check} requires all of those. */
-    private Entry getEntry(String organizationId) {
-        return Objects.requireNonNull(entries.get(organizationId), organizationId);
+        Entry home = entries.get(homeId);
+        return home == null || member.getReceivedHeight(homeId) > home.end().getHeight();
     }
 
     private void report(Promise promise, String description) {

@@ -67,7 +67,10 @@ public final class ReceiptFiles {
                     case PLEDGE_STATUS_REFUSED -> answer.hasRefusal();
                     case PLEDGE_STATUS_PENDING, PLEDGE_STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
                 });
-        checkClaim("resource, kw, escrow, condition or price", pledge.getTerms().equals(answer.getTerms()));
+        // The refusal of an offer that reached no round does not repeat its terms.
+        checkClaim(
+                "resource, kw, escrow, condition or price",
+                (answer.hasRefusal() && !answer.hasTerms()) || pledge.getTerms().equals(answer.getTerms()));
         return verified;
     }
 

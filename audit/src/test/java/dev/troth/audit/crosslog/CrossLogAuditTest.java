@@ -1,7 +1,6 @@
 package dev.troth.audit.crosslog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.audit.ScriptedFederation;
 import dev.troth.audit.ScriptedOrganization;
@@ -30,7 +29,7 @@ class CrossLogAuditTest {
 
     @Test
     void provesACorrectHistory() throws Exception {
-        assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(3, 3, 0, List.of()));
+        assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(3, 3, 0, List.of(), List.of()));
     }
 
     @Test
@@ -125,9 +124,11 @@ class CrossLogAuditTest {
     }
 
     @Test
-    void needsEveryOrganizationsArchive() {
-        assertThatThrownBy(() -> new CrossLogAudit().check(HISTORY.getFederation()))
-                .hasMessageContaining("needs the archive of a");
+    void namesAMissingArchiveAndBlamesNoOtherLog() throws Exception {
+        lastHeights.put("a", 0);
+        CrossLogAudit.Report report = runAudit();
+        assertThat(report.missingOrganizationIds()).containsExactly("a");
+        assertThat(report.violations()).isEmpty();
     }
 
     private void assertViolation(Promise promise, String description) throws VerificationException {
@@ -144,6 +145,9 @@ class CrossLogAuditTest {
             OrganizationLog log = new OrganizationLog();
             int lastHeight =
                     lastHeights.getOrDefault(id, organization.getBlocks().size());
+            if (lastHeight == 0) {
+                continue;
+            }
             ArchiveReplay.Result result = ArchiveReplay.replay(
                     HISTORY.getFederation(),
                     organization::readBlock,

@@ -32,6 +32,10 @@ final class CrossCheckCommand extends ReplayingCommand {
             throw new VerificationException(
                     "the logs have " + report.violations().size() + " violations");
         }
+        if (!report.missingOrganizationIds().isEmpty()) {
+            throw new VerificationException("these logs agree, but a proof also needs the archives of "
+                    + String.join(", ", report.missingOrganizationIds()));
+        }
         getOut().println("VALID: " + report.decidedRoundCount() + " decided rounds and " + report.effectCount()
                 + " effects agree in all logs; " + report.pendingCount()
                 + " outcomes were in flight when an archive ended");

@@ -65,7 +65,7 @@ class AuditCommandTest {
         assertFailure(
                 run("export", "a:unknown", "--archive", getArchive("a"), "--output", file), "has no round a:unknown");
         assertFailure(run("replay", "--archive", directory), "holds no blocks");
-        assertFailure(run("cross-check", "--archive", getArchive("a")), "needs the archive of b");
+        assertFailure(run("cross-check", "--archive", getArchive("a")), "needs the archives of b, c, d");
         assertThat(file).hasBinaryContent(altered);
     }
 
@@ -105,7 +105,9 @@ class AuditCommandTest {
 
         for (String options : List.of(
                 "-Duser.timezone=Pacific/Chatham -Duser.language=tr -Duser.country=TR -XX:ActiveProcessorCount=1",
-                "-Duser.timezone=Asia/Tehran -Duser.language=ar -Duser.country=EG -XX:ActiveProcessorCount=7")) {
+                "-Duser.timezone=Asia/Tehran -Duser.language=ar -Duser.country=EG -XX:ActiveProcessorCount=7"
+                        // ACCP then finds no native library, so the JDK verifies the signatures.
+                        + " -Dcom.amazon.corretto.crypto.provider.useExternalLib=true")) {
             List<String> command = new ArrayList<>(List.of(
                     Path.of(System.getProperty("java.home"), "bin", "java").toString()));
             command.addAll(List.of(options.split(" ", -1)));

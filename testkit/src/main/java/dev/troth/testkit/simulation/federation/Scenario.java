@@ -158,9 +158,13 @@ public final class Scenario {
                 .withFaultyOrganization(FaultyOrganization.ID)
                 .withSettledBy(settledByMillis);
         // Every replica has already executed every block, so one more replay is worth its cost only in some runs.
-        CheckReport report = (choices.drawChance(0.1) ? checker.withReplay() : checker).check(history, logs.listLogs());
+        boolean replays = choices.drawChance(0.1);
+        CheckReport report = (replays ? checker.withReplay() : checker).check(history, logs.listLogs());
         if (!report.isCorrect()) {
             throw context.createFailure(report.toString());
+        }
+        if (replays) {
+            new CrossLogCheck(context, federation.getFile()).checkLogs(logs.listLogs());
         }
     }
 
