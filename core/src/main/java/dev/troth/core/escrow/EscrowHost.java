@@ -78,6 +78,7 @@ public final class EscrowHost {
                 row -> addResource(new ResourceActor(
                         row.getId(),
                         row.getTerms(),
+                        row.getVersion(),
                         Table.RESOURCE_HEAD.getRow(store, ResourceHeadRow.parser(), row.getId()))));
         Table.COMMITMENT.scanRows(
                 store,

@@ -32,12 +32,14 @@ final class ResourceActor extends Actor {
     private final Holdings holdings;
     private final LockQueue lockQueue = new LockQueue();
     private ResourceTerms terms;
+    private long version;
     private boolean termsChanged;
 
-    ResourceActor(String resourceId, ResourceTerms terms, ResourceHeadRow head) {
+    ResourceActor(String resourceId, ResourceTerms terms, long version, ResourceHeadRow head) {
         super(resourceId, head.getLog());
         holdings = new Holdings(head.getPrunedUntilMillis());
         this.terms = terms;
+        this.version = version;
         holdings.setTerms(terms);
     }
 
@@ -49,6 +51,7 @@ final class ResourceActor extends Actor {
 
     void applyPut(ResourcePut event) {
         terms = event.getTerms();
+        version++;
         termsChanged = true;
         holdings.setTerms(terms);
     }
@@ -102,6 +105,10 @@ final class ResourceActor extends Actor {
         return terms;
     }
 
+    long getVersion() {
+        return version;
+    }
+
     Holdings getHoldings() {
         return holdings;
     }
@@ -134,8 +141,11 @@ final class ResourceActor extends Actor {
                 .build();
         sources.add(output -> output.accept(Table.RESOURCE_HEAD.encodeRow(head, getId())));
         if (termsChanged) {
-            ResourceRow row =
-                    ResourceRow.newBuilder().setId(getId()).setTerms(terms).build();
+            ResourceRow row = ResourceRow.newBuilder()
+                    .setId(getId())
+                    .setTerms(terms)
+                    .setVersion(version)
+                    .build();
             sources.add(output -> output.accept(Table.RESOURCE.encodeRow(row, getId())));
             termsChanged = false;
         }

@@ -6,6 +6,7 @@ import dev.troth.core.actor.Refusals;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
@@ -37,13 +38,20 @@ public final class ResourceCommands {
                 return Refusals.denyPermission(caller, "change the product, zone or agents of resource " + resourceId);
             }
         }
+        long version = resource == null ? 0 : resource.getVersion();
+        boolean isRepeat = resource != null && terms.equals(resource.getTerms());
+        if (request.hasIfVersion() && request.getIfVersion() != version && !isRepeat) {
+            return Refusals.refuse(
+                    ErrorCode.ERROR_CODE_INVALID_STATE,
+                    "if_version=" + Long.toUnsignedString(request.getIfVersion()) + ", but resource " + resourceId
+                            + " has version " + version);
+        }
         if (resource == null) {
             resource = new ResourceActor(
-                    resourceId, ResourceTerms.getDefaultInstance(), ResourceHeadRow.getDefaultInstance());
+                    resourceId, ResourceTerms.getDefaultInstance(), 0, ResourceHeadRow.getDefaultInstance());
             escrow.addResource(resource);
         }
-        // Canonical terms have a product, so they differ from those of a new actor.
-        if (!terms.equals(resource.getTerms())) {
+        if (!isRepeat) {
             ApiError refusal = Admission.checkTerms(resource, terms, escrow.getTimeMillis());
             if (refusal != null) {
                 escrow.recordEvent(
@@ -61,8 +69,11 @@ public final class ResourceCommands {
                             .setResourcePut(
                                     ResourcePut.newBuilder().setTerms(terms).setCaller(caller)));
         }
-        return new CommandResult.OfResource(
-                Resource.newBuilder().setId(resourceId).setTerms(terms).build());
+        return new CommandResult.OfResource(Resource.newBuilder()
+                .setId(resourceId)
+                .setTerms(terms)
+                .setVersion(resource.getVersion())
+                .build());
     }
 
     private static ResourceTerms clearLimits(ResourceTerms terms) {

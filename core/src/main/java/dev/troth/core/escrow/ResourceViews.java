@@ -77,7 +77,10 @@ public final class ResourceViews {
     }
 
     private static Resource.Builder summarize(ResourceActor resource) {
-        return Resource.newBuilder().setId(resource.getId()).setTerms(resource.getTerms());
+        return Resource.newBuilder()
+                .setId(resource.getId())
+                .setTerms(resource.getTerms())
+                .setVersion(resource.getVersion());
     }
 
     /** Returns consecutive intervals, from the first to the last step or holding, without those that have ended. */

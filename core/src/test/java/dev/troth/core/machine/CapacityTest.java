@@ -23,6 +23,7 @@ import dev.troth.core.state.Table;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.CapacityStep;
+import dev.troth.proto.Command;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.EscrowInterval;
@@ -51,6 +52,21 @@ class CapacityTest extends Scenario {
         assertThat(refusal.getCode()).isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
         assertThat(refusal.getMessage()).contains("home:a", "SHARED");
         submitAccepted("home:c", "c", createFirm(PLANT, 40));
+    }
+
+    @Test
+    void refusesADelayedPutAfterALaterOne() {
+        Command.Builder raise = Requests.createPut(PLANT, createResourceTerms(50)).toBuilder();
+        raise.getPutResourceBuilder().setIfVersion(getResource(PLANT).getVersion());
+        federation.execute("east", Requests.ADMIN, raise.build());
+        assertThat(federation.execute("east", Requests.ADMIN, raise.build()))
+                .isInstanceOf(CommandResult.OfResource.class);
+        putResources(40, PLANT);
+
+        ApiError refusal = getRefusal(federation.execute("east", Requests.ADMIN, raise.build()));
+
+        assertThat(refusal.getMessage()).isEqualTo("if_version=1, but resource east:plant has version 3");
+        assertThat(getResource(PLANT).getTerms().getCapacityKw()).isEqualTo(40);
     }
 
     @Test
