@@ -1,5 +1,10 @@
 package dev.troth.cli;
 
+import java.util.stream.IntStream;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.client.TrothClient;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.cli.common.ExitStatus;
@@ -86,7 +91,25 @@ class CommandTest {
     }
 
     @Test
-    void importsOnlyWhatHasChanged(@TempDir Path directory) throws IOException {
+    void concurrentResourceUpdatesAllSucceed() {
+        ClusterOrganization organization = cluster.getOrganization("org-01");
+        try (var client = TrothClient.newBuilder()
+                .setUrls(organization.getUrls())
+                .setCaFile(cluster.getCaFile())
+                .setToken(organization.adminToken())
+                .build()) {
+            var updates = IntStream.rangeClosed(1, 5)
+                    .mapToObj(capacityKw -> client.putResource(PutResourceRequest.newBuilder()
+                            .setName("contended")
+                            .setTerms(ResourceTerms.newBuilder().setCapacityKw(capacityKw))
+                            .build()))
+                    .toList();
+
+            assertThat(updates).extracting(update -> update.join().getVersion()).containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L);
+        }
+    }
+
+    @Test void importsOnlyWhatHasChanged(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("fleet.csv"), "Name;Capacity (MW)\nf1;1,5\nf2;2\n");
         succeed("resource put org-01:f2 --capacity 1MW --zone north");
 

@@ -1,5 +1,7 @@
 package dev.troth.client;
 
+import dev.troth.proto.ErrorCode;
+
 import com.google.protobuf.ByteString;
 import dev.troth.proto.BundleChunk;
 import dev.troth.proto.CancelRoundRequest;
@@ -84,8 +86,30 @@ public final class TrothClient implements AutoCloseable {
         return new TrothClient(pool, TrothClientBuilder.requireValidToken(otherToken), timeout, receiptChecker);
     }
 
+    /**
+     * Always sends {@code if_version}, so that a copy delayed in a paused replica cannot undo a later update. If the
+     * request has none, this reads the version first, and again whenever another writer comes between.
+     */
     public CompletableFuture<Resource> putResource(PutResourceRequest request) {
-        return write(TrothGrpc.getPutResourceMethod(), request);
+        return request.hasIfVersion()
+                ? write(TrothGrpc.getPutResourceMethod(), request)
+                : fetchResourceVersion(request.getName())
+                        .thenCompose(version -> putResource(request.toBuilder().setIfVersion(version).build()))
+                        .exceptionallyCompose(error -> hasCode(error, ErrorCode.ERROR_CODE_INVALID_STATE)
+                                ? putResource(request)
+                                : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<Long> fetchResourceVersion(String name) {
+        return getResource(GetResourceRequest.newBuilder().setName(name).build())
+                .thenApply(Resource::getVersion)
+                .exceptionallyCompose(error -> hasCode(error, ErrorCode.ERROR_CODE_NOT_FOUND)
+                        ? CompletableFuture.completedFuture(0L)
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private static boolean hasCode(Throwable error, ErrorCode code) {
+        return error.getCause() instanceof ApiException cause && cause.getError().getCode() == code;
     }
 
     public CompletableFuture<Resource> getResource(GetResourceRequest request) {

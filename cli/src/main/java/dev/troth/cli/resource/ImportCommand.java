@@ -48,22 +48,20 @@ final class ImportCommand extends ClientCommand {
     protected int execute(TrothClient client) throws IOException {
         ResourceSheet sheet = ResourceSheet.read(file, getOrganizationId(), decimalMark);
         sheet.notes().forEach(note -> getErr().println("troth: " + Text.sanitize(note)));
-        Map<String, ResourceTerms> existing = ResourceCommand.fetchAllResources(client).stream()
-                .collect(Collectors.toMap(resource -> Identifiers.getName(resource.getId()), Resource::getTerms));
+        Map<String, Resource> existing = ResourceCommand.fetchAllResources(client).stream()
+                .collect(Collectors.toMap(resource -> Identifiers.getName(resource.getId()), resource -> resource));
         List<Resource> results = new ArrayList<>();
         List<PutResourceRequest> changes = new ArrayList<>();
         for (ResourceRow row : sheet.rows()) {
-            ResourceTerms before = existing.get(row.name());
-            ResourceTerms after =
-                    Defaults.apply(row.applyTo(before != null ? before : ResourceTerms.getDefaultInstance()));
+            Resource before = existing.getOrDefault(row.name(), Resource.getDefaultInstance());
+            ResourceTerms after = Defaults.apply(row.applyTo(before.getTerms()));
             results.add(Resource.newBuilder()
                     .setId(Identifiers.join(getOrganizationId(), row.name()))
                     .setTerms(after)
                     .build());
-            if (!after.equals(before)) {
+            if (!after.equals(before.getTerms())) {
                 changes.add(PutResourceRequest.newBuilder()
-                        .setName(row.name())
-                        .setTerms(after)
+                        .setName(row.name()).setTerms(after).setIfVersion(before.getVersion())
                         .build());
             }
         }
