@@ -21,7 +21,7 @@ public final class TrothClientBuilder {
     private String token = "";
     private @Nullable Federation federation;
     private Duration timeout = Duration.ofSeconds(30);
-    private Duration failoverTimeout = Duration.ofMillis(660);
+    private Duration failoverTimeout = Duration.ofMillis(480);
 
     TrothClientBuilder() {}
 
@@ -63,7 +63,7 @@ public final class TrothClientBuilder {
     }
 
     /**
-     * Sets how long a replica may be silent before its calls move to another. Default: 660 ms. Two thirds of it must
+     * Sets how long a replica may be silent before its calls move to another. Default: 480 ms. Two thirds of it must
      * exceed the round-trip time to the replicas.
      */
     public TrothClientBuilder setFailoverTimeout(Duration failoverTimeout) {

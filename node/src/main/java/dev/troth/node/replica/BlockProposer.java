@@ -43,6 +43,9 @@ final class BlockProposer {
     private final PeerStreams peers;
     private final CommandQueue commands = new CommandQueue();
     private @Nullable ChainState certifiedState;
+    /** The archive's height at start. The pipeline may not have executed that far when this replica is elected. */
+    private final long initialArchiveHeight;
+
     private long sealedHeight;
     private long nextTimerMillis;
     private @Nullable Leadership leadership;
@@ -77,7 +80,8 @@ final class BlockProposer {
             ReplicatedLog log,
             GroupClock clock,
             PeerStreams peers,
-            BlockExecutor loadedState) {
+            BlockExecutor loadedState, long initialArchiveHeight) {
+ this.initialArchiveHeight = initialArchiveHeight;
         this.environment = environment;
         this.executor = executor;
         this.config = config;
@@ -105,9 +109,10 @@ final class BlockProposer {
     }
 
     void onLeading(long term, long committedHeight) {
-        if (committedHeight < sealedHeight) {
+        long knownHeight = Math.max(sealedHeight, initialArchiveHeight);
+ if (committedHeight < knownHeight) {
             throw new InvariantViolation("The Raft log ends at height=" + committedHeight
-                    + ", before the executed height=" + sealedHeight + ": a majority of replicas has lost its log");
+                    + ", before the executed or archived height=" + knownHeight + ": a majority of replicas has lost its log");
         }
         onLeaderChanged(term);
         long nowNanos = environment.getMonotonicNanos();
