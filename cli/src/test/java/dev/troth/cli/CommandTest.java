@@ -1,13 +1,9 @@
 package dev.troth.cli;
 
-import java.util.stream.IntStream;
-import dev.troth.proto.PutResourceRequest;
-import dev.troth.proto.ResourceTerms;
-import dev.troth.client.TrothClient;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.cli.common.ExitStatus;
+import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
@@ -15,6 +11,8 @@ import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.ConfigFiles;
 import dev.troth.node.deployment.TemporaryCluster;
 import dev.troth.proto.Federation;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ResourceTerms;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -22,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -105,11 +104,14 @@ class CommandTest {
                             .build()))
                     .toList();
 
-            assertThat(updates).extracting(update -> update.join().getVersion()).containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L);
+            assertThat(updates)
+                    .extracting(update -> update.join().getVersion())
+                    .containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L);
         }
     }
 
-    @Test void importsOnlyWhatHasChanged(@TempDir Path directory) throws IOException {
+    @Test
+    void importsOnlyWhatHasChanged(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("fleet.csv"), "Name;Capacity (MW)\nf1;1,5\nf2;2\n");
         succeed("resource put org-01:f2 --capacity 1MW --zone north");
 

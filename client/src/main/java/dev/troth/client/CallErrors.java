@@ -53,7 +53,8 @@ final class CallErrors {
         return switch (error.getCode()) {
             case ERROR_CODE_UNAUTHENTICATED,
                     ERROR_CODE_PERMISSION_DENIED,
-                    ERROR_CODE_NOT_FOUND, ERROR_CODE_CAPACITY_IN_USE,
+                    ERROR_CODE_NOT_FOUND,
+                    ERROR_CODE_CAPACITY_IN_USE,
                     ERROR_CODE_UNKNOWN_ROUND ->
                 ApiErrors.create(
                         ErrorCode.ERROR_CODE_UNAVAILABLE,

@@ -1,12 +1,11 @@
 package dev.troth.client;
 
-import dev.troth.proto.ErrorCode;
-
 import com.google.protobuf.ByteString;
 import dev.troth.proto.BundleChunk;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
@@ -94,7 +93,8 @@ public final class TrothClient implements AutoCloseable {
         return request.hasIfVersion()
                 ? write(TrothGrpc.getPutResourceMethod(), request)
                 : fetchResourceVersion(request.getName())
-                        .thenCompose(version -> putResource(request.toBuilder().setIfVersion(version).build()))
+                        .thenCompose(version -> putResource(
+                                request.toBuilder().setIfVersion(version).build()))
                         .exceptionallyCompose(error -> hasCode(error, ErrorCode.ERROR_CODE_INVALID_STATE)
                                 ? putResource(request)
                                 : CompletableFuture.failedFuture(error));
@@ -109,7 +109,8 @@ public final class TrothClient implements AutoCloseable {
     }
 
     private static boolean hasCode(Throwable error, ErrorCode code) {
-        return error.getCause() instanceof ApiException cause && cause.getError().getCode() == code;
+        return error.getCause() instanceof ApiException cause
+                && cause.getError().getCode() == code;
     }
 
     public CompletableFuture<Resource> getResource(GetResourceRequest request) {

@@ -61,7 +61,9 @@ final class ImportCommand extends ClientCommand {
                     .build());
             if (!after.equals(before.getTerms())) {
                 changes.add(PutResourceRequest.newBuilder()
-                        .setName(row.name()).setTerms(after).setIfVersion(before.getVersion())
+                        .setName(row.name())
+                        .setTerms(after)
+                        .setIfVersion(before.getVersion())
                         .build());
             }
         }

@@ -80,8 +80,9 @@ final class BlockProposer {
             ReplicatedLog log,
             GroupClock clock,
             PeerStreams peers,
-            BlockExecutor loadedState, long initialArchiveHeight) {
- this.initialArchiveHeight = initialArchiveHeight;
+            BlockExecutor loadedState,
+            long initialArchiveHeight) {
+        this.initialArchiveHeight = initialArchiveHeight;
         this.environment = environment;
         this.executor = executor;
         this.config = config;
@@ -110,9 +111,10 @@ final class BlockProposer {
 
     void onLeading(long term, long committedHeight) {
         long knownHeight = Math.max(sealedHeight, initialArchiveHeight);
- if (committedHeight < knownHeight) {
-            throw new InvariantViolation("The Raft log ends at height=" + committedHeight
-                    + ", before the executed or archived height=" + knownHeight + ": a majority of replicas has lost its log");
+        if (committedHeight < knownHeight) {
+            throw new InvariantViolation(
+                    "The Raft log ends at height=" + committedHeight + ", before the executed or archived height="
+                            + knownHeight + ": a majority of replicas has lost its log");
         }
         onLeaderChanged(term);
         long nowNanos = environment.getMonotonicNanos();

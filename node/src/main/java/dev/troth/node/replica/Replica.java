@@ -101,7 +101,8 @@ public final class Replica implements ReplicaService {
                 config.signingKeys());
         BlockSigner signer = new BlockSigner(config);
         certifier = new Certifier(links, signer, executor.getLoadedHeight(), this::publishBlock);
-        proposer = new BlockProposer(environment, stages.propose(), config, log, clock, peers, executor, archive.getHeight());
+        proposer = new BlockProposer(
+                environment, stages.propose(), config, log, clock, peers, executor, archive.getHeight());
         pipeline = new ExecutionPipeline(
                 stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, this::onSealed);
         router = new CommandRouter(environment, stages.publish(), this::forwardCommands);
