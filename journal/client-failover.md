@@ -19,13 +19,13 @@ The first three were rejected by reasoning, and were not built.
 When a replica with open calls has sent nothing for a third of the failover timeout, the client asks for its status. It
 moves its calls only if that probe fails **and another replica answers ready**. The second condition keeps an overload
 from becoming a retry storm: when all replicas are slow, nothing is resent (`sendsNoRetriesWhileAllReplicasAreSilent`).
-The cost is about five status requests a second from each client that is waiting in a long poll.
+The cost is about six status requests a second from each client that is waiting in a long poll.
 
 ## Measurements
 
 One organization of three processes on loopback, and one `PledgeStream` at about 900 pledges/s. The replica that the client
 used got SIGSTOP. Each figure is the slowest pledge of one run, in ms. The 32 cores were shared with other work, at a load
-average of 25 to 100; runs without a pause had a slowest pledge of 90 to 378 ms. In each series the home counted all 32,000
+average of 25 to 100; runs without a pause had a slowest pledge of 59 to 378 ms. In each series the home counted all 32,000
 pledges once.
 
 | Client | Paused follower | Paused leader |
@@ -36,6 +36,9 @@ pledges once.
 
 The guess that the TLS handshake explained the excess over 660 ms was wrong, at least on loopback: overlapping it gained
 nothing measurable. It stays because it takes two round trips off a failover on a real network, which was not measured.
+
+The shorter timeout accounts for 180 ms of the last row's gain. The rest cannot be credited to it: that series ran on a
+quieter machine, against a later server build.
 
 ## A retry that was not safe
 
