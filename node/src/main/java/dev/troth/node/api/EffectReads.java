@@ -30,6 +30,12 @@ final class EffectReads {
     /** A cursor names its organization, so that another organization refuses it instead of skipping effects. */
     private final Pattern cursorPattern;
 
+    /**
+     * A caller's scope, with the feed's length when that scope was read. A page must stop at {@code end}: a later effect
+     * may be on a resource that the caller has gained since, and the cursor would skip it for good.
+     */
+    private record FeedView(ResourceScope scope, long end) {}
+
     EffectReads(ReplicaService replica, EffectFeed feed, Executor queryExecutor, WaitRegistry waiters) {
         this.replica = replica;
         this.feed = feed;
@@ -51,27 +57,27 @@ final class EffectReads {
         if (!request.getResource().isEmpty()) {
             Parameters.requireId("resource", request.getResource());
         }
-        return readScope(caller, request, request.getStale()).thenCompose(scope -> {
+        return readView(caller, request, request.getStale()).thenCompose(view -> {
             // A stale read may reach a replica that is behind the one that issued the cursor.
             if (!request.getStale() && start > feed.getCount()) {
                 throw createCursorError(request.getAfter());
             }
-            CompletableFuture<ResourceScope> finalScope = wait.isZero()
-                    ? CompletableFuture.completedFuture(scope)
-                    : waitForEffect(start, scope, wait).thenCompose(_ -> readScope(caller, request, true));
-            return finalScope.thenCompose(current -> readPage(start, current, limit));
+            CompletableFuture<FeedView> finalView = wait.isZero()
+                    ? CompletableFuture.completedFuture(view)
+                    : waitForEffect(start, view.scope(), wait).thenCompose(_ -> readView(caller, request, true));
+            return finalView.thenCompose(current -> readPage(start, current, limit));
         });
     }
 
-    private CompletableFuture<ResourceScope> readScope(Caller caller, ListEffectsRequest request, boolean stale) {
+    private CompletableFuture<FeedView> readView(Caller caller, ListEffectsRequest request, boolean stale) {
         String resourceId = request.getResource();
-        return replica.read(stale, queries -> ResourceScope.read(queries, caller))
-                .thenApply(scope -> {
+        return replica.read(stale, queries -> new FeedView(ResourceScope.read(queries, caller), feed.getCount()))
+                .thenApply(view -> {
                     if (resourceId.isEmpty()) {
-                        return scope;
+                        return view;
                     }
-                    scope.require(resourceId, "resource " + resourceId);
-                    return new ResourceScope(new TreeSet<>(List.of(resourceId)));
+                    view.scope().require(resourceId, "resource " + resourceId);
+                    return new FeedView(new ResourceScope(new TreeSet<>(List.of(resourceId))), view.end());
                 });
     }
 
@@ -79,13 +85,17 @@ final class EffectReads {
         Collection<String> keys =
                 Objects.<Collection<String>>requireNonNullElse(scope.resourceIds(), List.of(ANY_RESOURCE));
         return waiters.waitUntil(
-                keys, timeout, () -> readPage(start, scope, 1).thenApply(page -> page.getEffectsCount() > 0));
+                keys,
+                timeout,
+                () -> readPage(start, new FeedView(scope, Long.MAX_VALUE), 1)
+                        .thenApply(page -> page.getEffectsCount() > 0));
     }
 
-    private CompletableFuture<ListEffectsResponse> readPage(long start, ResourceScope scope, int limit) {
+    private CompletableFuture<ListEffectsResponse> readPage(long start, FeedView view, int limit) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    EffectFeed.Page page = feed.read(start, scope.resourceIds(), limit);
+                    EffectFeed.Page page =
+                            feed.read(start, view.end(), view.scope().resourceIds(), limit);
                     return ListEffectsResponse.newBuilder()
                             .addAllEffects(page.effects())
                             .setNextCursor(replica.getOrganizationId() + ':' + page.nextSequence())

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * varies how the threads interleave. The latency of a task's syncs delays the same thread's next task.
  */
 final class SimulatedExecutor implements SerialExecutor {
+    private final String name;
     private final Simulation simulation;
     private final SimulatedProcess process;
     private final RandomGenerator random;
@@ -19,8 +20,10 @@ final class SimulatedExecutor implements SerialExecutor {
     private final Runnable runNextTask = this::runNextTask;
     private boolean scheduled;
     private long blockedNanos;
+    private long stalledUntilNanos;
 
-    SimulatedExecutor(Simulation simulation, SimulatedProcess process, RandomGenerator random) {
+    SimulatedExecutor(String name, Simulation simulation, SimulatedProcess process, RandomGenerator random) {
+        this.name = name;
         this.simulation = simulation;
         this.process = process;
         this.random = random;
@@ -45,10 +48,19 @@ final class SimulatedExecutor implements SerialExecutor {
         return timer;
     }
 
+    String getName() {
+        return name;
+    }
+
+    void stallUntil(long elapsedNanos) {
+        stalledUntilNanos = elapsedNanos;
+    }
+
     void scheduleNextTask() {
         if (!scheduled && !tasks.isEmpty()) {
             scheduled = true;
-            simulation.scheduleNanos(blockedNanos + drawSchedulingDelayNanos(), runNextTask);
+            long delayNanos = Math.max(blockedNanos, stalledUntilNanos - simulation.getElapsedNanos());
+            simulation.scheduleNanos(delayNanos + drawSchedulingDelayNanos(), runNextTask);
             blockedNanos = 0;
         }
     }

@@ -4,6 +4,7 @@ import dev.troth.node.runtime.Environment;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's host: a clock, a disk that outlives processes, and at most one running process. */
@@ -103,6 +104,13 @@ public final class SimulatedMachine {
     public void pause() {
         if (process != null) {
             process.pause();
+        }
+    }
+
+    /** Stops the executors whose names {@code selector} accepts for {@code duration}, while the others continue. */
+    public void stallThreads(Predicate<String> selector, Duration duration) {
+        if (process != null) {
+            process.stallThreads(selector, duration);
         }
     }
 

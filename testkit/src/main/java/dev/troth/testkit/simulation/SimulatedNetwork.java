@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     private final Map<String, SimulatedMachine> machinesByAddress = new LinkedHashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
+    private final Map<SimulatedMachine, Long> extraDelayNanos = new HashMap<>();
     private long localLatencyNanos = Duration.ofMillis(1).toNanos() / 4;
     private long remoteLatencyNanos = Duration.ofMillis(20).toNanos();
     private FrameInterceptor interceptor = (_, _, frame) -> List.of(frame);
@@ -32,6 +34,11 @@ public final class SimulatedNetwork {
     public void setLatency(Duration withinOrganization, Duration betweenOrganizations) {
         localLatencyNanos = withinOrganization.toNanos();
         remoteLatencyNanos = betweenOrganizations.toNanos();
+    }
+
+    /** Adds {@code delay} to everything that {@code sender} sends. */
+    public void setExtraDelay(SimulatedMachine sender, Duration delay) {
+        extraDelayNanos.put(sender, delay.toNanos());
     }
 
     /** Blocks one direction. A new connection needs both. */
@@ -100,6 +107,7 @@ public final class SimulatedNetwork {
         long latencyNanos = sender.getOrganizationId().equals(receiver.getOrganizationId())
                 ? localLatencyNanos
                 : remoteLatencyNanos;
+        latencyNanos += extraDelayNanos.getOrDefault(sender, 0L);
         return latencyNanos + random.nextLong(1 + (random.nextInt(200) == 0 ? 4 * latencyNanos : latencyNanos / 4));
     }
 

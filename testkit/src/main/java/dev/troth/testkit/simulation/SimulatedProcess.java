@@ -5,8 +5,10 @@ import dev.troth.ledger.disk.Disk;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** One process, from its start to its death. A dead process runs no task, writes nothing and sends nothing. */
@@ -50,7 +52,7 @@ final class SimulatedProcess implements Environment {
 
     @Override
     public SerialExecutor createExecutor(String name) {
-        var executor = new SimulatedExecutor(simulation, this, schedulingRandom);
+        var executor = new SimulatedExecutor(name, simulation, this, schedulingRandom);
         executors.add(executor);
         return executor;
     }
@@ -104,6 +106,14 @@ final class SimulatedProcess implements Environment {
     void resume() {
         paused = false;
         executors.forEach(SimulatedExecutor::scheduleNextTask);
+    }
+
+    void stallThreads(Predicate<String> selector, Duration duration) {
+        for (SimulatedExecutor executor : executors) {
+            if (selector.test(executor.getName())) {
+                executor.stallUntil(simulation.getElapsedNanos() + duration.toNanos());
+            }
+        }
     }
 
     void kill(boolean resetsConnections) {

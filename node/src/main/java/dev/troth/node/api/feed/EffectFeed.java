@@ -42,17 +42,17 @@ public final class EffectFeed implements Projection {
     }
 
     /**
-     * Returns the first {@code limit} effects from {@code start} on. It may read the disk.
+     * Returns the first {@code limit} effects in [{@code start}, {@code end}). It may read the disk.
      *
      * @param resourceIds null for every resource
      */
-    public Page read(long start, @Nullable Collection<String> resourceIds, int limit) {
+    public Page read(long start, long end, @Nullable Collection<String> resourceIds, int limit) {
         SequenceSelection selection = new SequenceSelection(limit);
         long storedCount;
         long count;
         synchronized (this) {
             storedCount = segments.getFirst().getFirstSequence();
-            count = getCount();
+            count = Math.min(end, getCount());
             if (resourceIds != null) {
                 segments.forEach(segment -> resourceIds.forEach(id -> segment.select(id, start, selection)));
             }
@@ -64,7 +64,9 @@ public final class EffectFeed implements Projection {
                     .toList();
         } else {
             resourceIds.forEach(id -> rows.select(id, start, storedCount, selection));
-            sequences = selection.getSequences();
+            sequences = selection.getSequences().stream()
+                    .filter(sequence -> sequence < count)
+                    .toList();
         }
         return new Page(load(sequences), sequences.size() == limit ? sequences.getLast() + 1 : Math.max(start, count));
     }

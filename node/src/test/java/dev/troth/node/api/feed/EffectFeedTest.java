@@ -66,7 +66,8 @@ class EffectFeedTest {
 
     @Test
     void cursorAheadOfThisReplicaDoesNotMoveBackwards() {
-        assertThat(new EffectFeed(store).read(7, null, 10)).isEqualTo(new EffectFeed.Page(List.of(), 7));
+        assertThat(new EffectFeed(store).read(7, Long.MAX_VALUE, null, 10))
+                .isEqualTo(new EffectFeed.Page(List.of(), 7));
     }
 
     @Test
@@ -87,17 +88,17 @@ class EffectFeedTest {
                 : RESOURCES.stream().filter(_ -> random.nextBoolean()).toList();
         int start = random.nextInt(issued.size() + 1);
         int limit = 1 + random.nextInt(random.nextBoolean() ? 5 : 500);
-        List<Effect> expected = issued.stream()
-                .skip(start)
+        int end = random.nextBoolean() ? issued.size() : random.nextInt(start, issued.size() + 1);
+        List<Effect> expected = issued.subList(start, end).stream()
                 .filter(effect -> filter == null || filter.contains(effect.getResource()))
                 .limit(limit)
                 .toList();
 
-        EffectFeed.Page page = feed.read(start, filter, limit);
+        EffectFeed.Page page = feed.read(start, end, filter, limit);
 
         assertThat(page.effects()).isEqualTo(expected);
         assertThat(page.nextSequence())
-                .isEqualTo(expected.size() == limit ? issued.indexOf(expected.getLast()) + 1 : issued.size());
+                .isEqualTo(expected.size() == limit ? issued.indexOf(expected.getLast()) + 1 : end);
     }
 
     private static Effect createEffect(String id, String resourceId) {

@@ -2,11 +2,12 @@ package dev.troth.testkit.simulation.federation;
 
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedNetwork;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Partitions of every shape, and connection resets. */
+/** Partitions of every shape, delays and connection resets. */
 record NetworkFaults(
         SimulatedNetwork network, SimulatedFederation federation, Choices choices, VictimSelector victims) {
     List<Fault> listFaults() {
@@ -20,6 +21,7 @@ record NetworkFaults(
                 new Fault("cut_link_between_organizations", this::cutLink),
                 new Fault("cut_replica_from_peers", this::cutReplicaFromPeers),
                 new Fault("random_links", this::blockRandomLinks),
+                new Fault("network_delay", this::delayFrames),
                 new Fault("connection_reset", this::resetConnections));
     }
 
@@ -56,6 +58,12 @@ record NetworkFaults(
             repairs.add(blockLinks(List.of(machine), choices.drawSubset(listOtherMachines(List.of(machine)), 0.25)));
         }
         return Fault.combineActions(repairs);
+    }
+
+    private Runnable delayFrames(SimulatedOrganization organization) {
+        List<SimulatedReplica> replicas = victims.drawReplicas(organization);
+        replicas.forEach(replica -> network.setExtraDelay(replica.getMachine(), choices.drawDuration(10, 500)));
+        return () -> replicas.forEach(replica -> network.setExtraDelay(replica.getMachine(), Duration.ZERO));
     }
 
     private Runnable resetConnections(SimulatedOrganization organization) {

@@ -74,6 +74,12 @@ final class OrganizationClient {
                 _ -> onReply.run());
     }
 
+    void tryPutResource(String name, ResourceTerms terms) {
+        var request =
+                PutResourceRequest.newBuilder().setName(name).setTerms(terms).build();
+        organization.call(service -> service.putResource(SimulatedOrganization.ADMIN, request), _ -> {});
+    }
+
     void openRound(String name, RoundTerms terms, Consumer<Reply<Round>> onReply) {
         var request =
                 OpenRoundRequest.newBuilder().setName(name).setTerms(terms).build();

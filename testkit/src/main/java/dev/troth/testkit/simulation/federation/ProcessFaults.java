@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Crashes, power losses, pauses and clock steps. */
+/** Crashes, power losses, pauses, stalled threads and clock steps. */
 record ProcessFaults(Choices choices, VictimSelector victims) {
     List<Fault> listFaults() {
         return List.of(
@@ -14,6 +14,7 @@ record ProcessFaults(Choices choices, VictimSelector victims) {
                 new Fault("power_loss", organization -> stopReplicas(organization, SimulatedMachine::losePower)),
                 new Fault("power_loss_during_write", this::losePowerDuringWrite),
                 new Fault("pause", this::pauseReplicas),
+                new Fault("stalled_threads", this::stallThreads),
                 new Fault("clock_step", this::stepClock));
     }
 
@@ -37,6 +38,13 @@ record ProcessFaults(Choices choices, VictimSelector victims) {
         List<SimulatedReplica> replicas = victims.drawReplicas(organization);
         replicas.forEach(replica -> replica.getMachine().pause());
         return () -> replicas.forEach(replica -> replica.getMachine().resume());
+    }
+
+    private Runnable stallThreads(SimulatedOrganization organization) {
+        victims.drawReplicas(organization)
+                .forEach(replica -> replica.getMachine()
+                        .stallThreads(_ -> choices.drawChance(0.25), choices.drawDuration(20, 4_000)));
+        return () -> {};
     }
 
     /** The fault model allows one wrong clock in an organization. */

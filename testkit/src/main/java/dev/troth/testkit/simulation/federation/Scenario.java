@@ -95,6 +95,9 @@ public final class Scenario {
         boolean isLong = choices.drawChance(0.02);
         var schedule = new FaultSchedule(context, federation, listFaults(), Duration.ofSeconds(isLong ? 45 : 6));
         workload.start(schedule::onDeadlinePlanned);
+        if (choices.drawChance(0.02)) {
+            workload.floodBlocks();
+        }
         schedule.start();
         context.getSimulation().runFor(Duration.ofSeconds(isLong ? 50 : 10));
         context.recordStep("healing", "");

@@ -1,6 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.Identifiers;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 /** Opens cohorts of rounds that share a deadline and compete for the same resources, and pledges into them. */
 final class Workload {
     private static final double STAMPEDE_PROBABILITY = 0.0005;
+    private static final Duration FLOOD_INTERVAL = Duration.ofMillis(2);
     private static final int STAMPEDE_BATCH_COUNT = 6;
     private static final int STAMPEDE_BATCH_SIZE = 1_000;
 
@@ -64,6 +66,17 @@ final class Workload {
             openCohort(openDuration);
             onDeadlinePlanned.accept(openDuration);
             start(onDeadlinePlanned);
+        });
+    }
+
+    /** Keeps the first organization producing blocks, so that a replica that is down falls thousands behind. */
+    void floodBlocks() {
+        OrganizationClient client = clients.getFirst();
+        scheduleOperation(FLOOD_INTERVAL, () -> {
+            client.tryPutResource(
+                    "flood",
+                    ResourceTerms.newBuilder().setCapacityKw(++nameCount).build());
+            floodBlocks();
         });
     }
 

@@ -11,6 +11,7 @@ import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.Federation;
@@ -276,6 +277,36 @@ class ApiScenarioTest {
                 .build();
         return call(getReplica(0), service -> service.createToken(ADMIN, request))
                 .getSecret();
+    }
+
+    @Test
+    void slowFeedReadDoesNotSkipEffectOnResourceThatTheAgentGainsMeanwhile() {
+        Caller agent = Caller.newBuilder()
+                .setTokenName("agent")
+                .setSubject("agent")
+                .setRole(Role.ROLE_AGENT)
+                .build();
+        getReplica(0).getMachine().stallThreads("api-query"::equals, Duration.ofSeconds(5));
+        var slowPage =
+                send(getReplica(0), service -> service.listEffects(agent, ListEffectsRequest.getDefaultInstance()));
+        simulation.runFor(Duration.ofMillis(500));
+
+        var grant = PutResourceRequest.newBuilder()
+                .setName("plant")
+                .setTerms(TermsGenerator.LARGE_RESOURCE)
+                .build();
+        call(getReplica(1), service -> service.putResource(ADMIN, grant));
+        openRound(Duration.ofSeconds(2));
+        call(getReplica(1), submit("granted"));
+
+        assertThat(await(slowPage).getEffectsList()).isEmpty();
+        var next = ListEffectsRequest.newBuilder()
+                .setAfter(await(slowPage).getNextCursor())
+                .build();
+        assertThat(call(getReplica(1), service -> service.listEffects(agent, next))
+                        .getEffectsList())
+                .extracting(Effect::getId)
+                .containsExactly("org-2:granted");
     }
 
     private void openRound(Duration untilDeadline) {
