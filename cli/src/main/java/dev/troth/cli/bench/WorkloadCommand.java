@@ -61,6 +61,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
     @Option(names = "--warmup", paramLabel = "S", description = "Seconds of load before the measurement. Default: 4.")
     int warmupSeconds = 4;
 
+    @Option(names = "--ramp", paramLabel = "S", description = "Seconds of rising load before the warm-up, in which new replicas compile their code. Default: 0.")
+    int rampSeconds;
+
     @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
     long seed = 1;
 
@@ -99,11 +102,13 @@ abstract class WorkloadCommand implements Callable<Integer> {
     }
 
     private int runOn(Cluster cluster, boolean temporary) {
+        Duration ramp = Duration.ofSeconds(requireInRange("--ramp", rampSeconds, 0, MAX_SECONDS));
         Workload workload = createWorkload(new Traffic(
                 cluster.getOrganizations().stream().map(ClusterOrganization::id).toList(),
                 getPledgesPerSecond(),
                 requireInRange("--round-size", meanRoundSize, 2, 50_000),
-                Duration.ofSeconds(requireInRange("--warmup", warmupSeconds, 0, MAX_SECONDS)),
+                ramp.plusSeconds(requireInRange("--warmup", warmupSeconds, 0, MAX_SECONDS)),
+ramp,
                 grid,
                 seed));
         LoadOptions options =

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param pledgesPerSecond of the steady traffic
  * @param meanRoundSize in pledges
+ * @param ramp the first part of {@code warmup}, in which the rate rises to {@code pledgesPerSecond}
  * @param grid use the grid data set, with neighbor conditions and shared pledges, instead of uniform firm pledges
  */
 public record Traffic(
@@ -15,5 +16,6 @@ public record Traffic(
         int pledgesPerSecond,
         int meanRoundSize,
         Duration warmup,
+        Duration ramp,
         boolean grid,
         long seed) {}

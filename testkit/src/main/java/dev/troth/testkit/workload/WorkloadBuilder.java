@@ -56,6 +56,9 @@ final class WorkloadBuilder {
             if (deadlineNanos >= active.endNanos() + FIRST_SEND_LEAD_NANOS) {
                 return;
             }
+            if (isSkippedByRamp(deadlineNanos - active.startNanos())) {
+ continue;
+}
             // The stride is coprime with the rank count, so large and small rounds interleave.
             long rank = 1 + index * 7 % ROUND_SIZE_RANK_COUNT;
             int pledgeCount = (int) Math.round(LARGEST_ROUND_RATIO * traffic.meanRoundSize() / rank);
@@ -63,6 +66,12 @@ final class WorkloadBuilder {
                     new Interval(deadlineNanos - FIRST_SEND_LEAD_NANOS, deadlineNanos - LAST_SEND_LEAD_NANOS);
             addRound(PlannedRound.Group.STEADY, deadlineNanos, pledgeCount, sendTimes, active, drawTargetRatio());
         }
+    }
+
+    /** The rate rises with the square of the time, so that it stays low while the replicas still interpret code. */
+    private boolean isSkippedByRamp(long elapsedNanos) {
+        long rampNanos = traffic.ramp().toNanos();
+        return elapsedNanos < rampNanos && random.nextDouble() > Math.pow((double) elapsedNanos / rampNanos, 2);
     }
 
     /** A fifth of the rounds cannot reach their target. */
