@@ -1,5 +1,7 @@
 package dev.troth.ledger.key;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -44,6 +46,11 @@ final class Signatures {
      */
     private static final AtomicReferenceArray<ByteString> VERIFIED = new AtomicReferenceArray<>(1 << 13);
 
+    /** Initialized verifiers by public key. Decoding the key each time would add a third to the cost. */
+    private static final ThreadLocal<Map<ByteString, Signature>> VERIFIERS = ThreadLocal.withInitial(HashMap::new);
+
+    private static final int MAX_VERIFIER_COUNT = 2048;
+
     private Signatures() {}
 
     static Signature createSigner(byte[] pkcs8) {
@@ -82,12 +89,22 @@ final class Signatures {
     }
 
     private static boolean verify(ByteString publicKey, ByteString message, ByteString signature) {
+        Map<ByteString, Signature> verifiers = VERIFIERS.get();
         try {
-            Signature verifier = Signature.getInstance(ALGORITHM, PROVIDER);
-            var keySpec = new X509EncodedKeySpec(X509_PREFIX.concat(publicKey).toByteArray());
-            verifier.initVerify(KeyFactory.getInstance(ALGORITHM).generatePublic(keySpec));
+            // Removed while in use, because an exception leaves a verifier in an unknown state.
+            Signature verifier = verifiers.remove(publicKey);
+            if (verifier == null) {
+                verifier = Signature.getInstance(ALGORITHM, PROVIDER);
+                var keySpec = new X509EncodedKeySpec(X509_PREFIX.concat(publicKey).toByteArray());
+                verifier.initVerify(KeyFactory.getInstance(ALGORITHM).generatePublic(keySpec));
+            }
             verifier.update(message.toByteArray());
-            return verifier.verify(signature.toByteArray());
+            boolean valid = verifier.verify(signature.toByteArray());
+            if (verifiers.size() == MAX_VERIFIER_COUNT) {
+                verifiers.clear();
+            }
+            verifiers.put(publicKey, verifier);
+            return valid;
         } catch (InvalidKeySpecException | InvalidKeyException | SignatureException e) {
             // The JDK throws on an encoding that is not a curve point, where ACCP returns false.
             return false;
