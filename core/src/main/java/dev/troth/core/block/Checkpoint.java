@@ -1,5 +1,6 @@
 package dev.troth.core.block;
 
+import dev.troth.core.store.EncodedRows;
 import com.google.protobuf.ByteString;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
@@ -57,19 +58,10 @@ public final class Checkpoint {
         return encoded;
     }
 
-    /** Of several rows with one key, keeps the last, as the store would. */
     private List<EncodedRow> collectRows() {
-        List<EncodedRow> sorted = new ArrayList<>();
-        sources.forEach(source -> source.encodeRows(sorted::add));
-        sorted.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
-        List<EncodedRow> distinct = new ArrayList<>(sorted.size() + 1);
-        for (EncodedRow row : sorted) {
-            if (!distinct.isEmpty() && Arrays.equals(distinct.getLast().key(), row.key())) {
-                distinct.removeLast();
-            }
-            distinct.add(row);
-        }
-        return distinct;
+        List<EncodedRow> rows = new ArrayList<>();
+        sources.forEach(source -> source.encodeRows(rows::add));
+        return EncodedRows.sortDistinct(rows);
     }
 
     private ByteString computeDigest(List<EncodedRow> rows) {
