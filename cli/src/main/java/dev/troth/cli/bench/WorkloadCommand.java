@@ -61,7 +61,11 @@ abstract class WorkloadCommand implements Callable<Integer> {
     @Option(names = "--warmup", paramLabel = "S", description = "Seconds of load before the measurement. Default: 4.")
     int warmupSeconds = 4;
 
-    @Option(names = "--ramp", paramLabel = "S", description = "Seconds of rising load before the warm-up, in which new replicas compile their code. Default: 0.")
+    @Option(
+            names = "--ramp",
+            paramLabel = "S",
+            description =
+                    "Seconds of rising load before the warm-up, in which new replicas compile their code. Default: 0.")
     int rampSeconds;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
@@ -108,7 +112,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
                 getPledgesPerSecond(),
                 requireInRange("--round-size", meanRoundSize, 2, 50_000),
                 ramp.plusSeconds(requireInRange("--warmup", warmupSeconds, 0, MAX_SECONDS)),
-ramp,
+                ramp,
                 grid,
                 seed));
         LoadOptions options =

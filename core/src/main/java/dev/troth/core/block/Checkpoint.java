@@ -1,13 +1,12 @@
 package dev.troth.core.block;
 
-import dev.troth.core.store.EncodedRows;
 import com.google.protobuf.ByteString;
 import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.EncodedRows;
 import dev.troth.core.store.RowSource;
 import dev.troth.ledger.hash.HashDomain;
 import dev.troth.ledger.hash.Hasher;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

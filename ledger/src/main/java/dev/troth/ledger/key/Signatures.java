@@ -1,7 +1,5 @@
 package dev.troth.ledger.key;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -18,6 +16,8 @@ import java.security.SignatureException;
 import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
@@ -95,7 +95,8 @@ final class Signatures {
             Signature verifier = verifiers.remove(publicKey);
             if (verifier == null) {
                 verifier = Signature.getInstance(ALGORITHM, PROVIDER);
-                var keySpec = new X509EncodedKeySpec(X509_PREFIX.concat(publicKey).toByteArray());
+                var keySpec =
+                        new X509EncodedKeySpec(X509_PREFIX.concat(publicKey).toByteArray());
                 verifier.initVerify(KeyFactory.getInstance(ALGORITHM).generatePublic(keySpec));
             }
             verifier.update(message.toByteArray());

@@ -1,9 +1,7 @@
 package dev.troth.node.process;
 
-import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.EnvOptions;
-import dev.troth.core.store.EncodedRows;
 import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.EncodedRows;
 import dev.troth.core.store.StateStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,8 +17,10 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;

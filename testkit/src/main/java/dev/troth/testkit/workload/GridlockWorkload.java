@@ -42,7 +42,7 @@ public final class GridlockWorkload {
                 traffic.pledgesPerSecond(),
                 traffic.meanRoundSize(),
                 traffic.warmup(),
- traffic.ramp(),
+                traffic.ramp(),
                 traffic.grid(),
                 traffic.seed());
         steady = Workloads.createSteady(untouched, pause.plusNanos(DEADLINE_OFFSET_NANOS + 2 * SECOND));

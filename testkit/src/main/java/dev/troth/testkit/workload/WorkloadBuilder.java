@@ -57,8 +57,8 @@ final class WorkloadBuilder {
                 return;
             }
             if (isSkippedByRamp(deadlineNanos - active.startNanos())) {
- continue;
-}
+                continue;
+            }
             // The stride is coprime with the rank count, so large and small rounds interleave.
             long rank = 1 + index * 7 % ROUND_SIZE_RANK_COUNT;
             int pledgeCount = (int) Math.round(LARGEST_ROUND_RATIO * traffic.meanRoundSize() / rank);

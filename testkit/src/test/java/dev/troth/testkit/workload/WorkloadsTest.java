@@ -75,7 +75,8 @@ class WorkloadsTest {
     }
 
     private static Traffic createTraffic(int pledgesPerSecond, boolean grid, long seed) {
-        return new Traffic(List.of("a", "b", "c", "d"), pledgesPerSecond, 40, Duration.ofSeconds(1), Duration.ZERO, grid, seed);
+        return new Traffic(
+                List.of("a", "b", "c", "d"), pledgesPerSecond, 40, Duration.ofSeconds(1), Duration.ZERO, grid, seed);
     }
 
     private static List<PlannedPledge> selectMeasured(Workload workload) {
