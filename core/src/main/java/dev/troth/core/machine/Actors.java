@@ -9,6 +9,7 @@ import dev.troth.core.participation.ParticipationHost;
 import dev.troth.core.round.RoundHost;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.validation.Limits;
 import dev.troth.proto.MachineRow;
 import dev.troth.proto.OrganizationRow;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ final class Actors {
         organizationId = organizationRow.getId();
         streams = new Streams(organizationId, machineRow.getStreamsList());
         organization = new OrganizationHost(organizationRow, store, log, streams);
-        rounds = new RoundHost(organizationId, store, log, streams);
+        rounds = new RoundHost(organizationId, store, log, streams, Limits.MAX_UNSETTLED_ROUNDS);
         List<Participation> liveRounds = new ArrayList<>();
         participations = new ParticipationHost(store, log, machineRow.getDecidedRoundCount(), liveRounds::add);
         escrow = new EscrowHost(store, log, streams, participations.getTable(), liveRounds);

@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import static dev.troth.proto.AbortReason.ABORT_REASON_CANCELLED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNKNOWN_ROUND;
 import static dev.troth.proto.Role.ROLE_ADMIN;
@@ -50,9 +51,12 @@ public final class RoundHost {
     private final Streams streams;
     private final ActorTable<RoundActor> rounds;
     private final TimerQueue<RoundActor> timers = new TimerQueue<>();
+    private final int maxUnsettledCount;
+    private int unsettledCount;
     private int runningGraceCount;
 
-    public RoundHost(String organizationId, StateReader store, EventLog log, Streams streams) {
+    public RoundHost(String organizationId, StateReader store, EventLog log, Streams streams, int maxUnsettledCount) {
+        this.maxUnsettledCount = maxUnsettledCount;
         this.organizationId = organizationId;
         this.store = store;
         this.log = log;
@@ -64,6 +68,7 @@ public final class RoundHost {
         Table.LIVE_ROUND.scanRows(store, RoundRow.parser(), row -> {
             RoundActor round = new RoundActor(row, store);
             rounds.add(round);
+            unsettledCount++;
             timers.schedule(round, round.getDueMillis());
             runningGraceCount += round.isGraceRunning() ? 1 : 0;
         });
@@ -109,6 +114,12 @@ public final class RoundHost {
                         ERROR_CODE_INVALID_ARGUMENT, "audience names the unknown organization " + memberId);
             }
         }
+        if (unsettledCount >= maxUnsettledCount) {
+            return Refusals.refuse(
+                    ERROR_CODE_OVERLOADED,
+                    organizationId + " has reached the limit of " + maxUnsettledCount + " unsettled rounds");
+        }
+        unsettledCount++;
         audience.add(organizationId);
         RoundActor round = new RoundActor(roundId, store);
         rounds.add(round);
@@ -204,6 +215,7 @@ public final class RoundHost {
         runningGraceCount -= round.isGraceRunning() ? 1 : 0;
         round.applyEvent(event, log.getTimeMillis());
         runningGraceCount += round.isGraceRunning() ? 1 : 0;
+        unsettledCount -= event.hasSettled() ? 1 : 0;
         rounds.markChanged(round);
         new RoundMessages(round, (receiver, message) -> streams.send(receiver, round.getId(), message))
                 .sendMessages(event, log.getTimeMillis());

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 /** Authenticates callers, checks their roles and admits their requests. Thread-safe. */
 final class AccessControl {
     /** The admission share of all requests whose token is not in the table. No token has this name. */
-    private static final String UNKNOWN_TOKEN = "";
+    static final String UNKNOWN_TOKEN = "";
 
     private final ReplicaService replica;
     private final TokenTable tokens;

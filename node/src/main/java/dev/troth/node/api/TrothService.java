@@ -68,10 +68,14 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class TrothService {
     private static final long ADMISSION_CAPACITY_BYTES = 128 << 20;
 
+    /** A separate pool, so that a stream at its share still delivers its batches and gets a refusal for each pledge. */
+    private static final long BODY_CAPACITY_BYTES = 64 << 20;
+
     private final Environment environment;
     private final ReplicaService replica;
     private final SerialExecutor executor;
     private final AdmissionControl admission = new AdmissionControl(ADMISSION_CAPACITY_BYTES);
+    private final AdmissionControl bodyAdmission = new AdmissionControl(BODY_CAPACITY_BYTES);
     private final AccessControl access;
     private final WaitRegistry roundWaiters;
     private final PledgeDispatcher pledges;
@@ -98,7 +102,7 @@ public final class TrothService {
         stateReads = new StateReads(replica, queryExecutor, receipts, roundWaiters);
         effectReads = new EffectReads(replica, feed, queryExecutor, new WaitRegistry(environment, executor));
         archiveReads = new ArchiveReads(replica, environment.createExecutor("api-archive"));
-        outcomes = new OutcomeSubscriptions(executor);
+        outcomes = new OutcomeSubscriptions(replica, executor);
         // The projections come first, so that a request that a block wakes finds them up to date.
         replica.addListener(tokens);
         replica.addListener(feed);
@@ -108,6 +112,10 @@ public final class TrothService {
     /** Returns the holder of a bearer token. The future is already complete if this replica knows the token. */
     public CompletableFuture<Caller> authenticate(String secret) {
         return access.authenticate(secret);
+    }
+
+    public BodyAccount createBodyAccount() {
+        return new BodyAccount(bodyAdmission);
     }
 
     public boolean isReady() {
@@ -253,8 +261,8 @@ public final class TrothService {
                             overdue,
                             effectCount.get(),
                             lateEffectCount.get(),
-                            admission.getUsedBytes(),
-                            admission.getRefusedCount()));
+                            admission.getUsedBytes() + bodyAdmission.getUsedBytes(),
+                            admission.getRefusedCount() + bodyAdmission.getRefusedCount()));
         });
     }
 

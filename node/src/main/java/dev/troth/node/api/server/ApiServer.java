@@ -16,12 +16,16 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.spi.context.storage.ContextLocal;
 import io.vertx.ext.web.Router;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
 /** Serves gRPC and HTTP/JSON on one TLS port. */
 public final class ApiServer implements AutoCloseable {
+    /** Declared here because a context local must be registered before the {@link Vertx} instance is created. */
+    static final ContextLocal<MeteredRequest> METERED_REQUEST = ContextLocal.registerLocal(MeteredRequest.class);
+
     private static final int MAX_EVENT_LOOP_COUNT = 4;
     private static final int WORKER_COUNT = 2;
     private static final int MAX_STREAMS_PER_CONNECTION = 10_000;
@@ -76,7 +80,7 @@ public final class ApiServer implements AutoCloseable {
         return request -> {
             String contentType = request.getHeader(HttpHeaders.CONTENT_TYPE);
             if (contentType != null && contentType.startsWith("application/grpc")) {
-                grpc.handle(request);
+                grpc.handle(new MeteredRequest(request, service.createBodyAccount()));
             } else {
                 http.handle(request);
             }

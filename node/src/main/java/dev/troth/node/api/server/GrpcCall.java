@@ -32,10 +32,14 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
     /** The message is sent twice, and clients refuse more than 8 KiB of trailers. */
     private static final int MAX_ERROR_MESSAGE_LENGTH = 1_500;
 
+    /** The compression flag and the length that precede each message. */
+    private static final int MESSAGE_PREFIX_BYTES = 5;
+
     private final TrothService service;
     private final GrpcServerRequest<Buffer, Buffer> request;
     private final GrpcServerResponse<Buffer, Buffer> response;
     private final Context context = Vertx.currentContext();
+    private final MeteredRequest input = MeteredRequest.getFromContext(context);
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
     private Consumer<R> writeListener = _ -> {};
     private boolean headersSent;
@@ -44,8 +48,9 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
         this.service = service;
         this.request = request;
         this.response = request.response();
-        request.exceptionHandler(_ -> closed.complete(true));
-        response.exceptionHandler(_ -> closed.complete(true));
+        input.setRefusalHandler(this::endNow);
+        request.exceptionHandler(_ -> onConnectionFailure());
+        response.exceptionHandler(_ -> onConnectionFailure());
         request.invalidMessageHandler(cause -> endNow(
                 cause instanceof MessageSizeOverflowException
                         ? Requests.createTooLargeError()
@@ -56,7 +61,7 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
     void authenticate(Consumer<Caller> continuation) {
         CompletableFuture<Caller> caller = Requests.authenticate(service, request.headers());
         if (caller.state() == CompletableFuture.State.SUCCESS) {
-            runGuarded(() -> continuation.accept(caller.resultNow()));
+            continueAs(caller.resultNow(), continuation);
             return;
         }
         request.pause();
@@ -64,7 +69,7 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
                 context,
                 caller,
                 authenticated -> {
-                    runGuarded(() -> continuation.accept(authenticated));
+                    continueAs(authenticated, continuation);
                     request.resume();
                 },
                 this::endNow);
@@ -73,6 +78,7 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
     /** Passes each request message to {@code onMessage}, which may throw {@link ApiException}. */
     <T> void readStream(Parser<T> parser, Consumer<T> onMessage, Runnable onEnd) {
         request.handler(buffer -> runGuarded(() -> {
+            input.getAccount().removeBytes(MESSAGE_PREFIX_BYTES + buffer.length());
             try {
                 onMessage.accept(parser.parseFrom(buffer.getBytes()));
             } catch (InvalidProtocolBufferException e) {
@@ -83,7 +89,7 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
     }
 
     /** Passes the call's one request message to {@code onRequest}, once the client has finished sending. */
-    <T> void readSingle(Parser<T> parser, Consumer<T> onRequest) {
+    <T extends Message> void readSingle(Parser<T> parser, Consumer<T> onRequest) {
         List<T> messages = new ArrayList<>(1);
         readStream(
                 parser,
@@ -91,12 +97,15 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
                     if (!messages.isEmpty()) {
                         throw InputErrors.create(request.methodName() + " takes one request message, but got more");
                     }
+                    // The message stays in memory until the client ends the call.
+                    input.getAccount().addBytes(message.getSerializedSize());
                     messages.add(message);
                 },
                 () -> {
                     if (messages.isEmpty()) {
                         throw InputErrors.create(request.methodName() + " takes one request message, but got none");
                     }
+                    input.getAccount().clear();
                     onRequest.accept(messages.getFirst());
                 });
     }
@@ -160,7 +169,21 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
             response.trailers()
                     .set(ERROR_TRAILER, Base64.getEncoder().withoutPadding().encodeToString(shortened.toByteArray()));
         }
-        response.end();
+        input.discardInput();
+        response.end().onComplete(_ -> input.releaseInput());
+    }
+
+    private void onConnectionFailure() {
+        closed.complete(true);
+        input.discardInput();
+        input.getAccount().clear();
+    }
+
+    private void continueAs(Caller caller, Consumer<Caller> continuation) {
+        runGuarded(() -> {
+            input.getAccount().setCaller(caller);
+            continuation.accept(caller);
+        });
     }
 
     private void addHeaders() {

@@ -2,6 +2,7 @@ package dev.troth.node.api.server;
 
 import com.google.protobuf.Message;
 import dev.troth.node.api.ApiLimits;
+import dev.troth.node.api.BodyAccount;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
@@ -10,6 +11,7 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Json;
 import io.vertx.core.Context;
@@ -46,20 +48,25 @@ final class HttpCall {
 
     void serve(Endpoint<?> endpoint, PrometheusMetrics metrics) {
         Route route = endpoint.route();
-        authenticate(caller -> readBody(body -> Requests.continueOn(
-                context,
-                endpoint.call(
-                        service,
-                        metrics,
-                        caller,
-                        () -> parseRequest(route, endpoint.requestPrototype().newBuilderForType(), body)
-                                .build()),
-                response -> sendMessage(route, response),
-                this::sendError)));
+        authenticate(caller -> readBody(
+                caller,
+                body -> Requests.continueOn(
+                        context,
+                        endpoint.call(
+                                service,
+                                metrics,
+                                caller,
+                                () -> parseRequest(
+                                                route,
+                                                endpoint.requestPrototype().newBuilderForType(),
+                                                body)
+                                        .build()),
+                        response -> sendMessage(route, response),
+                        this::sendError)));
     }
 
     void serveBundle() {
-        authenticate(caller -> readBody(body -> {
+        authenticate(caller -> readBody(caller, body -> {
             try {
                 ExportRoundRequest export = parseRequest(Endpoints.EXPORT_ROUND, ExportRoundRequest.newBuilder(), body)
                         .build();
@@ -127,17 +134,34 @@ final class HttpCall {
     }
 
     /** The body is JSON whatever its declared type, because {@code curl -d} declares a form. */
-    private void readBody(Consumer<Buffer> continuation) {
+    private void readBody(Caller caller, Consumer<Buffer> continuation) {
         Buffer body = Buffer.buffer();
+        BodyAccount account = service.createBodyAccount();
+        account.setCaller(caller);
+        request.exceptionHandler(_ -> discardBody(account));
         request.handler(chunk -> {
-            if (body.length() + chunk.length() > ApiLimits.MAX_REQUEST_BYTES) {
-                request.endHandler(null);
-                sendError(Requests.createTooLargeError());
-            } else {
+            try {
+                if (body.length() + chunk.length() > ApiLimits.MAX_REQUEST_BYTES) {
+                    throw new ApiException(Requests.createTooLargeError());
+                }
+                account.addBytes(chunk.length());
                 body.appendBuffer(chunk);
+            } catch (ApiException refusal) {
+                discardBody(account);
+                sendError(refusal.getError());
             }
         });
-        request.endHandler(_ -> continuation.accept(body)).resume();
+        request.endHandler(_ -> {
+            account.clear();
+            continuation.accept(body);
+        });
+        request.resume();
+    }
+
+    /** Only the handlers refer to the partial body. */
+    private void discardBody(BodyAccount account) {
+        request.handler(null).endHandler(null);
+        account.clear();
     }
 
     private <B extends Message.Builder> B parseRequest(Route route, B builder, Buffer body) {

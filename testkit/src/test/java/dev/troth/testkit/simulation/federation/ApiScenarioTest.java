@@ -19,6 +19,7 @@ import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PledgeResult;
@@ -46,6 +47,8 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The API's waits, timeouts and refusals, which need partitions, restarts and a clock that the test controls. */
 class ApiScenarioTest {
@@ -195,6 +198,9 @@ class ApiScenarioTest {
         Caller caller = await(recovering.authenticate(keptSecret));
         assertThat(await(recovering.getStatus(caller)).getReady()).isFalse();
         assertThat(await(recovering.readMetrics(caller)).overdue()).isNull();
+        var staleRead = ListRoundsRequest.newBuilder().setStale(true).build();
+        assertRefused(
+                getReplica(0), service -> service.listRounds(caller, staleRead), ErrorCode.ERROR_CODE_UNAVAILABLE);
         assertRefused(
                 getReplica(0), service -> service.authenticate(revokedSecret), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
         assertRefused(getReplica(0), service -> service.authenticate("unknown"), ErrorCode.ERROR_CODE_UNAVAILABLE);
@@ -256,6 +262,29 @@ class ApiScenarioTest {
         stream.read.complete(true);
         assertThat(call(getReplica(0), service -> service.readMetrics(other)).admittedBytes())
                 .isLessThan(100_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void outcomeStreamEndsOnAnIsolatedReplicaAndSurvivesAnElectionOnTheOthers(int isolatedIndex) {
+        List<CompletableFuture<Boolean>> streams = participant.getReplicas().stream()
+                .map(replica -> send(
+                        replica,
+                        service -> new RecordingStream<OutcomeBatch>(_ -> {})
+                                .open(output -> service.watchOutcomes(ADMIN, output))))
+                .toList();
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(streams).noneMatch(CompletableFuture::isDone);
+
+        simulation.getNetwork().isolate(List.of(getReplica(isolatedIndex).getMachine()));
+        simulation.runFor(Duration.ofSeconds(7));
+
+        assertThat(streams).filteredOn(CompletableFuture::isDone).containsExactly(streams.get(isolatedIndex));
+        assertThatThrownBy(streams.get(isolatedIndex)::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        e -> assertThat(e.getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE));
     }
 
     private SimulatedReplica getReplica(int index) {
