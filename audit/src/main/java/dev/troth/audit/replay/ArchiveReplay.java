@@ -52,6 +52,7 @@ public final class ArchiveReplay {
     // The latest task of each stage. Each task depends on its predecessor, which makes the stage serial.
     private CompletableFuture<?> lastPrepare = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> lastExecute = lastPrepare;
+    private CompletableFuture<?> lastEncode = lastPrepare;
     private CompletableFuture<?> lastSeal = lastPrepare;
     private CompletableFuture<?> lastStore = lastPrepare;
 
@@ -118,9 +119,11 @@ public final class ArchiveReplay {
         var prepared = archived.thenCombineAsync(
                 lastPrepare, (block, _) -> executor.prepare(height, block.getBlock(), storedHeight), threads);
         var executed = prepared.thenCombineAsync(lastExecute, (block, _) -> executor.execute(block), threads);
-        var sealed = executed.thenCombineAsync(lastSeal, (block, _) -> executor.seal(block), threads);
+        var encoded = executed.thenCombineAsync(lastEncode, (block, _) -> executor.encode(block), threads);
+        var sealed = encoded.thenCombineAsync(lastSeal, (block, _) -> executor.seal(block), threads);
         lastPrepare = prepared;
         lastExecute = executed;
+        lastEncode = encoded;
         lastSeal = sealed;
         return sealed.thenCombineAsync(archived, this::checkBlock, threads);
     }

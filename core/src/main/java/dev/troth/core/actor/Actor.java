@@ -1,11 +1,12 @@
 package dev.troth.core.actor;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.LogHead;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * An entity whose state is the fold of its own numbered, hash-chained event log. Code that decides reads an actor and
@@ -16,7 +17,7 @@ public abstract class Actor {
 
     // Maintained by EventLog.
     long lastSequence;
-    ByteString lastHash;
+    EventHash lastHash;
     long lastHeight;
 
     // Maintained by ActorTable.
@@ -29,7 +30,7 @@ public abstract class Actor {
     protected Actor(String id, LogHead log) {
         this.id = id;
         this.lastSequence = log.getSequence();
-        this.lastHash = log.getHash();
+        this.lastHash = EventHash.of(log.getHash());
         this.lastHeight = log.getHeight();
     }
 
@@ -37,11 +38,20 @@ public abstract class Actor {
         return id;
     }
 
-    public final LogHead getLogHead() {
-        return LogHead.newBuilder()
-                .setSequence(lastSequence)
-                .setHash(lastHash)
-                .setHeight(lastHeight)
+    /** Returns the height of the block that holds the actor's last event, or 0. */
+    public final long getLastHeight() {
+        return lastHeight;
+    }
+
+    /** Captures the end of the log. The result is available once the executing block is encoded. */
+    protected final Supplier<LogHead> captureLogHead() {
+        long sequence = lastSequence;
+        EventHash hash = lastHash;
+        long height = lastHeight;
+        return () -> LogHead.newBuilder()
+                .setSequence(sequence)
+                .setHash(hash.get())
+                .setHeight(height)
                 .build();
     }
 
@@ -54,13 +64,15 @@ public abstract class Actor {
     public abstract void captureChanges(List<RowSource> sources);
 
     /** Captures the main row of an actor that can retire. A restart loads only {@code liveTable}. */
-    protected final RowSource captureRow(MessageLite row, Table liveTable, Table retiredTable) {
+    protected final RowSource captureRow(
+            Function<LogHead, MessageLite> rowFactory, Table liveTable, Table retiredTable) {
+        Supplier<LogHead> log = captureLogHead();
         if (!isRetired()) {
-            return output -> output.accept(liveTable.encodeRow(row, id));
+            return output -> output.accept(liveTable.encodeRow(rowFactory.apply(log.get()), id));
         }
         return output -> {
             output.accept(liveTable.encodeDeletion(id));
-            output.accept(retiredTable.encodeRow(row, id));
+            output.accept(retiredTable.encodeRow(rowFactory.apply(log.get()), id));
         };
     }
 }

@@ -1,25 +1,18 @@
 package dev.troth.core.actor;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.block.LoggedEvent;
-import dev.troth.ledger.hash.EventHasher;
-import dev.troth.proto.Event;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** Numbers, chains and hashes the events of the block that is executing, and supplies that block's time. */
+/** Numbers the events of the block that is executing, and supplies that block's time. */
 public final class EventLog {
     private long height;
     private long timeMillis;
-    private @Nullable EventHasher hasher;
-    private List<LoggedEvent> events = new ArrayList<>();
+    private List<EventBatch.Entry> entries = new ArrayList<>();
 
-    public void beginBlock(long blockHeight, long blockTimeMillis, ByteString saltSeed) {
+    public void beginBlock(long blockHeight, long blockTimeMillis) {
         height = blockHeight;
         timeMillis = blockTimeMillis;
-        hasher = new EventHasher(saltSeed);
     }
 
     public long getHeight() {
@@ -30,27 +23,19 @@ public final class EventLog {
         return timeMillis;
     }
 
-    /** Completes {@code body}, which has only its {@code kind} set, as the next event of {@code actor}. */
-    public Event append(Actor actor, Event.Builder body) {
-        Event event = body.setActorId(actor.getId())
-                .setSequence(actor.lastSequence + 1)
-                .setPreviousHash(actor.lastHash)
-                .setPreviousHeight(actor.lastHeight)
-                .setHeight(height)
-                .setTimeMillis(timeMillis)
-                .build();
-        ByteString bytes = event.toByteString();
-        ByteString leafHash = Objects.requireNonNull(hasher).hashEvent(events.size(), bytes);
-        events.add(new LoggedEvent(event, bytes, leafHash));
-        actor.lastSequence++;
-        actor.lastHash = leafHash;
+    /** Appends the next event of {@code actor}, and returns its sequence number. */
+    public long append(Actor actor, EventBody body) {
+        EventHash hash = new EventHash();
+        entries.add(new EventBatch.Entry(
+                actor.getId(), ++actor.lastSequence, actor.lastHash, actor.lastHeight, body, hash));
+        actor.lastHash = hash;
         actor.lastHeight = height;
-        return event;
+        return actor.lastSequence;
     }
 
-    public List<LoggedEvent> endBlock() {
-        List<LoggedEvent> blockEvents = events;
-        events = new ArrayList<>();
-        return blockEvents;
+    public EventBatch endBlock(ByteString saltSeed) {
+        EventBatch batch = new EventBatch(height, timeMillis, saltSeed, entries);
+        entries = new ArrayList<>();
+        return batch;
     }
 }

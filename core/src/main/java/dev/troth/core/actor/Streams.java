@@ -2,10 +2,8 @@ package dev.troth.core.actor;
 
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
 
-import com.google.protobuf.ByteString;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.stream.Delivery;
-import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.StreamControl;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.StreamRow;
@@ -15,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +28,7 @@ public final class Streams {
         long sentCount;
         long receivedCount;
         long acknowledgeAtMillis = TimerQueue.NEVER;
-        List<ByteString> batch = new ArrayList<>();
-        boolean urgent;
+        List<Supplier<StreamMessage>> batch = new ArrayList<>();
     }
 
     private final String organizationId;
@@ -48,13 +46,20 @@ public final class Streams {
     }
 
     public void send(String receiver, String roundId, StreamMessage message) {
+        send(receiver, roundId, () -> message);
+    }
+
+    /** Builds a message to another organization off the fold thread, so {@code source} must read immutable values. */
+    public void send(String receiver, String roundId, Supplier<StreamMessage> source) {
         Peer peer = getPeer(receiver);
-        if (receiver.equals(organizationId)) {
-            localMessages.addLast(new InboundMessage(organizationId, peer.receivedCount++, roundId, message));
-        }
         peer.sentCount++;
-        peer.batch.add(message.toByteString());
-        peer.urgent |= isUrgent(message);
+        if (receiver.equals(organizationId)) {
+            StreamMessage message = source.get();
+            localMessages.addLast(new InboundMessage(organizationId, peer.receivedCount++, roundId, message));
+            peer.batch.add(() -> message);
+        } else {
+            peer.batch.add(source);
+        }
     }
 
     public void sendControl(String receiver, StreamControl control) {
@@ -91,18 +96,17 @@ public final class Streams {
     }
 
     /** Returns the block's batches, ascending by receiver, with any acknowledgements that are due. */
-    public List<OutgoingMessages> endBlock(long nowMillis) {
-        List<OutgoingMessages> outgoing = new ArrayList<>();
+    public List<MessageBatch> endBlock(long nowMillis) {
+        List<MessageBatch> outgoing = new ArrayList<>();
         peers.forEach((receiver, peer) -> {
             if (peer.batch.isEmpty() && peer.acknowledgeAtMillis <= nowMillis) {
                 sendControl(receiver, STREAM_CONTROL_ACKNOWLEDGE);
             }
             if (!peer.batch.isEmpty()) {
                 long firstSequence = peer.sentCount - peer.batch.size();
-                outgoing.add(
-                        new OutgoingMessages(receiver, firstSequence, peer.batch, peer.receivedCount, peer.urgent));
+                outgoing.add(new MessageBatch(receiver, firstSequence, peer.batch, peer.receivedCount));
                 peer.batch = new ArrayList<>();
-                peer.urgent = false;
+
                 peer.acknowledgeAtMillis = TimerQueue.NEVER;
             }
         });
@@ -126,14 +130,5 @@ public final class Streams {
 
     private Peer getPeer(String peerId) {
         return peers.computeIfAbsent(peerId, _ -> new Peer());
-    }
-
-    private static boolean isUrgent(StreamMessage message) {
-        return switch (message.getKindCase()) {
-            case ANNOUNCE, EFFECT_REPORT -> false;
-            case OUTCOME -> message.getOutcome().getDispositions().getNumbersCount() > 0;
-            case CONTROL -> message.getControl() != STREAM_CONTROL_ACKNOWLEDGE;
-            default -> true;
-        };
     }
 }

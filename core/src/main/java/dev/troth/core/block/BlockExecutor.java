@@ -11,9 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deterministic function from an organization's blocks to their headers, in three stages: {@link #prepare}, {@link
- * #execute} and {@link #seal}. Call each stage serially and in height order. The stages share no mutable state, so each
- * may run on its own thread, ahead of the next.
+ * The deterministic function from an organization's blocks to their headers, in four stages: {@link #prepare}, {@link
+ * #execute}, {@link #encode} and {@link #seal}. Call each stage serially and in height order. The stages share no
+ * mutable state, so each may run on its own thread, ahead of the next.
  */
 public final class BlockExecutor {
     /** Changes whenever the same blocks could give other events, messages or state digests. */
@@ -65,8 +65,13 @@ public final class BlockExecutor {
         return new PreparedBlock(verified, machine.prepare(height, verified.block(), deliveries, storedHeight));
     }
 
-    public ExecutedBlock execute(PreparedBlock block) {
-        return new ExecutedBlock(block.verified, machine.execute(block.input));
+    public FoldedBlock execute(PreparedBlock block) {
+        return new FoldedBlock(block.verified, machine.execute(block.input));
+    }
+
+    /** Serializes the block's events and messages, and extends each actor's hash chain. */
+    public ExecutedBlock encode(FoldedBlock block) {
+        return new ExecutedBlock(block.input, block.output.encode());
     }
 
     public SealedBlock seal(ExecutedBlock block) {

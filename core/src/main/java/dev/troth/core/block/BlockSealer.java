@@ -2,6 +2,8 @@ package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.store.RowSource;
+import dev.troth.core.view.BlockOutput;
+import dev.troth.core.view.LoggedEvent;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.hash.MerkleTree;

@@ -1,8 +1,9 @@
 package dev.troth.core.block;
 
+import dev.troth.core.view.BlockOutput;
 import dev.troth.proto.Block;
 
-/** A block that the state machine has executed, on its way to the seal stage. */
+/** An executed block whose events and messages are serialized, on its way to the seal stage. */
 public final class ExecutedBlock {
     final VerifiedBlock input;
     private final BlockOutput output;

@@ -16,7 +16,6 @@ import dev.troth.core.store.StateReader;
 import dev.troth.core.view.PledgeView;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.EscrowEvent;
-import dev.troth.proto.Event;
 import dev.troth.proto.LockState;
 import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.PledgeRecord;
@@ -187,7 +186,8 @@ public final class EscrowHost {
 
     /** Records {@code resource_put}, {@code resource_put_refused} or {@code refused}, which change no recorded pledge. */
     void recordEvent(ResourceActor resource, EscrowEvent.Builder builder) {
-        EscrowEvent event = appendEvent(resource, builder).getEscrow();
+        EscrowEvent event = builder.build();
+        appendEvent(resource, event);
         if (event.hasResourcePut()) {
             resource.applyPut(event.getResourcePut());
             requestLockPass(resource);
@@ -241,18 +241,19 @@ public final class EscrowHost {
 
     private void recordEvent(
             ResourceActor resource, PledgeHandle pledge, EscrowEvent.Builder builder, LockState previousState) {
-        Event event = appendEvent(resource, builder.setRoundId(pledge.round().getId()));
+        EscrowEvent event = builder.setRoundId(pledge.round().getId()).build();
+        long sequence = appendEvent(resource, event);
         // Also before the event, which may remove the last request: the resource's timer must then be cancelled.
         requestLockPass(resource);
-        resource.applyEvent(event, pledge);
+        resource.applyEvent(event, sequence, log.getHeight(), pledge);
         requestLockPass(resource);
         rounds.markChanged(pledge.round());
-        messages.sendMessages(resource, pledge, event.getEscrow(), previousState);
+        messages.sendMessages(resource, pledge, event, previousState);
     }
 
-    private Event appendEvent(ResourceActor resource, EscrowEvent.Builder event) {
+    private long appendEvent(ResourceActor resource, EscrowEvent event) {
         resources.markChanged(resource);
-        return log.append(resource, Event.newBuilder().setEscrow(event));
+        return log.append(resource, envelope -> envelope.setEscrow(event));
     }
 
     private void requestLockPass(ResourceActor resource) {

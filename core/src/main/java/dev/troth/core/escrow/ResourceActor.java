@@ -14,7 +14,7 @@ import dev.troth.core.store.RowSource;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.Caller;
 import dev.troth.proto.EscrowEvent;
-import dev.troth.proto.Event;
+import dev.troth.proto.LogHead;
 import dev.troth.proto.PledgeAnswered;
 import dev.troth.proto.PledgeRecord;
 import dev.troth.proto.PledgeRecorded;
@@ -25,6 +25,7 @@ import dev.troth.proto.ResourceRow;
 import dev.troth.proto.ResourceTerms;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The escrow actor of one resource. Its events also change the records of the pledges that they name. */
@@ -57,15 +58,14 @@ final class ResourceActor extends Actor {
     }
 
     /** Applies an event that names {@code pledge}. */
-    void applyEvent(Event envelope, PledgeHandle pledge) {
-        EscrowEvent event = envelope.getEscrow();
+    void applyEvent(EscrowEvent event, long sequence, long height, PledgeHandle pledge) {
         if (event.hasRecorded()) {
-            addPledge(envelope, pledge);
+            addPledge(event, sequence, pledge);
             return;
         }
         PledgeRecord.Builder next = pledge.getRecord().toBuilder();
         switch (event.getKindCase()) {
-            case ANSWERED -> applyAnswer(pledge, event.getAnswered(), next.setAnswerHeight(envelope.getHeight()));
+            case ANSWERED -> applyAnswer(pledge, event.getAnswered(), next.setAnswerHeight(height));
             case WITHDRAW_REQUESTED -> next.setWithdrawalPending(true).clearRefusal();
             case WITHDRAW_ANSWERED -> {
                 next.setWithdrawalPending(false);
@@ -135,11 +135,11 @@ final class ResourceActor extends Actor {
 
     @Override
     public void captureChanges(List<RowSource> sources) {
-        ResourceHeadRow head = ResourceHeadRow.newBuilder()
-                .setLog(getLogHead())
-                .setPrunedUntilMillis(holdings.getPrunedUntilMillis())
-                .build();
-        sources.add(output -> output.accept(Table.RESOURCE_HEAD.encodeRow(head, getId())));
+        Supplier<LogHead> log = captureLogHead();
+        ResourceHeadRow.Builder head =
+                ResourceHeadRow.newBuilder().setPrunedUntilMillis(holdings.getPrunedUntilMillis());
+        sources.add(output -> output.accept(
+                Table.RESOURCE_HEAD.encodeRow(head.setLog(log.get()).build(), getId())));
         if (termsChanged) {
             ResourceRow row = ResourceRow.newBuilder()
                     .setId(getId())
@@ -152,15 +152,15 @@ final class ResourceActor extends Actor {
         holdings.captureCommitments(getId(), sources);
     }
 
-    private void addPledge(Event envelope, PledgeHandle pledge) {
-        PledgeRecorded event = envelope.getEscrow().getRecorded();
+    private void addPledge(EscrowEvent envelope, long sequence, PledgeHandle pledge) {
+        PledgeRecorded event = envelope.getRecorded();
         Participation round = pledge.round();
         PledgeHandle replaced = findReplaced(round, event.getTerms(), event.getReplacedIndex());
         PledgeRecord added = PledgeRecord.newBuilder()
-                .setName(envelope.getEscrow().getPledgeName())
+                .setName(envelope.getPledgeName())
                 .setTerms(event.getTerms())
                 .setSubject(event.getSubject())
-                .setRecordedSequence(envelope.getSequence())
+                .setRecordedSequence(sequence)
                 .setHeldKw(getInitialHeldKw(event.getTerms(), replaced))
                 .setReplacedIndex(event.getReplacedIndex())
                 .setOtherProduct(!terms.getProduct().equals(round.getTerms().getProduct()))

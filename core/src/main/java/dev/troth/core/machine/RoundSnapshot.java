@@ -28,7 +28,7 @@ final class RoundSnapshot implements RoundView {
         this.view = view.build();
         this.completion = completion;
         outcomeLocation = participation.getOutcomeLocation();
-        lastEventHeight = round == null ? 0 : round.getLogHead().getHeight();
+        lastEventHeight = round == null ? 0 : round.getLastHeight();
     }
 
     /** Returns the round without its pledges, and without the totals that need the solver. */

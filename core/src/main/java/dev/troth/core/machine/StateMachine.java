@@ -1,7 +1,7 @@
 package dev.troth.core.machine;
 
+import dev.troth.core.actor.MessageBatch;
 import dev.troth.core.actor.TimerQueue;
-import dev.troth.core.block.BlockOutput;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -9,7 +9,6 @@ import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.stream.Delivery;
-import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Block;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.MachineRow;
@@ -76,7 +75,7 @@ public final class StateMachine {
     }
 
     /** Executes a block's messages, then its commands, then the due timers. */
-    public BlockOutput execute(PreparedInput input) {
+    public FoldOutput execute(PreparedInput input) {
         beginBlock(input);
         Dispatcher dispatcher = new Dispatcher(actors, input);
         dispatcher.deliverMessages();
@@ -84,11 +83,11 @@ public final class StateMachine {
         dispatcher.fireTimers(discontinuityMillis);
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
-        List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);
-        return new BlockOutput(
+        List<MessageBatch> outgoing = actors.streams.endBlock(timeMillis);
+        return new FoldOutput(
                 timeMillis,
                 results,
-                actors.log.endBlock(),
+                actors.log.endBlock(input.block.getSaltSeed()),
                 outgoing,
                 actors.escrow.endBlock(),
                 getNextTimerMillis(),
@@ -128,7 +127,7 @@ public final class StateMachine {
                     .build();
             actors = new Actors(row, MachineRow.getDefaultInstance(), store);
         }
-        actors.log.beginBlock(input.height, timeMillis, block.getSaltSeed());
+        actors.log.beginBlock(input.height, timeMillis);
         if (input.height == 1) {
             actors.organization.recordGenesis(block.getGenesis());
         }

@@ -10,6 +10,7 @@ import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.Genesis;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.KnownOrganization;
+import dev.troth.proto.LogHead;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OrganizationEvent;
 import dev.troth.proto.OrganizationRow;
@@ -23,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state of the organization itself. Its actor id is empty. */
@@ -98,17 +100,16 @@ final class OrganizationActor extends Actor {
 
     @Override
     public void captureChanges(List<RowSource> sources) {
-        OrganizationRow.Builder builder = OrganizationRow.newBuilder()
-                .setLog(getLogHead())
-                .setId(organizationId)
-                .setKeySet(keySet);
+        OrganizationRow.Builder builder =
+                OrganizationRow.newBuilder().setId(organizationId).setKeySet(keySet);
+
         digestByOrganizationId.forEach((id, digest) -> builder.addOrganizations(
                 KnownOrganization.newBuilder().setId(id).setDigest(digest)));
-        OrganizationRow row = builder.build();
+        Supplier<LogHead> log = captureLogHead();
         Map<String, TokenRow> tokenRows = changedTokens;
         changedTokens = new LinkedHashMap<>();
         sources.add(output -> {
-            output.accept(Table.ORGANIZATION.encodeRow(row, ""));
+            output.accept(Table.ORGANIZATION.encodeRow(builder.setLog(log.get()).build(), ""));
             tokenRows.forEach((name, token) -> output.accept(Table.TOKEN.encodeRow(token, name)));
         });
     }

@@ -18,7 +18,6 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandRefused;
-import dev.troth.proto.Event;
 import dev.troth.proto.Genesis;
 import dev.troth.proto.InvalidMessage;
 import dev.troth.proto.KeySet;
@@ -195,8 +194,9 @@ public final class OrganizationHost {
     }
 
     private void recordEvent(OrganizationEvent.Builder event) {
-        actor.applyEvent(
-                log.append(actor, Event.newBuilder().setOrganization(event)).getOrganization());
+        OrganizationEvent logged = event.build();
+        log.append(actor, envelope -> envelope.setOrganization(logged));
+        actor.applyEvent(logged);
     }
 
     private static boolean isAdmin(RegisterToken token) {

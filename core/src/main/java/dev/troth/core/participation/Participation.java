@@ -180,7 +180,6 @@ public final class Participation extends Actor {
     @Override
     public void captureChanges(List<RowSource> sources) {
         ParticipationRow.Builder row = ParticipationRow.newBuilder()
-                .setLog(getLogHead())
                 .setRoundId(getId())
                 .setTerms(terms)
                 .setClosing(closing)
@@ -190,7 +189,7 @@ public final class Participation extends Actor {
         if (outcome != null) {
             row.setOutcome(outcome).setOutcomeLocation(outcomeLocation);
         }
-        sources.add(captureRow(row.build(), Table.LIVE_PARTICIPATION, Table.RETIRED_PARTICIPATION));
+        sources.add(captureRow(log -> row.setLog(log).build(), Table.LIVE_PARTICIPATION, Table.RETIRED_PARTICIPATION));
         pledges.captureChanges(sources);
     }
 

@@ -10,7 +10,6 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.ClosingObserved;
 import dev.troth.proto.DecidedRoundRow;
-import dev.troth.proto.Event;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.RoundTerms;
@@ -137,8 +136,9 @@ public final class ParticipationHost {
     }
 
     private void recordEvent(Participation round, InboundMessage cause, ParticipationEvent.Builder event) {
-        Event logged = log.append(round, Event.newBuilder().setParticipation(event.setSequence(cause.sequence())));
-        round.applyEvent(logged.getParticipation(), log.getHeight());
+        ParticipationEvent logged = event.setSequence(cause.sequence()).build();
+        log.append(round, envelope -> envelope.setParticipation(logged));
+        round.applyEvent(logged, log.getHeight());
         rounds.markChanged(round);
     }
 }

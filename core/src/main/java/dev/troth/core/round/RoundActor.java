@@ -270,7 +270,6 @@ public final class RoundActor extends Actor {
     @Override
     public void captureChanges(List<RowSource> sources) {
         RoundRow.Builder row = RoundRow.newBuilder()
-                .setLog(getLogHead())
                 .setRoundId(getId())
                 .setTerms(terms)
                 .setOpenerSubject(openerSubject)
@@ -289,7 +288,7 @@ public final class RoundActor extends Actor {
         if (evaluateAtMillis != TimerQueue.NEVER) {
             row.setEvaluateAtMillis(evaluateAtMillis);
         }
-        sources.add(captureRow(row.build(), Table.LIVE_ROUND, Table.RETIRED_ROUND));
+        sources.add(captureRow(log -> row.setLog(log).build(), Table.LIVE_ROUND, Table.RETIRED_ROUND));
         pledges.captureChanges(sources);
     }
 

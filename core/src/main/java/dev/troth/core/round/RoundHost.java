@@ -21,7 +21,6 @@ import dev.troth.core.store.StateReader;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
-import dev.troth.proto.Event;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeAnswer;
@@ -211,7 +210,7 @@ public final class RoundHost {
     }
 
     private void recordEvent(RoundActor round, RoundEvent event) {
-        log.append(round, Event.newBuilder().setRound(event));
+        log.append(round, envelope -> envelope.setRound(event));
         runningGraceCount -= round.isGraceRunning() ? 1 : 0;
         round.applyEvent(event, log.getTimeMillis());
         runningGraceCount += round.isGraceRunning() ? 1 : 0;

@@ -24,7 +24,7 @@ import static dev.troth.proto.StreamControl.STREAM_CONTROL_END_OF_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.troth.core.block.BlockOutput;
+import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.SigningKey;

@@ -64,7 +64,7 @@ class RoundLimitTest {
 
     private RoundHost loadHost() {
         EventLog log = new EventLog();
-        log.beginBlock(1, START, ByteString.copyFrom(new byte[32]));
+        log.beginBlock(1, START);
         return new RoundHost("home", store, log, new Streams("home", List.of()), MAX_UNSETTLED_COUNT);
     }
 

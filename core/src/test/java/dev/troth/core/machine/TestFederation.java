@@ -3,7 +3,7 @@ package dev.troth.core.machine;
 import static dev.troth.core.machine.Requests.START;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.block.BlockOutput;
+import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.OutgoingMessages;

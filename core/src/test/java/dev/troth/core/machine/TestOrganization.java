@@ -4,9 +4,9 @@ import static dev.troth.core.machine.Requests.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.block.BlockOutput;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
+import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
@@ -77,8 +77,10 @@ final class TestOrganization {
             store.write(unstoredRows);
             storedHeight = checkpointHeight;
         }
-        BlockOutput output = machine.execute(input);
-        BlockOutput restartedOutput = restarted.execute(restarted.prepare(height, block, deliveries, checkpointHeight));
+        BlockOutput output = machine.execute(input).encode();
+        BlockOutput restartedOutput = restarted
+                .execute(restarted.prepare(height, block, deliveries, checkpointHeight))
+                .encode();
         assertThat(describeOutput(restartedOutput))
                 .as("block %d of %s after a restart", height, id)
                 .isEqualTo(describeOutput(output));

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.troth.core.block.LoggedEvent;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.view.LoggedEvent;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.node.replica.CertifiedBlock;
 import dev.troth.node.replica.Projection;

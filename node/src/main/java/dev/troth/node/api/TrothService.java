@@ -6,10 +6,10 @@ import static dev.troth.node.api.AdmissionControl.PLEDGE_COST;
 import static dev.troth.node.api.AdmissionControl.REQUEST_COST;
 
 import dev.troth.core.block.ChainState;
-import dev.troth.core.block.LoggedEvent;
 import dev.troth.core.validation.Limits;
 import dev.troth.core.validation.Validation;
 import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.LoggedEvent;
 import dev.troth.node.api.feed.EffectFeed;
 import dev.troth.node.replica.CertifiedBlock;
 import dev.troth.node.replica.Replica;

@@ -1,7 +1,7 @@
 package dev.troth.node.replica;
 
-import dev.troth.core.block.BlockOutput;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.view.BlockOutput;
 import dev.troth.ledger.stream.BlockProofs;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Certificate;

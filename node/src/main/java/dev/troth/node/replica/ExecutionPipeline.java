@@ -2,6 +2,7 @@ package dev.troth.node.replica;
 
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ExecutedBlock;
+import dev.troth.core.block.FoldedBlock;
 import dev.troth.core.block.PreparedBlock;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.node.replica.BlockSource.CommittedBlock;
@@ -14,8 +15,8 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * Moves committed blocks through the prepare, fold and seal stages to the certifier. The stages overlap, each on its own
- * thread. A block occupies the pipeline until it is archived, and the pipeline pulls the next one only when it has room,
+ * Moves committed blocks through the prepare, fold, encode and seal stages to the certifier. The stages overlap, each on
+ * its own thread. A block occupies the pipeline until it is archived, and the pipeline pulls the next one only when it has room,
  * so a slow replica falls behind on disk and not in memory.
  */
 final class ExecutionPipeline {
@@ -103,8 +104,13 @@ final class ExecutionPipeline {
     }
 
     private void executeBlock(CommittedBlock block, PreparedBlock prepared) {
-        ExecutedBlock executed = executor.execute(prepared);
+        FoldedBlock folded = executor.execute(prepared);
         executedHeight = block.height();
+        stages.encode().execute(() -> encodeBlock(block, folded));
+    }
+
+    private void encodeBlock(CommittedBlock block, FoldedBlock folded) {
+        ExecutedBlock executed = executor.encode(folded);
         stages.seal().execute(() -> sealBlock(block, executed));
     }
 

@@ -1,6 +1,7 @@
 package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.view.BlockOutput;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Block;

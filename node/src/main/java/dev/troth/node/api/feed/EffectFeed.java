@@ -2,9 +2,9 @@ package dev.troth.node.api.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.troth.core.block.LoggedEvent;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.view.LoggedEvent;
 import dev.troth.node.replica.CertifiedBlock;
 import dev.troth.node.replica.Projection;
 import dev.troth.proto.Effect;

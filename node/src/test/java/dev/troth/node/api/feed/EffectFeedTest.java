@@ -3,10 +3,10 @@ package dev.troth.node.api.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.block.LoggedEvent;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
+import dev.troth.core.view.LoggedEvent;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;

@@ -1,8 +1,6 @@
-package dev.troth.core.block;
+package dev.troth.core.view;
 
 import dev.troth.core.store.RowSource;
-import dev.troth.core.view.CommandResult;
-import dev.troth.core.view.PledgeView;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.KeySet;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.troth.core.block;
+package dev.troth.core.view;
 
 import com.google.protobuf.ByteString;
 import dev.troth.proto.Event;

@@ -1,0 +1,34 @@
+package dev.troth.core.actor;
+
+import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.stream.OutgoingMessages;
+import dev.troth.proto.StreamMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The {@link OutgoingMessages} of one block and receiver, before they are built and serialized. */
+public record MessageBatch(
+        String receiver, long firstSequence, List<Supplier<StreamMessage>> messages, long acknowledgedCount) {
+    public OutgoingMessages encode() {
+        List<ByteString> encoded = new ArrayList<>(messages.size());
+        boolean urgent = false;
+        for (Supplier<StreamMessage> source : messages) {
+            StreamMessage message = source.get();
+            encoded.add(message.toByteString());
+            urgent |= isUrgent(message);
+        }
+        return new OutgoingMessages(receiver, firstSequence, encoded, acknowledgedCount, urgent);
+    }
+
+    private static boolean isUrgent(StreamMessage message) {
+        return switch (message.getKindCase()) {
+            case ANNOUNCE, EFFECT_REPORT -> false;
+            case OUTCOME -> message.getOutcome().getDispositions().getNumbersCount() > 0;
+            case CONTROL -> message.getControl() != STREAM_CONTROL_ACKNOWLEDGE;
+            default -> true;
+        };
+    }
+}
