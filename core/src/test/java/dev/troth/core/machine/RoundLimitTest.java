@@ -8,7 +8,6 @@ import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.round.RoundHost;
