@@ -15,6 +15,7 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.view.CommandResult;
+import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.ApiError;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ class RoundLimitTest {
     private static final int MAX_UNSETTLED_COUNT = 2;
 
     private final MemoryStateStore store = new MemoryStateStore();
+    private final EventLog log = new EventLog();
 
     @Test
     void refusesANewRoundRetryablyUntilAnotherSettles() {
@@ -49,6 +51,7 @@ class RoundLimitTest {
         openRound(host, "settled");
         openRound(host, "open");
         settleRound(host, "settled");
+        log.endBlock(Hashes.ZERO).encode();
         List<RowSource> sources = new ArrayList<>();
         host.getTable().captureChanges(1, sources);
         List<EncodedRow> rows = new ArrayList<>();
@@ -62,7 +65,6 @@ class RoundLimitTest {
     }
 
     private RoundHost loadHost() {
-        EventLog log = new EventLog();
         log.beginBlock(1, START);
         return new RoundHost("home", store, log, new Streams("home", List.of()), MAX_UNSETTLED_COUNT);
     }
