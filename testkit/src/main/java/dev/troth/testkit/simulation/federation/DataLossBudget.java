@@ -28,6 +28,7 @@ final class DataLossBudget {
     long countLosses(SimulatedOrganization organization) {
         return unrecoveredReplicas.stream()
                 .filter(replica -> replica.getMachine().getOrganizationId().equals(organization.getId()))
+                .distinct()
                 .count();
     }
 

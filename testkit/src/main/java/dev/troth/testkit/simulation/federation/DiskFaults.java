@@ -92,9 +92,10 @@ record DiskFaults(
      */
     private @Nullable Runnable corruptArchive(SimulatedOrganization organization) {
         SimulatedReplica replica = organization.findUnreliableReplica();
-        if (replica == null) {
+        if (replica == null || !budget.allowsLoss(organization)) {
             return null;
         }
+        recordArchiveLoss(organization, replica);
         corruptFile(replica.getMachine().getStorage(), "archive");
         return choices.drawChance(0.5) ? replica.beginOutage(SimulatedMachine::crash) : () -> {};
     }
@@ -104,6 +105,7 @@ record DiskFaults(
         return replica == null
                 ? null
                 : loseData(organization, replica, storage -> {
+                    recordArchiveLoss(organization, replica);
                     Disk disk = storage.openDisk("archive");
                     for (String fileName : choices.drawSubset(disk.listFiles(), 0.7)) {
                         try (DiskFile file = disk.open(fileName)) {
@@ -113,6 +115,16 @@ record DiskFaults(
                         }
                     }
                 });
+    }
+
+    /** A block may be on a bare majority only, so its damaged copy counts as lost until every replica has the block. */
+    private void recordArchiveLoss(SimulatedOrganization organization, SimulatedReplica damaged) {
+        long height = organization.getCertifiedHeight();
+        budget.recordLoss(
+                damaged,
+                () -> organization.getReplicas().stream()
+                        .map(SimulatedReplica::getStatus)
+                        .allMatch(status -> status.getReady() && status.getCertifiedHeight() >= height));
     }
 
     private static void deleteFiles(SimulatedStorage storage, String directoryName) {

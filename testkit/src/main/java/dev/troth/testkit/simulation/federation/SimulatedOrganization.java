@@ -106,6 +106,11 @@ final class SimulatedOrganization {
         smallestMemberCount = Math.min(smallestMemberCount, memberCount);
     }
 
+    /** Returns the highest block that any replica has published. */
+    long getCertifiedHeight() {
+        return monitor.getHeaders(getId()).size();
+    }
+
     int getSmallestMemberCount() {
         return smallestMemberCount;
     }
