@@ -11,7 +11,12 @@ stop of a whole organization, a rolling restart, a lost disk, a restore, a disk 
 a removal, a key rotation and an admission: 204 rounds, 101,400 acknowledged pledges, one effect for each. With the other two
 tests of that class it took 515 s on a busy machine, so it runs only with `-Dtroth.slow=true`.
 
-It also showed that each membership command lost 5 s to a dead replica, because its status was read through the SDK, which
+A later run failed, and the test was left as it was. After an outage, a pledge to an existing round was refused as
+`UNKNOWN_ROUND`, and the SDK gave up on it long before its timeout. Nothing was lost, but the pledge was never placed. Reading
+the code showed two faults. The server's wait for a round's announcement ran from the request's arrival, so waiting for a leader
+could use it up; it now starts at the first unknown-round result. And the SDK called that result retryable without retrying it.
+
+The first run also showed that each membership command lost 5 s to a dead replica, because its status was read through the SDK, which
 retries. A status is about one replica, so it is now one plain HTTPS request.
 
 ## Key set changes that cannot be undone

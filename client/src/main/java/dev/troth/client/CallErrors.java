@@ -63,6 +63,14 @@ final class CallErrors {
         };
     }
 
+    /**
+     * Returns whether to send the request again. After an outage an organization may not have received a round's
+     * announcement yet, so an unknown round is not final for a write whose result is already unknown.
+     */
+    static boolean shouldRetry(ApiError error, boolean earlierCopyMayExecute) {
+        return error.getRetryable() || (earlierCopyMayExecute && error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND);
+    }
+
     static ApiError createTimeoutError(Duration timeout, @Nullable ApiError lastError) {
         String message = "no result within timeout=" + timeout.toMillis() + " ms";
         return lastError == null

@@ -332,8 +332,8 @@ public final class PledgeStream implements AutoCloseable {
 
         private void handleResult(PendingPledge pledge, PledgeResponse response, long nowNanos) {
             ApiError error = response.error();
-            if (error != null && error.getRetryable()) {
-                pledge.lastError = error;
+            if (error != null && CallErrors.shouldRetry(error, pledge.sendCount > 1)) {
+                pledge.lastError = CallErrors.weakenAfterResend(error);
                 resendLater(pledge, nowNanos);
             } else if (error != null && response.receipt() == null) {
                 fail(pledge, error);

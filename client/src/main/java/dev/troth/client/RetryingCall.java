@@ -119,7 +119,7 @@ final class RetryingCall<Q, R> {
         }
 
         private void handleFailure(Status status, ApiError error) {
-            if (!error.getRetryable()) {
+            if (!CallErrors.shouldRetry(error, earlierCopyMayExecute)) {
                 channel.recordProgress();
                 fail(earlierCopyMayExecute ? CallErrors.weakenAfterResend(error) : error);
                 return;
@@ -133,7 +133,7 @@ final class RetryingCall<Q, R> {
                         .build());
                 return;
             }
-            lastError = error;
+            lastError = CallErrors.weakenAfterResend(error);
             earlierCopyMayExecute |= policy.write() && CallErrors.mayHaveBeenSent(status);
             if (error.getCode() != ErrorCode.ERROR_CODE_OVERLOADED) {
                 pool.reportFailure(channel);

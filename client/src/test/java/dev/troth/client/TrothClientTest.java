@@ -123,13 +123,28 @@ class TrothClientTest {
             throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "leader changed");
         };
         second.pledgeHandler = _ -> {
-            throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNKNOWN_ROUND, "no such round");
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_PERMISSION_DENIED, "not your resource");
         };
 
         ApiError error = catchError(client.submitPledge(createPledge(1)));
 
         assertThat(error.getRetryable()).isTrue();
-        assertThat(error.getMessage()).contains("no such round");
+        assertThat(error.getMessage()).contains("not your resource");
+    }
+
+    @Test
+    void keepsRetryingARoundThatIsUnknownAfterAnOutage() {
+        var attemptCount = new AtomicInteger();
+        first.pledgeHandler = second.pledgeHandler = _ -> switch (attemptCount.getAndIncrement() % 3) {
+            case 0 -> throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "no leader");
+            case 1 -> throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNKNOWN_ROUND, "not announced yet");
+            default -> FakeReplica.ACCEPTED;
+        };
+
+        assertThat(await(client.submitPledge(createPledge(1)))).isEqualTo(FakeReplica.ACCEPTED);
+        try (PledgeStream stream = client.openPledgeStream()) {
+            assertThat(stream.submit(createPledge(2)).join().isAccepted()).isTrue();
+        }
     }
 
     @Test

@@ -17,6 +17,10 @@ final class PledgeCall {
         final PledgeSink sink;
         final List<PledgeCall> calls = new ArrayList<>();
         long startNanos;
+        /** Set by the first result that names an unknown round, so that waiting for a leader does not use it up. */
+        @Nullable
+        Long announcementDeadlineNanos;
+
         int finishedCount;
         boolean expired;
 

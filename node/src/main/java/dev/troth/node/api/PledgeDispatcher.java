@@ -181,7 +181,17 @@ final class PledgeDispatcher {
                 default -> throw new InvariantViolation("a pledge command has the result " + results.get(index));
             }
         }
-        long deadlineNanos = calls.getFirst().group.startNanos + ApiLimits.ANNOUNCEMENT_TIMEOUT.toNanos();
+        if (!errorsByUnknownRound.isEmpty()) {
+            awaitAnnouncements(calls.getFirst().group, errorsByUnknownRound);
+        }
+    }
+
+    private void awaitAnnouncements(Group group, Map<String, Map<PledgeCall, ApiError>> errorsByUnknownRound) {
+        if (group.announcementDeadlineNanos == null) {
+            group.announcementDeadlineNanos =
+                    environment.getMonotonicNanos() + ApiLimits.ANNOUNCEMENT_TIMEOUT.toNanos();
+        }
+        long deadlineNanos = group.announcementDeadlineNanos;
         errorsByUnknownRound.forEach((roundId, errors) -> roundWaiters.register(
                 List.of(roundId), deadlineNanos, () -> submit(List.copyOf(errors.keySet())), () -> {
                     errors.forEach(this::fail);
