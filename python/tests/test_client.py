@@ -1,0 +1,215 @@
+"""The client and the example agent against a running cluster of two organizations, whose directory is TROTH_DIR."""
+
+import contextlib
+import http.client
+import json
+import os
+import secrets
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+from troth import ApiError, Client, EffectFeed, Federation, VerificationError, verify_outcome
+from troth.models import Condition, PledgeTerms, ResourceTerms
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+TIMEOUT_SECONDS = 60
+
+
+def create_name() -> str:
+    return "py-" + secrets.token_hex(6)
+
+
+def format_time(seconds_from_now: float) -> str:
+    return (datetime.now(UTC) + timedelta(seconds=seconds_from_now)).isoformat()
+
+
+def wait_until(is_satisfied: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not is_satisfied():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the condition is false after {TIMEOUT_SECONDS} s")
+        time.sleep(0.1)
+
+
+@contextlib.contextmanager
+def pause_replicas(replicas: list[dict[str, Any]]) -> Iterator[None]:
+    try:
+        for replica in replicas:
+            os.kill(replica["pid"], signal.SIGSTOP)
+        yield
+    finally:
+        for replica in replicas:
+            os.kill(replica["pid"], signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def intercept_first_response(transform_body: Callable[[bytes], bytes]) -> Iterator[None]:
+    """Passes the next successful response through `transform_body`, after the server has executed the request."""
+    read_body = http.client.HTTPResponse.read
+    pending_transforms = [transform_body]
+
+    def read_transformed_body(response: http.client.HTTPResponse) -> bytes:
+        body = read_body(response)
+        return pending_transforms.pop()(body) if pending_transforms and response.status == 200 else body
+
+    with mock.patch.object(http.client.HTTPResponse, "read", read_transformed_body):
+        yield
+    assert not pending_transforms
+
+
+def reset_connection(_body: bytes) -> bytes:
+    raise ConnectionResetError
+
+
+@unittest.skipUnless("TROTH_DIR" in os.environ, "TROTH_DIR does not name a running cluster")
+class ClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        cluster = json.loads((Path(os.environ["TROTH_DIR"]) / "cluster.json").read_bytes())
+        self.federation_file = cluster["federation_file"]
+        self.federation = Federation.load(self.federation_file)
+        self.home, self.participant = cluster["organizations"][:2]
+        self.operator = Client(self.federation, self.home["id"], self.home["admin_token"])
+        self.admin = Client(self.federation, self.participant["id"], self.participant["admin_token"])
+        # The resource, its agent and its product share one name, which no other test uses.
+        self.name = create_name()
+        resource = self.admin.put_resource(self.name, {"capacity_kw": 100, "agents": [self.name], "product": self.name})
+        self.resource_id = resource["id"]
+        self.token = self.admin.create_token(self.name, "AGENT")
+        self.agent = self.create_agent()
+        self.terms: PledgeTerms = {"resource": self.resource_id, "kw": 40}
+
+    def create_agent(self, **options: Any) -> Client:
+        return Client(self.federation, self.participant["id"], self.token, **options)
+
+    def open_round(self, deadline_seconds: float = 600) -> str:
+        round_id = self.operator.open_round(
+            create_name(),
+            {
+                "target_kw": 40,
+                "product": self.name,
+                "deadline": format_time(deadline_seconds),
+                "window": {"start": format_time(3600), "end": format_time(7200)},
+            },
+        )["id"]
+        wait_until(lambda: any(listed["id"] == round_id for listed in self.agent.list_undecided_rounds()))
+        return round_id
+
+    def get_holder_ids(self) -> list[str]:
+        return [holder["pledge_id"] for holder in self.agent.get_resource(self.name).get("holders", [])]
+
+    def test_clears_round_and_resumes_feed(self) -> None:
+        round_id = self.open_round(deadline_seconds=5)
+        pledge = self.agent.submit_pledge(round_id, self.name, self.terms)
+        outcome = self.agent.await_outcome(round_id, TIMEOUT_SECONDS)
+        self.assertEqual((outcome["status"], outcome["committed_kw"]), ("FINALIZED", 40))
+        with self.assertRaisesRegex(VerificationError, "committed_kw=40, expected 41"):
+            verify_outcome(self.federation, {**outcome, "committed_kw": 41})
+
+        feed = EffectFeed(self.agent, self.resource_id)
+        self.assertEqual([(effect["id"], effect["kw"]) for effect in feed.poll(wait=30)], [(pledge["id"], 40)])
+        other_replica = self.create_agent(urls=[self.participant["replicas"][2]["url"]])
+        self.assertEqual(EffectFeed(other_replica, self.resource_id, feed.cursor).poll(), [])
+        self.agent.respond_to_effect(pledge["id"], "DECLINED", "inverter fault")
+        self.assertEqual(self.agent.get_pledge(round_id, self.name)["effect_response"], "DECLINED")
+
+    def test_verifies_every_kind_of_term_and_abort(self) -> None:
+        round_id = self.open_round()
+        leaves: list[Condition] = [
+            {"total_at_least_kw": 10**15},
+            {"zone_total_at_least": {"zone": "north", "kw": 12}},
+            {"participants_at_least": 13},
+            {"requires_pledge": "org-09:p"},
+            {"requires_resource": "org-09:r"},
+        ]
+        condition: Condition = {
+            "all_of": {
+                "conditions": [{"any_of": {"conditions": leaves}}, {"at_least": {"count": 2, "conditions": leaves}}]
+            }
+        }
+        terms: PledgeTerms = {**self.terms, "escrow": "SHARED", "condition": condition, "price_per_mwh": -5}
+        first = self.agent.submit_pledge(round_id, create_name(), {**terms, "min_kw": 40})
+        self.agent.submit_pledge(round_id, self.name, {**terms, "min_kw": 7, "replaces": first["id"]})
+        self.assertEqual(self.agent.withdraw_pledge(round_id, self.name)["status"], "WITHDRAWN")
+        with self.assertRaises(TimeoutError):
+            self.agent.await_outcome(round_id, timeout=0.1)
+        self.assertEqual(self.operator.cancel_round(round_id)["abort_reason"], "CANCELLED")
+
+    def test_reports_refusal_as_definite(self) -> None:
+        round_id = self.open_round()
+        for name, kw, expected_code in (("../x?y", 1, "INVALID_ARGUMENT"), (self.name, 101, "INSUFFICIENT_CAPACITY")):
+            with self.assertRaises(ApiError) as raised:
+                self.agent.submit_pledge(round_id, name, {**self.terms, "kw": kw})
+            self.assertEqual((raised.exception.code, raised.exception.retryable), (expected_code, False))
+
+    def test_rejects_altered_response(self) -> None:
+        round_id = self.open_round()
+        self.agent.submit_pledge(round_id, self.name, self.terms)
+        with (
+            intercept_first_response(lambda body: body.replace(b'"kw":40', b'"kw":41')),
+            self.assertRaisesRegex(VerificationError, "kw=40, expected 41"),
+        ):
+            self.agent.get_pledge(round_id, self.name)
+
+    def test_applies_write_once_when_response_is_lost(self) -> None:
+        round_id = self.open_round()
+        with intercept_first_response(reset_connection):
+            pledge = self.agent.submit_pledge(round_id, self.name, self.terms)
+        self.assertEqual(self.get_holder_ids(), [pledge["id"]])
+        with intercept_first_response(reset_connection):
+            terms: ResourceTerms = {"capacity_kw": 90, "agents": [self.name], "product": self.name}
+            self.assertEqual(self.admin.put_resource(self.name, terms, if_version=1)["version"], 2)
+
+    def test_reports_unknown_result_when_retry_is_unauthenticated(self) -> None:
+        round_id = self.open_round()
+
+        def revoke_token_and_reset(body: bytes) -> bytes:
+            self.admin.revoke_token(self.name)
+            return reset_connection(body)
+
+        with intercept_first_response(revoke_token_and_reset), self.assertRaises(ApiError) as raised:
+            self.agent.submit_pledge(round_id, self.name, self.terms)
+        self.assertEqual((raised.exception.code, raised.exception.retryable), ("UNAUTHENTICATED", True))
+        self.assertEqual(self.admin.get_pledge(round_id, self.name)["status"], "ACCEPTED")
+
+    def test_fails_over_from_paused_replica(self) -> None:
+        round_id = self.open_round()
+        with pause_replicas(self.participant["replicas"][:1]):
+            self.assertEqual(self.create_agent().submit_pledge(round_id, self.name, self.terms)["status"], "ACCEPTED")
+
+    def test_does_not_trust_other_organization(self) -> None:
+        agent = self.create_agent(urls=[self.home["replicas"][0]["url"]], timeout=2)
+        with self.assertRaisesRegex(ApiError, "timed out") as raised:
+            agent.get_resource(self.name)
+        self.assertTrue(raised.exception.retryable)
+
+    def test_example_agent_survives_restart(self) -> None:
+        cursor_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "cursor"
+        round_id = self.open_round(deadline_seconds=8)
+        with self.run_example_agent(cursor_file):
+            wait_until(lambda: bool(self.get_holder_ids()))
+        with self.run_example_agent(cursor_file):
+            self.assertEqual(self.agent.await_outcome(round_id, TIMEOUT_SECONDS)["committed_kw"], 100)
+            wait_until(lambda: "effect_response" in self.agent.get_round(round_id)["pledges"][0])
+            wait_until(cursor_file.exists)
+        [pledge] = self.agent.get_round(round_id)["pledges"]
+        self.assertEqual(pledge["effect_response"], "ACKNOWLEDGED")
+
+    @contextlib.contextmanager
+    def run_example_agent(self, cursor_file: Path) -> Iterator[None]:
+        script = REPOSITORY_DIRECTORY / "examples/python/battery_agent.py"
+        environment = {**os.environ, "TROTH_TOKEN": self.token, "PYTHONPATH": str(REPOSITORY_DIRECTORY / "python")}
+        command = [sys.executable, script, self.federation_file, self.resource_id, cursor_file]
+        with subprocess.Popen(command, env=environment) as process:
+            try:
+                yield
+            finally:
+                process.kill()

@@ -1,0 +1,17 @@
+"""A client of one Troth organization, and an offline verifier of receipts."""
+
+from .client import Client, EffectFeed
+from .errors import ApiError, TrothError, VerificationError
+from .federation import Federation
+from .receipts import verify_outcome, verify_pledge
+
+__all__ = [
+    "ApiError",
+    "Client",
+    "EffectFeed",
+    "Federation",
+    "TrothError",
+    "VerificationError",
+    "verify_outcome",
+    "verify_pledge",
+]

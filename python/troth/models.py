@@ -1,0 +1,163 @@
+"""The API's JSON objects.
+
+Times are RFC 3339 strings, which `datetime.fromisoformat` parses. A response omits a `NotRequired` field that is 0,
+false or empty.
+"""
+
+from typing import Any, Literal, NotRequired, Required, TypedDict
+
+Escrow = Literal["FIRM", "SHARED"]
+EffectResponse = Literal["ACKNOWLEDGED", "DECLINED"]
+Role = Literal["ADMIN", "OPERATOR", "AGENT", "AUDITOR"]
+Receipt = dict[str, Any]
+
+
+class Window(TypedDict):
+    start: str
+    end: str
+
+
+class ZoneTotal(TypedDict):
+    zone: str
+    kw: int
+
+
+class ConditionList(TypedDict):
+    conditions: list["Condition"]
+
+
+class ConditionThreshold(ConditionList):
+    count: int
+
+
+class Condition(TypedDict, total=False):
+    """Has exactly one key."""
+
+    total_at_least_kw: int
+    zone_total_at_least: ZoneTotal
+    participants_at_least: int
+    requires_pledge: str
+    requires_resource: str
+    all_of: ConditionList
+    any_of: ConditionList
+    at_least: ConditionThreshold
+
+
+class CapacityStep(TypedDict):
+    window: Window
+    capacity_kw: NotRequired[int]
+
+
+class EnergyBudget(TypedDict):
+    period: Window
+    energy_kwh: NotRequired[int]
+
+
+class ResourceTerms(TypedDict, total=False):
+    capacity_kw: int
+    product: str
+    zone: str
+    agents: list[str]
+    schedule: list[CapacityStep]
+    energy_budgets: list[EnergyBudget]
+
+
+class EscrowInterval(TypedDict, total=False):
+    window: Required[Window]
+    capacity_kw: int
+    committed_kw: int
+    firm_kw: int
+    locked_kw: int
+    shared_kw: int
+    free_kw: int
+
+
+class EscrowHolder(TypedDict):
+    round_id: str
+    pledge_id: str
+    kw: int
+    window: Window
+    escrow: Escrow
+    locked: NotRequired[bool]
+    committed: NotRequired[bool]
+
+
+class Resource(ResourceTerms):
+    id: str
+    version: int
+    escrow: NotRequired[list[EscrowInterval]]
+    holders: NotRequired[list[EscrowHolder]]
+
+
+class PledgeTerms(TypedDict):
+    resource: str
+    kw: int
+    escrow: NotRequired[Escrow]
+    condition: NotRequired[Condition]
+    replaces: NotRequired[str]
+    min_kw: NotRequired[int]
+    price_per_mwh: NotRequired[int]
+
+
+class Refusal(TypedDict):
+    code: str
+    message: str
+    retryable: bool
+
+
+class Pledge(PledgeTerms, total=False):
+    id: Required[str]
+    round_id: Required[str]
+    status: Required[Literal["PENDING", "ACCEPTED", "REFUSED", "WITHDRAWN"]]
+    refusal: Refusal
+    change_pending: bool
+    replaced_by: str
+    disposition: Literal[
+        "COMMITTED", "CONDITION_UNMET", "CAPACITY_TAKEN", "UNCONFIRMED", "WITHDRAWN", "ROUND_ABORTED", "SURPLUS"
+    ]
+    committed_kw: int
+    deferred: bool
+    taken_by: list[str]
+    reason: str
+    effect_response: EffectResponse
+    receipt: Receipt
+
+
+class RoundTerms(TypedDict, total=False):
+    target_kw: Required[int]
+    deadline: Required[str]
+    window: Required[Window]
+    product: str
+    audience: list[str]
+    grace: str
+    decide_by: str
+    confirm_firm_pledges: bool
+    cap_kw: int
+
+
+class Round(RoundTerms, total=False):
+    id: Required[str]
+    status: Required[Literal["OPEN", "CLOSING", "FINALIZED", "ABORTED"]]
+    committed_kw: Required[int]
+    pledged_kw: Required[int]
+    pledge_count: Required[int]
+    pledges: list[Pledge]
+    next_cursor: str
+    abort_reason: Literal["TARGET_NOT_MET", "CANCELLED", "EXPIRED"]
+    shortfall_kw: int
+    decided_at: str
+    holding_kw: int
+    waiting_for: list[str]
+    applied_by: list[str]
+    settled: bool
+    receipt: Receipt
+
+
+class Effect(TypedDict):
+    id: str
+    round_id: str
+    pledge_id: str
+    resource: str
+    kw: int
+    window: Window
+    late: bool

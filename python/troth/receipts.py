@@ -1,0 +1,136 @@
+"""Offline checks that a receipt proves the pledge or the outcome that carries it (docs/formats.md, "Receipts")."""
+
+from collections.abc import Mapping
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+from ._proof_json import get_object, require
+from ._proofs import ProvenMessage, verify_receipt
+from ._wire import WireMessage
+from .errors import VerificationError
+from .federation import Federation
+from .models import Condition, Pledge, PledgeTerms, Round
+
+_PLEDGE_ANSWER, _OUTCOME = 3, 7
+_ESCROW_NAMES = {1: "FIRM", 2: "SHARED"}
+_STATUS_NAMES = {3: "FINALIZED", 4: "ABORTED"}
+_ABORT_REASON_NAMES = {1: "TARGET_NOT_MET", 2: "CANCELLED", 3: "EXPIRED"}
+_MAX_CONDITION_DEPTH = 16
+_UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+
+
+def verify_pledge(federation: Federation, pledge: Pledge) -> datetime:
+    """Checks that the round's home accepted this pledge with these terms, and returns the home's time of acceptance.
+
+    The receipt does not cover a later withdrawal, nor the disposition. Raises `VerificationError`.
+    """
+    proven = _verify_round_message(federation, pledge, pledge["round_id"])
+    require(proven.message.has_field(_PLEDGE_ANSWER), "the receipt is not about a pledge")
+    answer = proven.message.get_message(_PLEDGE_ANSWER)
+    require_equal({"id": f"{proven.receiver}:{answer.get_string(1)}"}, {"id": pledge["id"]})
+    require(answer.get_uint(3) > 0 and not answer.has_field(4), "the receipt proves a refusal")
+    require_equal(_decode_terms(answer.get_message(2)), normalize_terms(pledge))
+    return _convert_millis(answer.get_uint(5))
+
+
+def verify_outcome(federation: Federation, decided_round: Round) -> None:
+    """Checks that the round's home decided this status, total, abort reason, shortfall and time.
+
+    The check does not cover the round's terms, nor its list of pledges. Raises `VerificationError`.
+    """
+    proven = _verify_round_message(federation, decided_round, decided_round["id"])
+    require(proven.message.has_field(_OUTCOME), "the receipt is not about an outcome")
+    summary = proven.message.get_message(_OUTCOME).get_message(1)
+    decided_at = decided_round.get("decided_at")
+    require_equal(
+        {
+            "status": _STATUS_NAMES.get(summary.get_uint(1)),
+            "committed_kw": summary.get_uint(2),
+            "abort_reason": _ABORT_REASON_NAMES.get(summary.get_uint(3)),
+            "shortfall_kw": summary.get_uint(4),
+            "decided_at": _convert_millis(summary.get_uint(5)),
+        },
+        {
+            "status": decided_round["status"],
+            "committed_kw": decided_round["committed_kw"],
+            "abort_reason": decided_round.get("abort_reason"),
+            "shortfall_kw": decided_round.get("shortfall_kw", 0),
+            "decided_at": datetime.fromisoformat(decided_at) if decided_at else None,
+        },
+    )
+
+
+def normalize_terms(terms: PledgeTerms) -> dict[str, Any]:
+    """Returns every term in the canonical form that a receipt has."""
+    min_kw = terms.get("min_kw") or 0
+    return {
+        "resource": terms["resource"],
+        "kw": terms["kw"],
+        "escrow": terms.get("escrow") or "FIRM",
+        "condition": terms.get("condition"),
+        "replaces": terms.get("replaces") or "",
+        "min_kw": 0 if min_kw == terms["kw"] else min_kw,
+        "price_per_mwh": terms.get("price_per_mwh") or 0,
+    }
+
+
+def require_equal(actual: Mapping[str, Any], expected: Mapping[str, Any]) -> None:
+    for name, expected_value in expected.items():
+        if actual[name] != expected_value:
+            raise VerificationError(f"the receipt has {name}={actual[name]!r}, expected {expected_value!r}")
+
+
+def _verify_round_message(federation: Federation, response: Mapping[str, Any], round_id: str) -> ProvenMessage:
+    receipt = get_object(response, "receipt")
+    require(bool(receipt), f"{response['id']} has no receipt")
+    proven = verify_receipt(federation, receipt)
+    require_equal({"round_id": f"{proven.sender}:{proven.message.get_string(1)}"}, {"round_id": round_id})
+    return proven
+
+
+def _decode_terms(terms: WireMessage) -> dict[str, Any]:
+    return {
+        "resource": terms.get_string(1),
+        "kw": terms.get_uint(2),
+        "escrow": _ESCROW_NAMES.get(terms.get_uint(3)),
+        "condition": _decode_condition(terms.get_message(4), depth=1) if terms.has_field(4) else None,
+        "replaces": terms.get_string(5),
+        "min_kw": terms.get_uint(6),
+        "price_per_mwh": terms.get_sint(7),
+    }
+
+
+def _decode_condition(condition: WireMessage, depth: int) -> Condition:
+    require(depth <= _MAX_CONDITION_DEPTH, f"the condition has more than {_MAX_CONDITION_DEPTH} levels")
+
+    def decode_children(parent_number: int, list_number: int) -> list[Condition]:
+        children = condition.get_message(parent_number).get_messages(list_number)
+        return [_decode_condition(child, depth + 1) for child in children]
+
+    match [number for number in range(1, 9) if condition.has_field(number)]:
+        case [1]:
+            return {"total_at_least_kw": condition.get_uint(1)}
+        case [2]:
+            zone_total = condition.get_message(2)
+            return {"zone_total_at_least": {"zone": zone_total.get_string(1), "kw": zone_total.get_uint(2)}}
+        case [3]:
+            return {"participants_at_least": condition.get_uint(3)}
+        case [4]:
+            return {"requires_pledge": condition.get_string(4)}
+        case [5]:
+            return {"requires_resource": condition.get_string(5)}
+        case [6]:
+            return {"all_of": {"conditions": decode_children(6, 1)}}
+        case [7]:
+            return {"any_of": {"conditions": decode_children(7, 1)}}
+        case [8]:
+            return {"at_least": {"count": condition.get_message(8).get_uint(1), "conditions": decode_children(8, 2)}}
+        case numbers:
+            raise VerificationError(f"a condition has the fields {numbers}, expected exactly one of 1 to 8")
+
+
+def _convert_millis(time_millis: int) -> datetime:
+    try:
+        return _UNIX_EPOCH + timedelta(milliseconds=time_millis)
+    except OverflowError as error:
+        raise VerificationError(f"time_millis={time_millis} is not from 1970 to 9999") from error
