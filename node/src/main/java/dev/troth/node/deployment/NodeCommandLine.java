@@ -34,6 +34,10 @@ final class NodeCommandLine {
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
+                // The fold is bound by TLB misses. Pledges outlive a young collection, so copying them again is waste.
+                "-XX:+UseTransparentHugePages",
+                "-XX:MaxGCPauseMillis=15",
+                "-XX:MaxTenuringThreshold=1",
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-Xmx" + (settings.getHeap().isEmpty() ? computeHeapMib(colocatedCount) + "m" : settings.getHeap())));
         command.addAll(settings.getJvmOptionsList());
