@@ -215,7 +215,11 @@ public final class TrothService {
     public CompletableFuture<ReplicaStatus> getStatus(Caller caller) {
         return Futures.call(() -> {
             access.requireNotRevoked(caller);
-            return CompletableFuture.completedFuture(replica.getStatus());
+            ReplicaStatus status = replica.getStatus();
+            return CompletableFuture.completedFuture(status.toBuilder()
+                    .setClockTimeMillis(getClockTimeMillis(status))
+                    .setCaller(caller)
+                    .build());
         });
     }
 
@@ -254,7 +258,7 @@ public final class TrothService {
     public CompletableFuture<MetricsSnapshot> readMetrics(Caller caller) {
         return access.runRead(caller, Permission.READ, REQUEST_COST, () -> {
             ReplicaStatus status = replica.getStatus();
-            long nowMillis = environment.getWallMillis() - status.getClockSkewMillis();
+            long nowMillis = getClockTimeMillis(status);
             return replica.read(true, queries -> MetricsSnapshot.Overdue.read(queries, nowMillis))
                     .handle((overdue, _) -> new MetricsSnapshot(
                             status,
@@ -264,6 +268,10 @@ public final class TrothService {
                             admission.getUsedBytes() + bodyAdmission.getUsedBytes(),
                             admission.getRefusedCount() + bodyAdmission.getRefusedCount()));
         });
+    }
+
+    private long getClockTimeMillis(ReplicaStatus status) {
+        return environment.getWallMillis() - status.getClockSkewMillis();
     }
 
     private void onCertified(CertifiedBlock block) {

@@ -2,6 +2,7 @@ package dev.troth.node.api.server;
 
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.TrothService;
+import dev.troth.node.console.ConsoleRoutes;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.json.InputErrors;
@@ -34,6 +35,7 @@ final class HttpRoutes {
             new HttpCall(service, routing)
                     .send(ready ? 200 : 503, TEXT_TYPE, Buffer.buffer(ready ? "ready\n" : "not ready\n"));
         });
+        ConsoleRoutes.addRoutes(router);
         addErrorHandler(router, service, 400, ErrorCode.ERROR_CODE_INVALID_ARGUMENT, "the URL is malformed");
         addErrorHandler(router, service, 404, ErrorCode.ERROR_CODE_NOT_FOUND, "no route has this path");
         addErrorHandler(router, service, 405, ErrorCode.ERROR_CODE_INVALID_ARGUMENT, "this path has no such method");

@@ -1,0 +1,133 @@
+// Draws the dependency graph around the selected pledge.
+
+import { formatCondition } from './conditions.js';
+import { html, svg } from './dom.js';
+import { layOutGraph } from './graph-layout.js';
+import { describePledge } from './pledge-state.js';
+import { formatPower } from './quantities.js';
+import { renderButton, renderEmptyState, renderPanel, renderProperties } from './widgets.js';
+
+const NODE_WIDTH = 196;
+const NODE_HEIGHT = 48;
+const COLUMN_GAP = 60;
+const ROW_GAP = 22;
+const MARGIN = 20;
+const MAX_LABEL_LENGTH = 25;
+
+/** `selection.selectedPledgeId` is read, and changed by a click. */
+export function renderGraphPanel(index, selection) {
+  const selected = index.graph.findPledge(selection.selectedPledgeId);
+  const subgraph = index.graph.getSubgraph(selection.selectedPledgeId);
+  const selectPledge = (pledgeId) => (selection.selectedPledgeId = pledgeId);
+  const controls = [
+    subgraph.isTruncated && `Showing ${subgraph.nodes.length} pledges. Select one to see its neighbors.`,
+    selected && renderButton('Clear selection', () => selectPledge(undefined)),
+  ];
+  return renderPanel(
+    { id: 'graph', title: 'Dependencies', controls },
+    selected && renderPledgeDetails(selected),
+    subgraph.nodes.length === 0
+      ? renderEmptyState('No condition names another pledge or resource.')
+      : [
+          html.div({ class: 'scroller' }, renderGraph(subgraph, index.isComplete, selected, selectPledge)),
+          html.footer('An arrow points to what a pledge requires. A dashed arrow is one of several alternatives.'),
+        ],
+  );
+}
+
+function renderPledgeDetails(pledge) {
+  const { label, reason } = describePledge(pledge);
+  return renderProperties([
+    ['Pledge', pledge.id],
+    ['Resource', pledge.resource],
+    ['Pledged', formatPower(pledge.kw)],
+    ['Divisible down to', pledge.min_kw && formatPower(pledge.min_kw)],
+    ['Price per MWh, minor units', pledge.price_per_mwh],
+    ['Result', reason ? `${label}. ${reason}` : label],
+    ['Condition', pledge.condition ? formatCondition(pledge.condition) : 'None'],
+  ]);
+}
+
+function renderGraph({ nodes, edges }, isComplete, selected, selectPledge) {
+  const positions = layOutGraph(nodes, edges);
+  const getOrigin = (node) => ({
+    x: MARGIN + positions.get(node).column * (NODE_WIDTH + COLUMN_GAP),
+    y: MARGIN + positions.get(node).row * (NODE_HEIGHT + ROW_GAP),
+  });
+  return svg.svg(
+    {
+      class: 'graph',
+      width: Math.max(...nodes.map((node) => getOrigin(node).x)) + NODE_WIDTH + MARGIN,
+      height: Math.max(...nodes.map((node) => getOrigin(node).y)) + NODE_HEIGHT + MARGIN,
+    },
+    svg.marker(
+      {
+        id: 'arrowhead',
+        refX: 7,
+        refY: 3.5,
+        markerWidth: 7,
+        markerHeight: 7,
+        orient: 'auto',
+        markerUnits: 'userSpaceOnUse',
+      },
+      svg.path({ d: 'M0 0L7 3.5L0 7Z' }),
+    ),
+    edges.map(({ source, target, isAlternative }) =>
+      svg.path({
+        class: isAlternative ? 'edge alternative' : 'edge',
+        d: formatEdgePath(getOrigin(source), getOrigin(target)),
+        'marker-end': 'url(#arrowhead)',
+      }),
+    ),
+    nodes.map((node) =>
+      node.pledge
+        ? renderPledgeNode(node.pledge, getOrigin(node), node.pledge === selected, selectPledge)
+        : renderNode(
+            getOrigin(node),
+            { class: 'node missing' },
+            node.missing.id,
+            isComplete ? 'No pledge' : 'Not visible here',
+          ),
+    ),
+  );
+}
+
+function renderPledgeNode(pledge, origin, isSelected, selectPledge) {
+  const { tone, label } = describePledge(pledge);
+  const attributes = {
+    class: `node ${tone}`,
+    'aria-current': isSelected && 'true',
+    onclick: () => selectPledge(pledge.id),
+  };
+  return renderNode(origin, attributes, pledge.id, `${formatPower(pledge.kw)} · ${label}`);
+}
+
+function renderNode({ x, y }, attributes, id, description) {
+  return svg.g(
+    { ...attributes, transform: `translate(${x} ${y})` },
+    svg.title(id),
+    svg.rect({ width: NODE_WIDTH, height: NODE_HEIGHT, rx: 5 }),
+    svg.text(
+      { class: 'name', x: 10, y: 20 },
+      id.length > MAX_LABEL_LENGTH ? `${id.slice(0, MAX_LABEL_LENGTH - 1)}…` : id,
+    ),
+    svg.text({ x: 10, y: 37 }, description),
+  );
+}
+
+/** Edges that point left run lower than those that point right, so that a mutual dependency shows two arrows. */
+function formatEdgePath(source, target) {
+  const direction = Math.sign(target.x - source.x);
+  const offsetY = NODE_HEIGHT / 2 - 6 * direction;
+  const [startX, endX] = direction > 0 ? [source.x + NODE_WIDTH, target.x] : [source.x, target.x + NODE_WIDTH];
+  const [startY, endY] = [source.y + offsetY, target.y + offsetY];
+  const formatCurve = (fromX, fromY, toX, toY) =>
+    `C${(fromX + toX) / 2} ${fromY} ${(fromX + toX) / 2} ${toY} ${toX} ${toY}`;
+  if (Math.abs(endX - startX) <= COLUMN_GAP) {
+    return `M${startX} ${startY}${formatCurve(startX, startY, endX, endY)}`;
+  }
+  // An edge that skips columns runs between two rows, where no node hides it.
+  const laneY = source.y + NODE_HEIGHT + ROW_GAP / 2 - 3 * direction;
+  const [laneStartX, laneEndX] = [startX + direction * COLUMN_GAP, endX - direction * COLUMN_GAP];
+  return `M${startX} ${startY}${formatCurve(startX, startY, laneStartX, laneY)}H${laneEndX}${formatCurve(laneEndX, laneY, endX, endY)}`;
+}

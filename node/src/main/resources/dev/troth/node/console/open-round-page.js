@@ -1,0 +1,144 @@
+import { encodeUrl } from './api.js';
+import { html } from './dom.js';
+import { formatInteger, formatPower } from './quantities.js';
+import { createDraft, parseDraft } from './round-draft.js';
+import { formatCountdown, formatTime, formatWindow, getDisplayTimeZone } from './time.js';
+import { renderButton, renderNotice, renderPageHeader, renderPanel, renderProperties } from './widgets.js';
+
+const { button, div, fieldset, footer, form, input, label, legend, p } = html;
+
+const FIELD_GROUPS = {
+  Round: [
+    { id: 'name', title: 'Name', hint: 'Unique in this organization, such as evening-peak-0321' },
+    { id: 'target', title: 'Target (MW)', hint: 'Nothing takes effect unless this much holds' },
+    { id: 'timeZone', title: 'Time zone', hint: 'Of every time in this form', list: 'time-zones' },
+  ],
+  Times: [
+    { id: 'deadline', title: 'Pledge deadline', hint: '2027-03-21 14:05, or 14:05 for today' },
+    { id: 'start', title: 'Delivery starts' },
+    { id: 'end', title: 'Delivery ends' },
+  ],
+  Optional: [
+    { id: 'cap', title: 'Cap (MW)', hint: 'Calls the cheapest pledges and releases the rest' },
+    { id: 'decideBy', title: 'Abort if undecided at', hint: 'Default: wait as long as necessary' },
+    { id: 'audience', title: 'Organizations', hint: 'Ids separated by commas. Default: all' },
+    { id: 'product', title: 'Product', hint: 'Default: shed' },
+  ],
+};
+
+/** Opens a round in two steps: the form, then a review of the values that will be sent. */
+export class OpenRoundPage {
+  title = 'Open a round';
+  #session;
+  #draft;
+  #parsed = { errors: {} };
+  #isSending = false;
+  #sendError;
+
+  constructor(session) {
+    this.#session = session;
+    this.#draft = createDraft(getDisplayTimeZone(), session.getClockMillis());
+  }
+
+  render() {
+    if (!this.#session.canManageRounds()) {
+      return renderNotice('warning', 'Not permitted:', 'only an operator or an admin can open a round.');
+    }
+    return div(
+      { class: 'narrow' },
+      renderPageHeader(this.title),
+      this.#parsed.terms ? this.#renderReview() : this.#renderForm(),
+    );
+  }
+
+  #renderForm() {
+    return form(
+      { class: 'panel', onsubmit: () => (this.#parsed = parseDraft(this.#draft, this.#session.getClockMillis())) },
+      Object.entries(FIELD_GROUPS).map(([title, fields]) =>
+        fieldset(
+          legend(title),
+          fields.map((field) => this.#renderField(field)),
+        ),
+      ),
+      footer({ class: 'toolbar' }, button({ class: 'primary' }, 'Review')),
+    );
+  }
+
+  #renderField({ id, title, hint, list }) {
+    const error = this.#parsed.errors[id];
+    return div(
+      label({ for: id }, title),
+      input({
+        id,
+        list,
+        value: this.#draft[id],
+        autocomplete: 'off',
+        'aria-invalid': error && 'true',
+        'aria-describedby': `${id}-note`,
+        oninput: (event) => (this.#draft[id] = event.target.value),
+      }),
+      p({ id: `${id}-note`, class: error ? 'note critical' : 'note' }, error ?? hint),
+    );
+  }
+
+  #renderReview() {
+    const { name, timeZone, terms } = this.#parsed;
+    const formatExactPower = (kw) => `${formatPower(kw)} (${formatInteger(kw)} kW)`;
+    const formatInBothZones = (format, value) => [
+      format(value, timeZone),
+      timeZone !== 'UTC' && div({ class: 'note' }, format(value, 'UTC')),
+    ];
+    return renderPanel(
+      { id: 'review', title: `${this.#session.status.organization_id}:${name}` },
+      renderProperties([
+        ['Target', formatExactPower(terms.target_kw)],
+        ['Cap', terms.cap_kw ? formatExactPower(terms.cap_kw) : 'None: every pledge that holds takes effect'],
+        ['Time zone', timeZone],
+        ['Pledge deadline', formatInBothZones(formatTime, terms.deadline)],
+        ['Closes in', formatCountdown(Math.max(0, terms.deadline - this.#session.getClockMillis()))],
+        ['Delivery', formatInBothZones(formatWindow, terms.window)],
+        ['Abort if undecided at', terms.decide_by && formatInBothZones(formatTime, terms.decide_by)],
+        ['Organizations', terms.audience?.join(', ') ?? 'All'],
+        ['Product', terms.product ?? 'shed'],
+      ]),
+      terms.window.start < terms.deadline &&
+        renderNotice('warning', 'Delivery starts before the deadline.', 'Every effect will be late.'),
+      this.#sendError && renderSendError(this.#sendError),
+      footer(
+        { class: 'toolbar' },
+        renderButton('Edit', () => this.#returnToForm(), { disabled: this.#isSending }),
+        renderButton('Open the round', () => this.#openRound(), { class: 'primary', disabled: this.#isSending }),
+      ),
+    );
+  }
+
+  #returnToForm() {
+    this.#parsed = { errors: {} };
+    this.#sendError = undefined;
+  }
+
+  async #openRound() {
+    const { name, terms } = this.#parsed;
+    const initialHash = location.hash;
+    this.#isSending = true;
+    try {
+      const round = await this.#session.sendRequest(encodeUrl`/v1/rounds/${name}`, { method: 'PUT', body: terms });
+      if (location.hash === initialHash) {
+        location.hash = encodeUrl`#/rounds/${round.id}`;
+      }
+    } catch (error) {
+      this.#sendError = error;
+    }
+    this.#isSending = false;
+  }
+}
+
+function renderSendError(error) {
+  return error.isResultUnknown
+    ? renderNotice(
+        'warning',
+        'The round may be open:',
+        `${error.message}. Send it again unchanged; one name opens one round.`,
+      )
+    : renderNotice('critical', 'Refused:', error.message);
+}

@@ -1,0 +1,90 @@
+import { getOrganizationId } from './api.js';
+import { formatCondition } from './conditions.js';
+import { html } from './dom.js';
+import { describePledge, describeResponse, isCommitted } from './pledge-state.js';
+import { formatInteger, formatPower } from './quantities.js';
+import { isDecided, isHome } from './round-state.js';
+import { PagedTable, renderBadge, renderButton, renderEmptyState, renderPanel, renderResourceLink } from './widgets.js';
+
+const PAGE_SIZE = 15;
+
+/** The filtered table of a round's pledges. It also holds the selection that the dependency graph follows. */
+export class PledgePanel {
+  selectedPledgeId;
+  #filterName = 'All';
+  #searchText = '';
+  #table = new PagedTable(PAGE_SIZE);
+
+  render(session, round, index) {
+    const title = isHome(session, round) ? 'Pledges' : `Pledges of ${session.status.organization_id}`;
+    if (index.pledges.length === 0) {
+      return renderPanel(
+        { id: 'pledges', title },
+        renderEmptyState(isDecided(round) ? 'No pledges.' : 'No pledges yet.'),
+      );
+    }
+    const matches = index.searchPledges(this.#filterName, this.#searchText);
+    return renderPanel(
+      {
+        id: 'pledges',
+        title,
+        controls: [this.#renderSearchField(), round.status === 'FINALIZED' && this.#renderFilters(index)],
+      },
+      matches.length > 0
+        ? this.#table.render(this.#listColumns(session, round), matches)
+        : renderEmptyState('No pledge matches.'),
+    );
+  }
+
+  #renderSearchField() {
+    const oninput = (event) => this.#setQuery(this.#filterName, event.target.value);
+    return html.input({
+      type: 'search',
+      placeholder: 'Pledge or resource',
+      'aria-label': 'Search the pledges',
+      oninput,
+    });
+  }
+
+  #renderFilters(index) {
+    return Object.entries(index.pledgesByFilter).map(([name, pledges]) =>
+      renderButton(`${name} ${formatInteger(pledges.length)}`, () => this.#setQuery(name, this.#searchText), {
+        class: 'tab',
+        'aria-pressed': String(name === this.#filterName),
+      }),
+    );
+  }
+
+  #setQuery(filterName, searchText) {
+    this.#filterName = filterName;
+    this.#searchText = searchText;
+    this.#table.pageIndex = 0;
+  }
+
+  #selectPledge(pledgeId) {
+    this.selectedPledgeId = pledgeId;
+    document.getElementById('graph').scrollIntoView();
+  }
+
+  #listColumns(session, round) {
+    const isOwn = (id) => getOrganizationId(id) === session.status.organization_id;
+    const toBadge = ({ tone, label }) => renderBadge(tone, label);
+    const renderClipped = (text) => html.div({ class: 'clipped', title: text }, text);
+    return [
+      { title: 'Pledge', render: ({ id }) => renderButton(id, () => this.#selectPledge(id), { class: 'link' }) },
+      { title: 'Resource', render: ({ resource }) => (isOwn(resource) ? renderResourceLink(resource) : resource) },
+      { title: 'Pledged', isNumeric: true, render: ({ kw }) => formatPower(kw) },
+      { title: 'Escrow', render: ({ escrow }) => (escrow === 'SHARED' ? 'Shared' : 'Firm') },
+      { title: 'Condition', render: ({ condition }) => (condition ? renderClipped(formatCondition(condition)) : '–') },
+      { title: 'Result', render: (pledge) => toBadge(describePledge(pledge)) },
+      isDecided(round) && {
+        title: 'Why',
+        render: (pledge) => html.div({ class: 'wrapped' }, describePledge(pledge).reason),
+      },
+      round.status === 'FINALIZED' && {
+        title: 'Agent',
+        render: (pledge) => isCommitted(pledge) && toBadge(describeResponse(pledge)),
+      },
+    ].filter(Boolean);
+  }
+}

@@ -1,0 +1,86 @@
+// The text that an operator types to open a round, and its conversion to an OpenRound request.
+
+import { parseMegawatts } from './quantities.js';
+import { formatClockTime, parseLocalTime, parseTimeZone, toLocalTime } from './time.js';
+
+const MINUTE_MILLIS = 60_000;
+const QUARTER_HOUR_MILLIS = 15 * MINUTE_MILLIS;
+
+/** Proposes a deadline in 10 minutes, and an hour of delivery from the next quarter hour at least 5 minutes later. */
+export function createDraft(timeZone, nowMillis) {
+  const roundUp = (millis, stepMillis) => Math.ceil(millis / stepMillis) * stepMillis;
+  const formatInput = (millis) => {
+    const { date, time } = toLocalTime(millis, timeZone);
+    return `${date} ${formatClockTime(time)}`;
+  };
+  const deadlineMillis = roundUp(nowMillis + 10 * MINUTE_MILLIS, MINUTE_MILLIS);
+  const startMillis = roundUp(deadlineMillis + 5 * MINUTE_MILLIS, QUARTER_HOUR_MILLIS);
+  return {
+    timeZone,
+    deadline: formatInput(deadlineMillis),
+    start: formatInput(startMillis),
+    end: formatInput(startMillis + 4 * QUARTER_HOUR_MILLIS),
+  };
+}
+
+/** Returns `{errors}` with a message for each invalid field, and, if there is none, `name`, `timeZone` and `terms`. */
+export function parseDraft(draft, nowMillis) {
+  const errors = {};
+  const parseOptional = (field, parse) => {
+    const text = draft[field]?.trim();
+    try {
+      return text ? parse(text) : undefined;
+    } catch (error) {
+      errors[field] = error.message;
+    }
+  };
+  const parseRequired = (field, parse) =>
+    parseOptional(field, parse) ?? void (errors[field] ??= 'This field is required.');
+  const rejectIf = (isInvalid, field, message) => isInvalid && (errors[field] = message);
+
+  const name = parseRequired('name', parseName);
+  const product = parseOptional('product', parseName);
+  const audience = parseOptional('audience', (text) =>
+    text
+      .split(/[\s,;]+/)
+      .filter(Boolean)
+      .map(parseName),
+  );
+  const targetKw = parseRequired('target', parseMegawatts);
+  const capKw = parseOptional('cap', parseMegawatts);
+  rejectIf(audience?.length === 0, 'audience', 'Name at least one organization, or leave the field empty.');
+  rejectIf(capKw < targetKw, 'cap', 'The cap must be at least the target.');
+
+  const timeZone = parseRequired('timeZone', parseTimeZone);
+  if (!timeZone) {
+    return { errors };
+  }
+  const parseTime = (text) => new Date(parseLocalTime(text, timeZone, nowMillis));
+  const [deadline, start, end] = ['deadline', 'start', 'end'].map((field) => parseRequired(field, parseTime));
+  const decideBy = parseOptional('decideBy', parseTime);
+  rejectIf(deadline <= nowMillis, 'deadline', 'The deadline has passed.');
+  rejectIf(end <= deadline, 'end', 'Delivery must end after the deadline.');
+  rejectIf(end <= start, 'end', 'Delivery must end after it starts.');
+  rejectIf(decideBy <= deadline, 'decideBy', 'This time must be after the deadline.');
+  if (Object.keys(errors).length > 0) {
+    return { errors };
+  }
+  const terms = {
+    target_kw: targetKw,
+    cap_kw: capKw,
+    deadline,
+    window: { start, end },
+    decide_by: decideBy,
+    product,
+    audience,
+  };
+  return { errors, name, timeZone, terms };
+}
+
+function parseName(text) {
+  // A browser resolves "." and ".." in a URL's path, so it cannot send them as names.
+  if (!/^[\w.-]{1,64}$/.test(text) || /^\.\.?$/.test(text)) {
+    throw new RangeError(`"${text}" is not a name of 1 to 64 letters, digits, ".", "_" or "-".`);
+  }
+  return text;
+}

@@ -1,0 +1,39 @@
+import { html } from './dom.js';
+import { renderNotice } from './widgets.js';
+
+const { button, form, h1, input, label, p } = html;
+
+export class SignInPage {
+  title = 'Sign in';
+  #signIn;
+  #errorMessage;
+
+  constructor(signIn, errorMessage) {
+    this.#signIn = signIn;
+    this.#errorMessage = errorMessage;
+  }
+
+  render() {
+    return form(
+      { class: 'panel sign-in', onsubmit: (event) => this.#submitToken(event.target.elements.token.value.trim()) },
+      h1('Sign in'),
+      this.#errorMessage && renderNotice('critical', 'Token refused:', this.#errorMessage),
+      label({ for: 'token' }, 'Token'),
+      input({ id: 'token', type: 'password', autocomplete: 'off', required: true, autofocus: true }),
+      p(
+        { class: 'note' },
+        'An admin of this organization creates tokens. This tab keeps yours until you sign out or close it.',
+      ),
+      button({ class: 'primary' }, 'Sign in'),
+    );
+  }
+
+  #submitToken(token) {
+    // fetch rejects other characters in a header with the same exception as a network failure.
+    if (/^[\x20-\x7e]+$/.test(token)) {
+      this.#signIn(token);
+    } else {
+      this.#errorMessage = 'a token consists of printable ASCII characters';
+    }
+  }
+}

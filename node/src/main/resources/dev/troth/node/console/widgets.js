@@ -1,0 +1,131 @@
+// The elements that several pages share. A `tone` is 'neutral', 'active', 'good', 'warning' or 'critical'.
+
+import { encodeUrl, getName } from './api.js';
+import { html } from './dom.js';
+import { formatInteger } from './quantities.js';
+
+const { a, button, dd, div, dl, dt, h1, h2, header, p, section, span, strong, table, tbody, td, th, thead, tr } = html;
+
+export function renderPageHeader(title, ...controls) {
+  return header({ class: 'page-header' }, h1(title), div({ class: 'toolbar' }, controls));
+}
+
+export function renderPanel({ id, title, controls }, ...content) {
+  return section({ id, class: 'panel' }, header(h2(title), div({ class: 'toolbar' }, controls)), content);
+}
+
+export function renderBadge(tone, text) {
+  return span({ class: `badge ${tone}` }, text);
+}
+
+export function renderNotice(tone, title, ...content) {
+  return div({ class: `notice ${tone}` }, strong(title), ' ', content);
+}
+
+export function renderEmptyState(...content) {
+  return p({ class: 'empty' }, content);
+}
+
+export function renderTile(id, label, value, note) {
+  return div(
+    { id, class: 'tile' },
+    div({ class: 'label' }, label),
+    div({ class: 'value' }, value),
+    div({ class: 'note' }, note),
+  );
+}
+
+/** `entries` are `[label, value]` pairs. Those without a value are omitted. */
+export function renderProperties(entries) {
+  return dl(
+    { class: 'properties' },
+    entries.filter(([, value]) => value).map(([label, value]) => div(dt(label), dd(value))),
+  );
+}
+
+export function renderRoundLink(roundId) {
+  return a({ href: encodeUrl`#/rounds/${roundId}` }, roundId);
+}
+
+export function renderResourceLink(resourceId) {
+  return a({ href: encodeUrl`#/resources/${getName(resourceId)}` }, resourceId);
+}
+
+/** `peer` is absent for this organization. */
+export function renderLinkState(peer) {
+  if (!peer) {
+    return span({ class: 'note' }, 'This organization');
+  }
+  if (!peer.reachable) {
+    return renderBadge('critical', 'Unreachable');
+  }
+  return peer.relay_id ? renderBadge('warning', `Relayed by ${peer.relay_id}`) : renderBadge('good', 'Direct');
+}
+
+export function renderButton(text, onclick, attributes = {}) {
+  return button({ type: 'button', onclick, ...attributes }, text);
+}
+
+/** Renders a field that navigates to `getHash(text)` on Enter. */
+export function renderLookup(label, getHash) {
+  const onsubmit = (event) => (location.hash = getHash(event.target.elements.lookup.value.trim()));
+  return html.form(
+    { onsubmit },
+    html.input({ name: 'lookup', required: true, placeholder: label, 'aria-label': label }),
+  );
+}
+
+/** Each column is `{title, render(item), isNumeric}`. */
+export function renderTable(columns, items) {
+  const getAttributes = (column) => ({ class: column.isNumeric && 'numeric' });
+  return div(
+    { class: 'scroller' },
+    table(
+      thead(tr(columns.map((column) => th({ scope: 'col', ...getAttributes(column) }, column.title)))),
+      tbody(items.map((item) => tr(columns.map((column) => td(getAttributes(column), column.render(item)))))),
+    ),
+  );
+}
+
+/** Renders a poller's value, or its loading or error state while it has none. */
+export function renderLoaded(poller, renderValue) {
+  if (poller.value !== undefined) {
+    return renderValue(poller.value);
+  }
+  return poller.error ? renderNotice('warning', 'Cannot load:', poller.error.message) : renderEmptyState('Loading…');
+}
+
+/** An absent handler disables its button. */
+export function renderPageControls(text, onPrevious, onNext) {
+  return html.footer(
+    { class: 'toolbar' },
+    span(text),
+    renderButton('Previous', onPrevious, { disabled: !onPrevious }),
+    renderButton('Next', onNext, { disabled: !onNext }),
+  );
+}
+
+/** A table of items that are all in memory. Only one page of them is in the DOM. */
+export class PagedTable {
+  pageIndex = 0;
+  #pageSize;
+
+  constructor(pageSize) {
+    this.#pageSize = pageSize;
+  }
+
+  render(columns, items) {
+    this.pageIndex = Math.max(0, Math.min(this.pageIndex, Math.ceil(items.length / this.#pageSize) - 1));
+    const start = this.pageIndex * this.#pageSize;
+    const end = Math.min(start + this.#pageSize, items.length);
+    return [
+      renderTable(columns, items.slice(start, end)),
+      items.length > this.#pageSize &&
+        renderPageControls(
+          `${formatInteger(start + 1)}–${formatInteger(end)} of ${formatInteger(items.length)}`,
+          start > 0 ? () => this.pageIndex-- : null,
+          end < items.length ? () => this.pageIndex++ : null,
+        ),
+    ];
+  }
+}
