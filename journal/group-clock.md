@@ -25,3 +25,12 @@ that interval nearest to the replica's own time, so a delayed reply does not app
 `GroupClockTest` steps one clock by 5 hours either way in groups of 3, 4 and 5, with up to a minority dead. Every
 replica's result stays within 25 ms of the true time. With only a bare majority running, a clock that drifts in steps of
 under 1 s is still followed by its own replica, because nothing says which clock is right.
+
+## Samples of different ages
+
+A review found a hole. A sample stays usable for 10 s, so the last sample of a replica whose clock was wrong, and which was
+then corrected and switched off, formed a majority with a second clock that stepped 5 s later. Only one clock was wrong at
+any instant, and `ignoresTwoClocksThatAreWrongOneAfterTheOther` showed the group's time 5 hours off.
+
+A shorter lifetime for samples would only narrow that interval (reasoning). The result now steps by more than 1 s only on
+the replies to a single request. A real step of the majority is followed at the next request, within 1 s.

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * known, that is the median. With members down, several clocks can be candidates, and the one nearest to the previous
  * result, advanced by the monotonic clock, is chosen. A clock that steps is therefore never chosen while one that did
  * not step is available.
+ *
+ * <p>The result itself steps only on the samples of one request. An older sample may show an error that has since been
+ * corrected, so clocks that were wrong at different times could otherwise form a majority.
  */
 public final class GroupClock {
     /** Clocks that differ by no more than this agree. */
@@ -71,26 +75,7 @@ public final class GroupClock {
      * result may decrease when the majority's clocks do. Without a majority, it advances by the monotonic clock.
      */
     public synchronized OptionalLong getTimeMillis() {
-        long nowNanos = environment.getMonotonicNanos();
-        long wallMillis = environment.getWallMillis();
-        OptionalLong expected = getExpectedMillis(nowNanos);
-        long referenceMillis =
-                expected.isEmpty() || isAgreeing(expected.getAsLong(), wallMillis) ? wallMillis : expected.getAsLong();
-        List<Long> candidates = findCandidates(nowNanos, wallMillis, referenceMillis);
-        if (candidates.isEmpty()) {
-            return anchor == null ? OptionalLong.empty() : expected;
-        }
-        if (expected.isEmpty() && !isAgreeing(candidates.getFirst(), candidates.getLast())) {
-            return OptionalLong.empty();
-        }
-        long timeMillis = candidates.stream()
-                .min(Comparator.comparingLong(candidate -> Math.abs(candidate - referenceMillis)))
-                .orElseThrow();
-        // Anchoring on every call would accumulate the rounding to whole milliseconds.
-        if (anchor == null || anchor.getMillis(nowNanos) != timeMillis) {
-            anchor = new Anchor(timeMillis, nowNanos);
-        }
-        return OptionalLong.of(timeMillis);
+        return updateTime(_ -> true, /* mayStep= */ false);
     }
 
     /** Returns this replica's clock minus the group's, or 0 while the group's is unknown. */
@@ -101,6 +86,32 @@ public final class GroupClock {
 
     public boolean isOutlier() {
         return !isAgreeing(getSkewMillis(), 0);
+    }
+
+    private OptionalLong updateTime(Predicate<Sample> sampleFilter, boolean mayStep) {
+        long nowNanos = environment.getMonotonicNanos();
+        long wallMillis = environment.getWallMillis();
+        OptionalLong expected = getExpectedMillis(nowNanos);
+        long referenceMillis =
+                expected.isEmpty() || isAgreeing(expected.getAsLong(), wallMillis) ? wallMillis : expected.getAsLong();
+        List<Long> candidates = findCandidates(sampleFilter, nowNanos, wallMillis, referenceMillis);
+        if (candidates.isEmpty()) {
+            return anchor == null ? OptionalLong.empty() : expected;
+        }
+        if (expected.isEmpty() && !isAgreeing(candidates.getFirst(), candidates.getLast())) {
+            return OptionalLong.empty();
+        }
+        long timeMillis = candidates.stream()
+                .min(Comparator.comparingLong(candidate -> Math.abs(candidate - referenceMillis)))
+                .orElseThrow();
+        if (!mayStep && expected.isPresent() && !isAgreeing(expected.getAsLong(), timeMillis)) {
+            return expected;
+        }
+        // Anchoring on every call would accumulate the rounding to whole milliseconds.
+        if (anchor == null || anchor.getMillis(nowNanos) != timeMillis) {
+            anchor = new Anchor(timeMillis, nowNanos);
+        }
+        return OptionalLong.of(timeMillis);
     }
 
     /** Returns the previous result advanced to now. A replica that has none yet takes another member's. */
@@ -115,13 +126,14 @@ public final class GroupClock {
                 .findFirst();
     }
 
-    private List<Long> findCandidates(long nowNanos, long wallMillis, long referenceMillis) {
+    private List<Long> findCandidates(
+            Predicate<Sample> sampleFilter, long nowNanos, long wallMillis, long referenceMillis) {
         List<Long> clocks = new ArrayList<>();
         for (Member member : keySet.getMembersList()) {
             Sample sample = samples.get(member.getId());
             if (member.getId().equals(replicaId)) {
                 clocks.add(wallMillis);
-            } else if (sample != null && sample.isFresh(nowNanos)) {
+            } else if (sample != null && sample.isFresh(nowNanos) && sampleFilter.test(sample)) {
                 clocks.add(sample.estimateMillis(nowNanos, referenceMillis));
             }
         }
@@ -163,6 +175,7 @@ public final class GroupClock {
         long roundTripNanos = sample.replyNanos() - sample.requestNanos();
         if (roundTripNanos >= 0 && NANOSECONDS.toMillis(roundTripNanos) <= TOLERANCE_MILLIS) {
             samples.put(senderId, sample);
+            var _ = updateTime(other -> other.requestNanos() == sample.requestNanos(), /* mayStep= */ true);
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupClockTest {
     @ParameterizedTest(name = "{0} replicas, {1} dead, step of {2} hours")
@@ -60,6 +61,24 @@ class GroupClockTest {
         group.getMembers().getFirst().start();
         group.runFor(ofMillis(300));
         assertTimeFollows(group, group.getMembers(), Duration.ZERO);
+    }
+
+    @ParameterizedTest(name = "step of {0} hours")
+    @ValueSource(ints = {5, -5})
+    void ignoresTwoClocksThatAreWrongOneAfterTheOther(int stepHours) {
+        var group = startIdleGroup(3);
+        TestReplica corrected = group.getMembers().getFirst();
+        List<TestReplica> running = group.getMembers().subList(1, 3);
+        corrected.getMachine().setClockOffset(ofHours(stepHours));
+        group.runFor(ofSeconds(2));
+        // The others keep their last sample of its wrong clock.
+        corrected.getMachine().setClockOffset(Duration.ZERO);
+        corrected.getMachine().losePower();
+        group.runFor(ofSeconds(5));
+
+        running.getFirst().getMachine().setClockOffset(ofHours(stepHours));
+
+        assertTimeFollows(group, running, Duration.ZERO);
     }
 
     @Test
