@@ -57,7 +57,7 @@ public final class Node {
                         : ReplicaConfig.DEFAULT_MIN_BLOCK_INTERVAL);
         ProcessEnvironment environment = new ProcessEnvironment(
                 configFile.resolveSibling(config.getDataDirectory()), identity, config.getPeerListenAddress());
-        Replica replica = new Replica(environment, replicaConfig);
+        Replica replica = loadReplica(environment, replicaConfig);
         TrothService service = new TrothService(environment, replica);
         replica.start();
         try (ApiServer _ = ApiServer.start(service, identity, config.getApiListenAddress())) {
@@ -67,6 +67,16 @@ public final class Node {
                     config.getReplicaId(),
                     config.getApiListenAddress());
             new CountDownLatch(1).await();
+        }
+    }
+
+    /** A disk that is full or failing at start halts the replica, as it does later. */
+    private static Replica loadReplica(ProcessEnvironment environment, ReplicaConfig config) {
+        try {
+            return new Replica(environment, config);
+        } catch (UncheckedIOException exception) {
+            environment.halt(exception);
+            throw exception;
         }
     }
 
