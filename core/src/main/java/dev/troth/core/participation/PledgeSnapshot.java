@@ -66,6 +66,11 @@ public record PledgeSnapshot(String roundId, PledgeRecord pledge) implements Ple
                 .addAllTakenBy(resolution.getDetail().getTakenByList())
                 .setReason(resolution.getDetail().getReason())
                 .setEffectResponse(pledge.getEffectResponse());
-        return (pledge.hasRefusal() ? view.setRefusal(pledge.getRefusal()) : view).build();
+        if (getStatus() == PledgeStatus.PLEDGE_STATUS_REFUSED) {
+            view.setRefusal(pledge.getRefusal());
+        } else if (pledge.hasRefusal()) {
+            view.setWithdrawalRefusal(pledge.getRefusal());
+        }
+        return view.build();
     }
 }

@@ -169,7 +169,8 @@ class PledgeTest extends Scenario {
         federation.execute("east", AGENT, createWithdraw(ROUND, "p"));
         federation.runFor(200);
 
-        assertThat(getPledge("east:p").getRefusal().getCode()).isEqualTo(ERROR_CODE_DEADLINE_PASSED);
+        assertThat(getPledge("east:p").getWithdrawalRefusal().getCode()).isEqualTo(ERROR_CODE_DEADLINE_PASSED);
+        assertThat(getPledge("east:p").hasRefusal()).isFalse();
         assertThat(listEffects("east")).hasSize(1);
     }
 

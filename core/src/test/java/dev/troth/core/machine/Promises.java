@@ -139,7 +139,8 @@ final class Promises {
                     filter(round.getPledgesList(), pledge -> pledge.getId().startsWith(organization.id + ":"));
             assertThat(view.getStatus()).isEqualTo(round.getStatus());
             assertThat(filter(view.getPledgesList(), pledge -> pledge.getId().startsWith(organization.id + ":")))
-                    .extracting(pledge -> pledge.toBuilder().clearRefusal().build())
+                    .extracting(pledge ->
+                            pledge.toBuilder().clearWithdrawalRefusal().build())
                     .isEqualTo(own);
             assertThat(organization.listEffects())
                     .filteredOn(effect -> effect.getRoundId().equals(roundId))
