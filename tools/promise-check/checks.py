@@ -1,0 +1,362 @@
+"""One generator of violations for each promise in docs/guarantees.md."""
+
+from collections import Counter
+from dataclasses import replace
+
+from client import parse_time
+from history import PLEDGE_OPERATIONS, ROUND_OPERATIONS, group_by
+from oracle import Member, get_total_kw, solve_conditions
+from receipts import decode_protobuf
+from workload import get_organization_id, is_decided
+
+# How far a home's block time may be from the recording host's clock. A replica further off is an outlier.
+CLOCK_TOLERANCE_SECONDS = 1
+SUMMARY_FIELDS = ("status", "committed_kw", "abort_reason", "shortfall_kw", "decided_at")
+TERMS_FIELDS = ("resource", "kw", "escrow", "condition", "replaces")
+ACKNOWLEDGED_STATUSES = ("ACCEPTED", "WITHDRAWN")
+
+
+def select_fields(view, fields):
+    return {field: view.get(field) for field in fields}
+
+
+def parse_window(window):
+    return parse_time(window["start"]), parse_time(window["end"])
+
+
+def compute_overlap_seconds(first_window, second_window):
+    (first_start, first_end), (second_start, second_end) = parse_window(first_window), parse_window(second_window)
+    return max(0, min(first_end, second_end) - max(first_start, second_start))
+
+
+def get_error_code(entry):
+    response = entry["response"]
+    return response.get("refusal", response).get("code")
+
+
+def check_one_outcome(history):
+    """Promise 1: every report of a round gives the same outcome, for a reason that the round's terms allow."""
+    cancelled_round_ids = {entry["round"] for entry in history.get_entries("cancel_round")}
+    for entry in filter(is_decided, history.get_successes(*ROUND_OPERATIONS)):
+        round_id, view = entry["round"], entry["response"]
+        reported, expected = (
+            select_fields(each, SUMMARY_FIELDS) for each in (view, history.outcomes.get(round_id, {}))
+        )
+        if reported != expected:
+            yield f"{entry['organization']} reported {reported} for {round_id}; its home ended with {expected}"
+        if entry["operation"] == "cancel_round" and view.get("abort_reason") != "CANCELLED":
+            yield f"the cancellation of {round_id} succeeded with {reported}"
+    for entry in history.get_successes(*PLEDGE_OPERATIONS, *ROUND_OPERATIONS):
+        for pledge in entry["response"].get("pledges", [entry["response"]]):
+            listed = history.listed_pledges.get(pledge["id"], {})
+            reported, expected = (select_fields(each, ("disposition", "committed_kw")) for each in (pledge, listed))
+            if "disposition" in pledge and reported != expected:
+                yield f"{entry['organization']} reported {reported} for {pledge['id']}; its home ended with {expected}"
+    for round_id, outcome in history.outcomes.items():
+        decided_at, reason = parse_time(outcome["decided_at"]), outcome.get("abort_reason")
+        decide_by = history.round_terms[round_id].get("decide_by")
+        if reason == "CANCELLED" and round_id not in cancelled_round_ids:
+            yield f"{round_id} is CANCELLED without a request"
+        if reason == "EXPIRED" and (not decide_by or decided_at < parse_time(decide_by)):
+            yield f"{round_id} is EXPIRED at {outcome['decided_at']} with decide_by={decide_by}"
+        if reason != "CANCELLED" and decided_at < history.get_deadline(round_id):
+            yield f"{round_id} was decided at {outcome['decided_at']}, before its deadline"
+
+
+def get_progress(entry):
+    """Ranks the state that a response shows. No round or pledge ever returns to a lower rank."""
+    view = entry["response"]
+    if entry["status"] == 404:
+        return 0
+    status_rank = {"OPEN": 1, "CLOSING": 2, "FINALIZED": 3, "ABORTED": 3, "PENDING": 1, "ACCEPTED": 2}.get(
+        view["status"], 3
+    )
+    return status_rank + 4 * ("disposition" in view or view.get("settled", False))
+
+
+def check_durability(history):
+    """Promise 2, and linearizable reads: what one replica has reported, every later response still shows."""
+    entries = [
+        each for each in history.get_entries(*PLEDGE_OPERATIONS, *ROUND_OPERATIONS) if each["status"] in (200, 202, 404)
+    ]
+    for key, group in group_by(entries, lambda each: (each["organization"], each.get("pledge", each["round"]))).items():
+        for later in (each for each in group if not each.get("stale")):
+            earlier = max(
+                (each for each in group if each["received_at"] < later["sent_at"]), key=get_progress, default=later
+            )
+            if get_progress(earlier) > get_progress(later):
+                yield (
+                    f"{key}: {later['operation']} at {later['replica']} returned HTTP {later['status']} "
+                    f"{later['response'].get('status')} at {later['received_at']:.3f}, after {earlier['operation']} at "
+                    f"{earlier['replica']} had returned {earlier['response']['status']} at {earlier['received_at']:.3f}"
+                )
+
+
+def check_atomic_effects(history):
+    """Promise 3: the feeds hold exactly the committed pledges of the finalized rounds."""
+    expected_effects = {}
+    for round_id, outcome in history.outcomes.items():
+        window = parse_window(history.round_terms[round_id]["window"])
+        for pledge in (each for each in outcome["pledges"] if each.get("disposition") == "COMMITTED"):
+            expected_effects[pledge["id"]] = (round_id, pledge["resource"], pledge["committed_kw"], window)
+            if outcome["status"] != "FINALIZED":
+                yield f"{pledge['id']} is COMMITTED in {round_id}, which is {outcome['status']}"
+    effects = {
+        each["id"]: (each["round_id"], each["resource"], each["kw"], parse_window(each["window"]))
+        for each in history.effects
+    }
+    for effect_id in sorted(expected_effects.keys() | effects.keys()):
+        if effects.get(effect_id) != expected_effects.get(effect_id):
+            yield f"effect {effect_id} is {effects.get(effect_id)}, expected {expected_effects.get(effect_id)}"
+
+
+def check_no_double_count(history):
+    """Promise 4: effects fit each resource's capacity at every instant, and each of its energy budgets."""
+    for resource_id, effects in group_by(history.effects, lambda effect: effect["resource"]).items():
+        terms = history.resource_terms[resource_id]
+        intervals = [(*parse_window(effect["window"]), effect["kw"]) for effect in effects]
+        for instant, _, _ in intervals:
+            total_kw = sum(kw for start, end, kw in intervals if start <= instant < end)
+            if total_kw > terms["capacity_kw"]:
+                yield f"{resource_id} has effects of {total_kw} kW at {instant}, capacity_kw={terms['capacity_kw']}"
+        for budget in terms.get("energy_budgets", []):
+            energy_kwh = (
+                sum(each["kw"] * compute_overlap_seconds(each["window"], budget["period"]) for each in effects) / 3600
+            )
+            if energy_kwh > budget["energy_kwh"]:
+                yield f"{resource_id} has effects of {energy_kwh} kWh in {budget}"
+    for entry in history.get_successes("read_resource"):
+        for interval in entry["response"].get("escrow", []):
+            if interval["committed_kw"] + interval["firm_kw"] + interval["locked_kw"] > interval["capacity_kw"]:
+                yield f"{entry['resource']} reported {interval}"
+
+
+def check_acknowledged_is_counted(history):
+    """Promise 5: an acknowledged pledge or withdrawal is in the outcome, and the deadline alone decides what is late."""
+    for entry in history.get_successes(*PLEDGE_OPERATIONS):
+        view, listed = entry["response"], history.listed_pledges.get(entry["pledge"], {})
+        if view["status"] in ACKNOWLEDGED_STATUSES and select_fields(view, TERMS_FIELDS) != select_fields(
+            listed, TERMS_FIELDS
+        ):
+            yield f"{entry['pledge']} was acknowledged as {select_fields(view, TERMS_FIELDS)}; the outcome lists {listed}"
+        if view["status"] == "WITHDRAWN" and listed.get("disposition") != "WITHDRAWN":
+            yield f"{entry['pledge']} was withdrawn, but has disposition={listed.get('disposition')}"
+    for entry in history.get_entries("submit_pledge", "withdraw_pledge"):
+        early_seconds = history.get_deadline(entry["round"]) - entry["received_at"]
+        if get_error_code(entry) == "DEADLINE_PASSED" and early_seconds > CLOCK_TOLERANCE_SECONDS:
+            yield f"{entry['pledge']} was refused as late {early_seconds:.3f} s before its deadline"
+    withdrawals = group_by(history.get_entries("withdraw_pledge"), lambda entry: entry["pledge"])
+    replaced_ids = {pledge.get("replaces") for pledge in history.listed_pledges.values()}
+    for pledge_id, pledge in history.listed_pledges.items():
+        latest_time = history.get_deadline(pledge["round_id"]) + CLOCK_TOLERANCE_SECONDS
+        if not any(entry["sent_at"] < latest_time for entry in history.submissions[pledge_id]):
+            yield f"{pledge_id} is in the outcome, but was not sent before its deadline"
+        is_withdrawn = pledge.get("disposition") == "WITHDRAWN"
+        may_be_withdrawn = any(
+            each["sent_at"] < latest_time and each["status"] != 409 for each in withdrawals[pledge_id]
+        )
+        if is_withdrawn != (pledge_id in replaced_ids) and not (is_withdrawn and may_be_withdrawn):
+            yield f"{pledge_id} has disposition={pledge.get('disposition')}, which its withdrawals and replacements contradict"
+    for entry, certified in history.get_certified_messages():
+        if "pledge" in entry:
+            answer = decode_protobuf(decode_protobuf(certified.message)[3])
+            is_timely = answer[5] / 1000 < history.get_deadline(entry["round"])
+            if (3 in answer and not is_timely) or (get_error_code(entry) == "DEADLINE_PASSED" and is_timely):
+                yield f"the home's answer to {entry['pledge']} at time_millis={answer[5]} contradicts the deadline"
+        if certified.block_time > entry["received_at"] + CLOCK_TOLERANCE_SECONDS:
+            yield f"{certified.sender} had block time {certified.block_time} at {entry['received_at']:.3f}"
+
+
+def check_exactly_once(history):
+    """Promise 6: a name takes effect once, with one body, and never after a refusal. Every replica has one feed."""
+    for round_id, outcome in history.outcomes.items():
+        if len({pledge["id"] for pledge in outcome["pledges"]}) != outcome["pledge_count"]:
+            yield f"{round_id} has pledge_count={outcome['pledge_count']}, which is not its number of distinct pledges"
+    for pledge_id, entries in history.submissions.items():
+        listed = select_fields(history.listed_pledges.get(pledge_id, {}), TERMS_FIELDS)
+        matches = [each for each in entries if select_fields(each["request"], TERMS_FIELDS) == listed]
+        if pledge_id in history.listed_pledges and not any(each["status"] not in (400, 403, 404) for each in matches):
+            yield f"{pledge_id} is in the outcome as {listed}, which no admitted request sent"
+        for entry in entries:
+            if entry["status"] == 409 and entry in matches:
+                yield f"{pledge_id} was refused with {get_error_code(entry)}, but is in the outcome"
+            if entry["status"] == 200 and entry not in matches:
+                yield f"{pledge_id} succeeded with {entry['request']}, but the outcome has {listed}"
+    for effect_id, count in Counter(effect["id"] for effect in history.effects).items():
+        if count > 1:
+            yield f"effect {effect_id} is in the feed {count} times"
+    for (organization_id, replica_id), feed in history.feeds.items():
+        if feed != history.organization_feeds[organization_id]:
+            yield f"the feed of {organization_id}:{replica_id} differs from another replica's"
+    for organization_id, pages in group_by(
+        history.get_successes("follow_feed"), lambda each: each["organization"]
+    ).items():
+        followed = [effect for page in pages for effect in page["response"]["effects"]]
+        if followed != history.organization_feeds.get(organization_id, [])[: len(followed)]:
+            yield f"the effects that {organization_id} delivered during the run are not a prefix of its final feed"
+
+
+def describe_certified_message(message):
+    fields = decode_protobuf(message)
+    if 3 in fields:
+        answer = decode_protobuf(fields[3])
+        return (
+            fields[1].decode(),
+            answer[1].decode(),
+            3 in answer,
+            decode_protobuf(answer[2])[2] if 3 in answer else None,
+        )
+    summary = decode_protobuf(decode_protobuf(fields[7])[1])
+    return fields[1].decode(), {3: "FINALIZED", 4: "ABORTED"}[summary[1]], summary.get(2, 0), summary[5]
+
+
+def describe_response(entry):
+    view, round_name = entry["response"], entry["round"].split(":")[1]
+    if "pledge" in entry:
+        is_accepted = view["status"] in ACKNOWLEDGED_STATUSES
+        return round_name, entry["pledge"].split(":")[1], is_accepted, view["kw"] if is_accepted else None
+    return round_name, view["status"], view["committed_kw"], round(1000 * parse_time(view["decided_at"]))
+
+
+def check_verifiable(history):
+    """Promise 7: receipts verify and say what their responses say, no two contradict, and the audit commands pass."""
+    for entry in history.get_successes("submit_pledge", "read_round"):
+        if (entry["response"]["status"] == "ACCEPTED" or is_decided(entry)) and "receipt" not in entry["response"]:
+            yield f"{entry['operation']} of {entry['response']['id']} at {entry['organization']} has no receipt"
+    for entry, result in history.receipts:
+        if isinstance(result, Exception):
+            yield f"the receipt of {entry['response']['id']} is invalid: {result!r}"
+    headers, messages = {}, {}
+    for entry, certified in history.get_certified_messages():
+        proven = (certified.sender, certified.receiver, *describe_certified_message(certified.message))
+        claimed = (get_organization_id(entry["round"]), entry["organization"], *describe_response(entry))
+        if proven != claimed:
+            yield f"a receipt proves {proven}, but its response says {claimed}"
+        if headers.setdefault((certified.sender, certified.height), certified.header) != certified.header:
+            yield f"{certified.sender} certified two headers at height={certified.height}"
+        position = (certified.sender, certified.receiver, certified.sequence)
+        if messages.setdefault(position, certified.message) != certified.message:
+            yield f"two messages are certified at (sender, receiver, sequence)={position}"
+    audits = history.get_entries("audit")
+    for command in {"verify", "replay", "cross-check"} - {entry["command"][1] for entry in audits}:
+        yield f"troth audit {command} did not run"
+    for entry in audits:
+        if entry["exit_status"] != 0:
+            yield f"{entry['command']} exited with {entry['exit_status']}: {entry['output']}"
+
+
+def create_members(history, outcome, excluded_dispositions):
+    members = {}
+    for pledge in (each for each in outcome["pledges"] if each.get("disposition") not in excluded_dispositions):
+        resource = history.resource_terms[pledge["resource"]]
+        ids = frozenset({pledge["id"], pledge.get("replaces")})
+        counted_kw = pledge["kw"] if resource["product"] == "shed" else 0
+        members[pledge["id"]] = Member(ids, pledge["resource"], resource["zone"], counted_kw, pledge.get("condition"))
+    return members
+
+
+def find_outcome_errors(history, round_id, outcome):
+    terms = history.round_terms[round_id]
+    pledges = {pledge["id"]: pledge for pledge in outcome["pledges"]}
+    if outcome.get("abort_reason") == "TARGET_NOT_MET":
+        possible_kw = get_total_kw(solve_conditions(create_members(history, outcome, ("WITHDRAWN", "CAPACITY_TAKEN"))))
+        if not 0 < terms["target_kw"] - possible_kw == outcome.get("shortfall_kw"):
+            yield f"aborted with shortfall_kw={outcome.get('shortfall_kw')}, but {possible_kw} of {terms['target_kw']} kW held"
+    if outcome["status"] != "FINALIZED":
+        return
+    holding = solve_conditions(create_members(history, outcome, ("WITHDRAWN", "CAPACITY_TAKEN", "UNCONFIRMED")))
+    selected = ("COMMITTED", "SURPLUS") if "cap_kw" in terms else ("COMMITTED",)
+    if holding.keys() != {key for key, pledge in pledges.items() if pledge.get("disposition") in selected}:
+        yield f"the pledges that are {selected} are not the greatest fixed point {sorted(holding)}"
+    called = {}
+    for key, pledge in pledges.items():
+        if key in holding and pledge.get("disposition") == "COMMITTED":
+            called[key] = replace(holding[key], counted_kw=min(holding[key].counted_kw, pledge["committed_kw"]))
+            if not pledge.get("min_kw", pledge["kw"]) <= pledge["committed_kw"] <= pledge["kw"]:
+                yield f"{key} has committed_kw={pledge['committed_kw']}, outside its limits"
+    if solve_conditions(called) != called:
+        yield "a condition is false at the called amounts"
+    if not terms["target_kw"] <= outcome["committed_kw"] == get_total_kw(called):
+        yield f"committed_kw={outcome['committed_kw']}, target_kw={terms['target_kw']}, called {get_total_kw(called)} kW"
+
+
+def could_be_taken(history, pledge, rival_requests):
+    """An upper bound, because clients cannot see when a hold began: every firm request counts as held."""
+    resource = history.resource_terms[pledge["resource"]]
+    window = history.round_terms[pledge["round_id"]]["window"]
+    budgets = [each for each in resource.get("energy_budgets", []) if compute_overlap_seconds(each["period"], window)]
+    span = budgets[0]["period"] if budgets else window
+    demand_kw = 0
+    for entry in rival_requests:
+        is_committed = history.listed_pledges.get(entry["pledge"], {}).get("disposition") == "COMMITTED"
+        may_compete = is_committed or entry["request"]["escrow"] == "FIRM" or entry["round"] == pledge["round_id"]
+        if may_compete and compute_overlap_seconds(history.round_terms[entry["round"]]["window"], span):
+            demand_kw += entry["request"]["kw"]
+    return demand_kw > resource["capacity_kw"]
+
+
+def check_right_answers(history):
+    """Promise 8: whatever failed, each outcome follows from its pledges, and no abort was avoidable."""
+    for round_id, outcome in history.outcomes.items():
+        for error in find_outcome_errors(history, round_id, outcome):
+            yield f"{round_id}: {error}"
+    largest_requests = [
+        max(each, key=lambda entry: entry["request"]["kw"]) for each in history.submissions.values() if each
+    ]
+    requests_by_resource = group_by(largest_requests, lambda entry: entry["request"]["resource"])
+    for pledge_id, pledge in history.listed_pledges.items():
+        disposition = pledge.get("disposition")
+        if not disposition or (disposition in ("CAPACITY_TAKEN", "UNCONFIRMED") and pledge["escrow"] != "SHARED"):
+            yield f"{pledge['escrow']} pledge {pledge_id} has disposition={disposition}"
+        if disposition == "CAPACITY_TAKEN" and not could_be_taken(
+            history, pledge, requests_by_resource[pledge["resource"]]
+        ):
+            yield f"{pledge_id} is CAPACITY_TAKEN, but its capacity was free"
+        outcome = history.outcomes[pledge["round_id"]]
+        grace_seconds = float(history.round_terms[outcome["id"]].get("grace", "PT3S")[2:-1])
+        waited_seconds = round(parse_time(outcome["decided_at"]) - history.get_deadline(outcome["id"]), 3)
+        if disposition == "UNCONFIRMED" and waited_seconds < grace_seconds:
+            yield f"{pledge_id} is UNCONFIRMED after {waited_seconds} s of a grace of {grace_seconds} s"
+
+
+def check_liveness(history):
+    """Promise 8: faults only delay. Afterwards every round is settled, no escrow is left, and no replica has halted."""
+    if not history.effects:
+        yield "the history has no effect, so it tests nothing"
+    for round_id in {entry["round"] for entry in history.get_successes(*ROUND_OPERATIONS)}:
+        missing_ids = [each for each in history.get_audience(round_id) if (round_id, each) not in history.final_reads]
+        if missing_ids or not history.outcomes[round_id].get("settled"):
+            yield f"{round_id} is not settled; organizations without its outcome: {missing_ids}"
+    final_entries = [entry for entry in history.get_entries("read_pledge", "read_resource") if entry.get("final")]
+    for (operation, key), group in group_by(
+        final_entries, lambda each: (each["operation"], each.get("pledge") or each["resource"])
+    ).items():
+        status, view = group[-1]["status"], group[-1]["response"]
+        if status not in (200, 404) or view.get("status") == "PENDING" or view.get("change_pending"):
+            yield f"the last {operation} of {key} returned HTTP {status} with status={view.get('status')}"
+        for holder in (each for each in view.get("holders", []) if not each.get("committed")):
+            yield f"{key} is still held by {holder}"
+    for entry in history.get_entries("unexpected_exit"):
+        yield f"{entry['replica']} exited with {entry['exit_status']} at {entry['time']:.3f}"
+    for entry in history.get_entries(
+        *PLEDGE_OPERATIONS, *ROUND_OPERATIONS, "follow_feed", "read_feed", "read_resource"
+    ):
+        if (
+            entry["status"] in (400, 401, 403, 500)
+            and entry["operation"] != "open_round"
+            or entry["status"] in (401, 500)
+        ):
+            yield f"a valid {entry['operation']} at {entry['organization']}:{entry['replica']} returned {entry['response']}"
+
+
+CHECKS = [
+    check_one_outcome,
+    check_durability,
+    check_atomic_effects,
+    check_no_double_count,
+    check_acknowledged_is_counted,
+    check_exactly_once,
+    check_verifiable,
+    check_right_answers,
+    check_liveness,
+]

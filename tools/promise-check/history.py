@@ -1,0 +1,79 @@
+"""Indexes the entries that record_history.py and inject_faults.py wrote."""
+
+import functools
+import json
+from collections import defaultdict
+
+from client import parse_time
+from receipts import InvalidReceipt
+from workload import get_organization_id, is_decided
+
+PLEDGE_OPERATIONS = ("submit_pledge", "withdraw_pledge", "read_pledge")
+ROUND_OPERATIONS = ("open_round", "cancel_round", "read_round")
+
+
+def group_by(items, get_key):
+    groups = defaultdict(list)
+    for item in items:
+        groups[get_key(item)].append(item)
+    return groups
+
+
+def load_entries(paths):
+    return [json.loads(line) for path in paths for line in path.read_text(encoding="utf-8").splitlines()]
+
+
+class History:
+    def __init__(self, entries, receipt_verifier):
+        self.receipt_verifier = receipt_verifier
+        self._entries = group_by(entries, lambda entry: entry["operation"])
+        self.round_terms = {entry["round"]: entry["request"] for entry in self.get_entries("open_round")}
+        self.resource_terms = {entry["resource"]: entry["request"] for entry in self.get_entries("put_resource")}
+        self.organization_ids = sorted({get_organization_id(each) for each in self.resource_terms})
+        self.submissions = group_by(self.get_entries("submit_pledge"), lambda entry: entry["pledge"])
+
+        self.final_reads = {
+            (entry["round"], entry["organization"]): entry["response"]
+            for entry in self.get_successes("read_round")
+            if entry.get("final") and is_decided(entry)
+        }
+        # Each decided round as its home reported it at the end, and the pledges that those reports list.
+        self.outcomes = {
+            key: view for (key, reader), view in self.final_reads.items() if reader == get_organization_id(key)
+        }
+        self.listed_pledges = {each["id"]: each for outcome in self.outcomes.values() for each in outcome["pledges"]}
+
+        # Each replica's whole feed at the end, by (organization, replica).
+        self.feeds = defaultdict(list)
+        for entry in self.get_successes("read_feed"):
+            self.feeds[entry["organization"], entry["replica"]] += entry["response"]["effects"]
+        self.organization_feeds = {organization_id: feed for (organization_id, _), feed in self.feeds.items()}
+        self.effects = [effect for feed in self.organization_feeds.values() for effect in feed]
+
+    def get_entries(self, *operations):
+        return [entry for operation in operations for entry in self._entries[operation]]
+
+    def get_successes(self, *operations):
+        return [entry for entry in self.get_entries(*operations) if entry["status"] in (200, 202)]
+
+    def get_deadline(self, round_id):
+        return parse_time(self.round_terms[round_id]["deadline"])
+
+    def get_audience(self, round_id):
+        return self.round_terms[round_id].get("audience", self.organization_ids)
+
+    @functools.cached_property
+    def receipts(self):
+        """(entry, CertifiedMessage or the exception) for each response that has a receipt."""
+
+        def verify_entry(entry):
+            try:
+                return entry, self.receipt_verifier.verify_receipt(entry["response"]["receipt"])
+            except (InvalidReceipt, LookupError) as error:
+                return entry, error
+
+        entries = self.get_successes(*PLEDGE_OPERATIONS, *ROUND_OPERATIONS)
+        return [verify_entry(entry) for entry in entries if "receipt" in entry["response"]]
+
+    def get_certified_messages(self):
+        return [(entry, result) for entry, result in self.receipts if not isinstance(result, Exception)]

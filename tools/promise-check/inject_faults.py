@@ -1,0 +1,199 @@
+#!/usr/bin/env python3
+"""Runs one replica of a test cluster, and injects process, disk and clock faults into it.
+
+Run it on each replica's host with the same --seed. The replicas of an organization derive the same schedule, in which
+each interval has one fault for one replica. After a power loss, run the same command again: it undoes an interrupted
+fault and resumes the schedule. It fills the data disk and sets the system clock, so use disposable hosts.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from client import Cluster, Recorder
+
+FAULT_KINDS = ["kill", "pause", "empty_disk", "old_disk", "full_disk", "clock_step"]
+DISK_FAILURE_EXIT_STATUS = 70
+
+
+class FaultInjector:
+    def __init__(self, options):
+        self.options = options
+        self.cluster = Cluster(options.dir)
+        organization_id, self.replica_id = options.replica.split(":")
+        self.organization = self.cluster.organizations[organization_id]
+        self.replica_directory = options.dir / organization_id / self.replica_id
+        self.data_directory = self.replica_directory / "data"
+        self.snapshot_directory = self.replica_directory / "data.snapshot"
+        self.filler_file = self.replica_directory / "filler"
+        self.recorder = Recorder(options.output / "faults.jsonl")
+        self.process = None
+
+        # The schedule follows the monotonic clock, because the system clock is subject to faults.
+        origin_file = options.output / "origin.json"
+        if not origin_file.exists():
+            origin_file.write_text(json.dumps({"clock_offset": time.time() - time.monotonic(), "start": time.time()}))
+        self.origin = json.loads(origin_file.read_text())
+
+    def get_true_time(self):
+        return time.monotonic() + self.origin["clock_offset"]
+
+    def run(self):
+        self.filler_file.unlink(missing_ok=True)
+        if abs(time.time() - self.get_true_time()) > 60:
+            self.set_clock(0)
+        self.start_replica()
+        schedule = random.Random(f"{self.options.seed}:{self.organization.id}")
+        first_fault_at = self.origin["start"] + self.options.delay + schedule.uniform(0, self.options.interval)
+        for index in range(int(self.options.seconds / self.options.interval)):
+            kind = schedule.choice(self.options.kinds)
+            target = schedule.choice(["leader", schedule.choice(list(self.organization.replica_urls))])
+            duration_seconds = schedule.uniform(0.1, 0.5) * self.options.interval
+            due_at = first_fault_at + index * self.options.interval
+            if due_at < self.get_true_time():
+                continue
+            self.supervise_until(due_at)
+            if self.is_target(target):
+                getattr(self, f"inject_{kind}")(duration_seconds)
+        self.supervise_until(float("inf"))
+
+    def is_target(self, target):
+        if target == "leader":
+            return self.fetch_status(self.replica_id).get("role") == "LEADER"
+        return target == self.replica_id
+
+    def fetch_status(self, replica_id):
+        url = self.organization.replica_urls[replica_id]
+        return json.loads(
+            self.cluster.send_request(url, self.organization.admin_token, "GET", "/v1/status", None, 0.5)[1]
+        )
+
+    def is_group_ready(self):
+        """Losing a disk before the previous loss is repaired would be outside the fault model."""
+        return all(self.fetch_status(replica_id).get("ready") for replica_id in self.organization.replica_urls)
+
+    def record_event(self, operation, **details):
+        self.recorder.append_entry(
+            {"operation": operation, "replica": self.options.replica, "time": self.get_true_time(), **details}
+        )
+
+    def start_replica(self):
+        with open(self.options.output / "node.log", "ab") as log_file:
+            command = [self.options.troth, "node", "--config", self.replica_directory / "node.json"]
+            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
+
+    def kill_replica(self):
+        self.process.kill()
+        self.process.wait()
+
+    def supervise_until(self, end_time):
+        while (remaining_seconds := end_time - self.get_true_time()) > 0:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                exit_status = self.process.wait(min(remaining_seconds, 1))
+                # SIGKILL comes from outside, such as a simulated power loss.
+                if exit_status != -signal.SIGKILL:
+                    self.record_event("unexpected_exit", exit_status=exit_status)
+                time.sleep(1)
+                self.start_replica()
+
+    def set_clock(self, error_seconds):
+        time.clock_settime(time.CLOCK_REALTIME, self.get_true_time() + error_seconds)
+
+    def delete_directory(self, directory):
+        """Renames first, so that a power loss leaves all of `directory` or none of it."""
+        trash_directory = self.replica_directory / "data.deleted"
+        shutil.rmtree(trash_directory, ignore_errors=True)
+        if directory.exists():
+            directory.rename(trash_directory)
+            shutil.rmtree(trash_directory)
+
+    def take_snapshot(self):
+        partial_directory = self.replica_directory / "data.partial"
+        self.delete_directory(partial_directory)
+        shutil.copytree(self.data_directory, partial_directory)
+        os.sync()
+        partial_directory.rename(self.snapshot_directory)
+
+    def inject_kill(self, duration_seconds):
+        self.record_event("fault", kind="kill")
+        self.kill_replica()
+        time.sleep(duration_seconds)
+        self.start_replica()
+
+    def inject_pause(self, duration_seconds):
+        self.record_event("fault", kind="pause")
+        self.process.send_signal(signal.SIGSTOP)
+        time.sleep(duration_seconds)
+        self.process.send_signal(signal.SIGCONT)
+
+    def inject_empty_disk(self, duration_seconds):
+        if not self.is_group_ready():
+            return self.inject_pause(duration_seconds)
+        self.record_event("fault", kind="empty_disk")
+        self.kill_replica()
+        self.delete_directory(self.data_directory)
+        self.start_replica()
+
+    def inject_old_disk(self, duration_seconds):
+        """Copies the disk, lets the replica acknowledge more writes, and restarts it from the copy."""
+        if not self.is_group_ready():
+            return self.inject_pause(duration_seconds)
+        if not self.snapshot_directory.exists():
+            self.process.send_signal(signal.SIGSTOP)
+            self.take_snapshot()
+            self.process.send_signal(signal.SIGCONT)
+            time.sleep(duration_seconds)
+        self.record_event("fault", kind="old_disk")
+        self.kill_replica()
+        self.delete_directory(self.data_directory)
+        self.snapshot_directory.rename(self.data_directory)
+        self.start_replica()
+
+    def inject_full_disk(self, duration_seconds):
+        self.record_event("fault", kind="full_disk")
+        with open(self.filler_file, "wb", buffering=0) as filler:
+            filled_bytes = 0
+            for size_exponent in range(40, 11, -1):
+                with contextlib.suppress(OSError):
+                    while shutil.disk_usage(self.replica_directory).free >> size_exponent or size_exponent < 30:
+                        os.posix_fallocate(filler.fileno(), filled_bytes, 1 << size_exponent)
+                        filled_bytes += 1 << size_exponent
+        time.sleep(duration_seconds)
+        self.filler_file.unlink()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            exit_status = self.process.wait(1)
+            is_expected = exit_status == DISK_FAILURE_EXIT_STATUS
+            self.record_event("full_disk_exit" if is_expected else "unexpected_exit", exit_status=exit_status)
+            self.start_replica()
+
+    def inject_clock_step(self, duration_seconds):
+        error_hours = random.choice([-9, -3, -1, 1, 3, 9])
+        self.record_event("fault", kind="clock_step", error_hours=error_hours)
+        self.set_clock(3600 * error_hours)
+        time.sleep(duration_seconds)
+        self.set_clock(0)
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--dir", type=Path, required=True, help="this host's copy of the cluster directory")
+    parser.add_argument("--replica", required=True, help="ORGANIZATION:REPLICA")
+    parser.add_argument("--troth", required=True, help="the troth launcher")
+    parser.add_argument("--output", type=Path, required=True, help="a directory for logs, on another disk than --dir")
+    parser.add_argument("--kinds", nargs="+", choices=FAULT_KINDS, required=True)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--delay", type=float, default=30, help="seconds before the first fault")
+    parser.add_argument("--seconds", type=float, default=300, help="the length of the schedule")
+    parser.add_argument("--interval", type=float, default=8, help="seconds between an organization's faults")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    FaultInjector(parse_options()).run()

@@ -1,0 +1,45 @@
+"""The clearing rules of docs/conditions.md, written naively."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Member:
+    """A pledge, as conditions see it."""
+
+    # Its own id, and the ids of the pledges that it replaced.
+    ids: frozenset
+    resource: str
+    zone: str
+    # 0 for a pledge of another product than the round's.
+    counted_kw: int
+    condition: dict
+
+
+def get_total_kw(members):
+    return sum(member.counted_kw for member in members.values())
+
+
+def evaluate_condition(condition, members):
+    if not condition:
+        return True
+    [(kind, value)] = condition.items()
+    match kind:
+        case "total_at_least_kw":
+            return get_total_kw(members) >= value
+        case "zone_total_at_least":
+            return sum(each.counted_kw for each in members.values() if each.zone == value["zone"]) >= value["kw"]
+        case "participants_at_least":
+            return len({each.resource for each in members.values()}) >= value
+        case "requires_pledge":
+            return any(value in each.ids for each in members.values())
+        case "requires_resource":
+            return any(value == each.resource for each in members.values())
+    results = [evaluate_condition(child, members) for child in value["conditions"]]
+    return sum(results) >= {"all_of": len(results), "any_of": 1, "at_least": value.get("count")}[kind]
+
+
+def solve_conditions(members):
+    """Returns the largest subset of `members`, a dict by pledge id, in which every condition holds."""
+    remaining = {key: each for key, each in members.items() if evaluate_condition(each.condition, members)}
+    return members if len(remaining) == len(members) else solve_conditions(remaining)

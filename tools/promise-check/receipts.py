@@ -1,0 +1,142 @@
+"""A receipt verifier, written from docs/formats.md alone. It supports key epoch 0, and calls OpenSSL for Ed25519."""
+
+import functools
+import hashlib
+import json
+from base64 import b64decode
+from ctypes import CDLL, c_size_t, c_void_p
+from ctypes.util import find_library
+from dataclasses import dataclass
+from pathlib import Path
+
+NID_ED25519 = 1087
+LIBCRYPTO = CDLL(find_library("crypto"))
+LIBCRYPTO.EVP_PKEY_new_raw_public_key.restype = LIBCRYPTO.EVP_MD_CTX_new.restype = c_void_p
+
+
+class InvalidReceipt(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class CertifiedMessage:
+    sender: str
+    receiver: str
+    sequence: int
+    height: int
+    header: bytes
+    block_time: float
+    message: bytes
+
+
+def require(is_true, message):
+    if not is_true:
+        raise InvalidReceipt(message)
+
+
+def decode_protobuf(data):
+    """Returns the last value of each varint or length-delimited field, by field number."""
+    position = 0
+
+    def read_varint():
+        nonlocal position
+        value = shift = 0
+        while True:
+            byte = data[position]
+            position += 1
+            value |= (byte & 0x7F) << shift
+            shift += 7
+            if byte < 0x80:
+                return value
+
+    fields = {}
+    while position < len(data):
+        number, wire_type = divmod(read_varint(), 8)
+        require(wire_type in (0, 2), f"field {number} has wire_type={wire_type}")
+        value = read_varint()
+        if wire_type == 2:
+            value, position = data[position : position + value], position + value
+        fields[number] = value
+    return fields
+
+
+def compute_hash(tag, *parts):
+    return hashlib.sha256(bytes([tag]) + b"".join(parts)).digest()
+
+
+def compute_root(node, proof):
+    index, last, path = proof.get("leaf_index", 0), proof["leaf_count"] - 1, b64decode(proof.get("path", ""))
+    require(index <= last, f"leaf_index={index} is not below leaf_count={last + 1}")
+    while last > 0:
+        if index % 2 or index < last:
+            sibling, path = path[:32], path[32:]
+            node = compute_hash(1, sibling, node) if index % 2 else compute_hash(1, node, sibling)
+        index, last = index // 2, last // 2
+    require(not path, f"the path has {len(path)} unused bytes")
+    return compute_hash(2, proof["leaf_count"].to_bytes(4), node)
+
+
+@functools.cache
+def is_signature_valid(public_key, message, signature):
+    key = c_void_p(LIBCRYPTO.EVP_PKEY_new_raw_public_key(NID_ED25519, None, public_key, c_size_t(len(public_key))))
+    context = c_void_p(LIBCRYPTO.EVP_MD_CTX_new())
+    try:
+        require(
+            LIBCRYPTO.EVP_DigestVerifyInit(context, None, None, None, key) == 1, f"public_key={public_key} is invalid"
+        )
+        return (
+            LIBCRYPTO.EVP_DigestVerify(context, signature, c_size_t(len(signature)), message, c_size_t(len(message)))
+            == 1
+        )
+    finally:
+        LIBCRYPTO.EVP_MD_CTX_free(context)
+        LIBCRYPTO.EVP_PKEY_free(key)
+
+
+class ReceiptVerifier:
+    def __init__(self, federation_file):
+        federation = json.loads(Path(federation_file).read_text())
+        self.federation_id = federation["id"]
+        self.public_keys = {
+            organization["id"]: [b64decode(member["public_key"]) for member in organization["key_set"]["members"]]
+            for organization in federation["organizations"]
+        }
+
+    def verify_certificate(self, certificate):
+        header_bytes = b64decode(certificate["header"])
+        header = decode_protobuf(header_bytes)
+        require(header[1].decode() == self.federation_id, f"federation_id={header[1]}")
+        require(3 not in header, f"key_epoch={header.get(3)}, expected 0")
+        public_keys = self.public_keys[header[2].decode()]
+        signatures = {each.get("member_index", 0): b64decode(each["signature"]) for each in certificate["signatures"]}
+        require(2 * len(signatures) > len(public_keys), f"{len(signatures)} distinct signers of {len(public_keys)}")
+        for index, signature in signatures.items():
+            is_valid = is_signature_valid(public_keys[index], b"troth.v1.BlockHeader\0" + header_bytes, signature)
+            require(is_valid, f"the signature of member_index={index} is invalid")
+        return header_bytes, header
+
+    def verify_receipt(self, receipt):
+        batch, proof = receipt["batch"], receipt["message"]
+        header_bytes, header = self.verify_certificate(batch["certificate"])
+        first_sequence = sequence = batch.get("first_sequence", 0)
+        chain_hash = b64decode(batch["previous_hash"])
+        for digest in batch["batches"]:
+            counters = sequence.to_bytes(8) + digest["message_count"].to_bytes(4)
+            counters += digest.get("acknowledged_count", 0).to_bytes(8)
+            root = b64decode(digest["messages_root"])
+            chain_hash = compute_hash(6, len(chain_hash).to_bytes(4), chain_hash, counters, root)
+            sequence += digest["message_count"]
+        head = compute_hash(7, sequence.to_bytes(8), chain_hash, batch["receiver"].encode())
+        require(compute_root(head, batch["head_proof"]) == header[10], "streams_root does not match")
+        message = b64decode(proof["message"])
+        messages_root = compute_root(compute_hash(0, b64decode(proof["salt"]), message), proof["proof"])
+        require(messages_root == b64decode(batch["batches"][0]["messages_root"]), "messages_root does not match")
+        return CertifiedMessage(
+            sender=header[2].decode(),
+            receiver=batch["receiver"],
+            sequence=first_sequence + proof["proof"].get("leaf_index", 0),
+            height=header[4],
+            header=header_bytes,
+            block_time=header[6] / 1000,
+            message=message,
+        )

@@ -1,0 +1,238 @@
+"""Opens rounds and sends their pledges, as operators and agents would. It judges no response."""
+
+import random
+import secrets
+import time
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+from client import UNKNOWN_RESULT_STATUSES, format_time
+
+HOUR_SECONDS = 3600
+CAPACITY_KW = 100
+RESOURCES_PER_ORGANIZATION = 6
+# Consecutive rounds have overlapping windows in one period, so they contend for the same capacity.
+ROUNDS_PER_PERIOD = 8
+PERIOD_SECONDS = 3 * HOUR_SECONDS
+ZONES = ["north", "south"]
+
+
+def get_organization_id(identifier):
+    return identifier.split(":")[0]
+
+
+def get_pledge_path(round_id, pledge_id):
+    return f"/v1/rounds/{round_id}/pledges/{pledge_id.split(':')[1]}"
+
+
+def is_decided(entry):
+    return entry["response"].get("status") in ("FINALIZED", "ABORTED")
+
+
+def sleep_until(epoch_seconds):
+    time.sleep(max(0, epoch_seconds - time.time()))
+
+
+class Workload:
+    def __init__(self, client, seed, round_count, rounds_per_second):
+        self.client = client
+        self.seed = seed
+        self.round_count = round_count
+        self.rounds_per_second = rounds_per_second
+        self.organization_ids = list(client.cluster.organizations)
+        self.prefix = f"check{seed}"
+        self.first_period_start = (int(time.time()) // HOUR_SECONDS + 48) * HOUR_SECONDS
+        self.agent_tokens = {organization_id: secrets.token_hex(24) for organization_id in self.organization_ids}
+        self.resource_ids = [
+            f"{organization_id}:{self.prefix}-resource-{index}"
+            for organization_id in self.organization_ids
+            for index in range(RESOURCES_PER_ORGANIZATION)
+        ]
+        self.audiences = {}
+        self.pledge_rounds = {}
+        # Unbounded in effect, so that the load stays open-loop during an outage.
+        self._executor = ThreadPoolExecutor(max_workers=20_000)
+        self._futures = []
+
+    def run(self):
+        self.register_agents_and_resources()
+        is_finished = Event()
+        followers = [self._executor.submit(self.follow_feed, each, is_finished) for each in self.organization_ids]
+        started_at = time.time()
+        for round_index in range(self.round_count):
+            sleep_until(started_at + round_index / self.rounds_per_second)
+            self.spawn_task(self.run_round, round_index)
+        try:
+            # A task appends its children before it ends, so this loop reaches all of them.
+            for future in self._futures:
+                future.result()
+        finally:
+            is_finished.set()
+        for follower in followers:
+            follower.result()
+
+    def spawn_task(self, function, *arguments):
+        self._futures.append(self._executor.submit(function, *arguments))
+
+    def register_agents_and_resources(self):
+        for organization_id, secret in self.agent_tokens.items():
+            body = {"role": "AGENT", "secret": secret}
+            self.client.call("create_token", organization_id, "PUT", f"/v1/tokens/{self.prefix}", body)
+        for index, resource_id in enumerate(self.resource_ids):
+            terms = {"capacity_kw": CAPACITY_KW, "zone": ZONES[index % 2], "agents": [self.prefix], "product": "shed"}
+            if index % RESOURCES_PER_ORGANIZATION == 4:
+                terms["energy_budgets"] = [
+                    {"period": self.create_window(period_index, 0, PERIOD_SECONDS), "energy_kwh": 110}
+                    for period_index in range(self.round_count // ROUNDS_PER_PERIOD + 1)
+                ]
+            if index % RESOURCES_PER_ORGANIZATION == 5:
+                terms["product"] = "line"
+            organization_id, name = resource_id.split(":")
+            self.client.call(
+                "put_resource", organization_id, "PUT", f"/v1/resources/{name}", terms, resource=resource_id
+            )
+
+    def create_window(self, period_index, offset_seconds, length_seconds):
+        start = self.first_period_start + period_index * PERIOD_SECONDS + offset_seconds
+        return {"start": format_time(start), "end": format_time(start + length_seconds)}
+
+    def create_round_terms(self, generator, round_index, home_id, deadline):
+        terms = {
+            "target_kw": generator.randrange(40, 240),
+            "deadline": format_time(deadline),
+            "window": self.create_window(round_index // ROUNDS_PER_PERIOD, generator.randrange(4) * 1800, HOUR_SECONDS),
+        }
+        if generator.random() < 0.5:
+            terms["audience"] = sorted({home_id, generator.choice(self.organization_ids)})
+        if generator.random() < 0.2:
+            terms["grace"] = "PT0.5S"
+        if generator.random() < 0.1:
+            terms["decide_by"] = format_time(deadline + generator.choice([0.1, 4]))
+        if generator.random() < 0.1:
+            terms["confirm_firm_pledges"] = False
+        if generator.random() < 0.15:
+            terms["cap_kw"] = terms["target_kw"] + generator.randrange(30)
+        return terms
+
+    def create_condition(self, generator, target_kw, pledge_ids, resource_ids, depth=0):
+        kind = generator.randrange(8 if depth < 2 else 5)
+        if kind < 5:
+            return [
+                {"total_at_least_kw": generator.randrange(1, 2 * target_kw)},
+                {"zone_total_at_least": {"zone": generator.choice(ZONES), "kw": generator.randrange(1, target_kw)}},
+                {"participants_at_least": generator.randrange(1, 8)},
+                {"requires_pledge": generator.choice(pledge_ids)},
+                {"requires_resource": generator.choice(resource_ids)},
+            ][kind]
+        children = [self.create_condition(generator, target_kw, pledge_ids, resource_ids, depth + 1) for _ in range(3)]
+        return [
+            {"all_of": {"conditions": children[:2]}},
+            {"any_of": {"conditions": children}},
+            {"at_least": {"count": 2, "conditions": children}},
+        ][kind - 5]
+
+    def run_round(self, round_index):
+        generator = random.Random(f"{self.seed}:{round_index}")
+        home_id = generator.choice(self.organization_ids)
+        name = f"{self.prefix}-round-{round_index}"
+        round_id = f"{home_id}:{name}"
+        # Deadlines are multiples of 2 s, so that contending rounds close together.
+        deadline = (int(time.time()) // 2 + 4) * 2
+        terms = self.create_round_terms(generator, round_index, home_id, deadline)
+        opened = self.client.call("open_round", home_id, "PUT", f"/v1/rounds/{name}", terms, round=round_id)
+        # After an attempt with an unknown result, the round may exist although the last attempt failed.
+        audience = self.audiences[round_id] = terms.get("audience", self.organization_ids)
+        if opened["status"] != 200:
+            return
+
+        candidates = [each for each in self.resource_ids if get_organization_id(each) in audience]
+        resource_ids = generator.choices(candidates, k=generator.randrange(6, 16))
+        pledge_ids = [f"{get_organization_id(each)}:{name}-{index}" for index, each in enumerate(resource_ids)]
+        for pledge_id, resource_id in zip(pledge_ids, resource_ids):
+            is_shared = generator.random() < (0.9 if resource_id.endswith(("0", "1", "4")) else 0.2)
+            pledge = {"resource": resource_id, "escrow": "SHARED" if is_shared else "FIRM"}
+            pledge["kw"] = generator.randrange(30, 80) if is_shared else generator.randrange(10, 45)
+            if generator.random() < 0.4:
+                pledge["condition"] = self.create_condition(generator, terms["target_kw"], pledge_ids, resource_ids)
+            if "cap_kw" in terms:
+                pledge.update(min_kw=generator.choice([1, pledge["kw"]]), price_per_mwh=generator.randrange(1, 90))
+            self.spawn_task(self.run_pledge, round_id, deadline, pledge_id, pledge)
+        for organization_id in audience:
+            self.spawn_task(self.observe_round, round_id, deadline, organization_id)
+        if generator.random() < 0.08:
+            sleep_until(deadline + generator.choice([-2, 0, 0.03, 0.06]))
+            self.client.call("cancel_round", home_id, "POST", f"/v1/rounds/{round_id}/cancel", round=round_id)
+
+    def run_pledge(self, round_id, deadline, pledge_id, terms):
+        generator = random.Random(pledge_id)
+
+        def choose_send_time():
+            intervals = [(-6, -0.5), (-0.15, 0.05), (1, 2)]
+            return deadline + generator.uniform(*generator.choices(intervals, weights=[80, 16, 4])[0])
+
+        sleep_until(choose_send_time())
+        if generator.random() < 0.25:
+            self.spawn_task(self.submit_pledge, round_id, deadline, pledge_id, terms)
+        if generator.random() < 0.04:
+            # Two bodies race for one name. At most one may take effect.
+            self.spawn_task(self.submit_pledge, round_id, deadline, pledge_id, {**terms, "kw": terms["kw"] + 1})
+        answer = self.submit_pledge(round_id, deadline, pledge_id, terms)
+        self.read_pledge(round_id, pledge_id)
+        draw = generator.random()
+        if answer["status"] == 200 and draw < 0.24:
+            sleep_until(choose_send_time())
+            if draw < 0.12:
+                self.call_as_agent(self.client.call, "withdraw_pledge", "DELETE", round_id, pledge_id)
+            else:
+                replacement = {**terms, "kw": generator.randrange(10, 80), "replaces": pledge_id}
+                replacement.pop("min_kw", None)
+                self.submit_pledge(round_id, deadline, f"{pledge_id}-replacement", replacement)
+            self.read_pledge(round_id, pledge_id)
+        if generator.random() < 0.15:
+            sleep_until(deadline + generator.uniform(0, 15))
+            self.submit_pledge(round_id, deadline, pledge_id, terms)
+
+    def call_as_agent(self, call, operation, method, round_id, pledge_id, body=None):
+        organization_id = get_organization_id(pledge_id)
+        path = get_pledge_path(round_id, pledge_id)
+        token = self.agent_tokens[organization_id]
+        return call(operation, organization_id, method, path, body, token, round=round_id, pledge=pledge_id)
+
+    def submit_pledge(self, round_id, deadline, pledge_id, terms):
+        def is_answered(entry):
+            may_be_unannounced = entry["status"] == 404 and time.time() < deadline
+            return entry["status"] not in UNKNOWN_RESULT_STATUSES and not may_be_unannounced
+
+        def call(*arguments, **options):
+            return self.client.call_until(is_answered, *arguments, **options)
+
+        self.pledge_rounds[pledge_id] = round_id
+        return self.call_as_agent(call, "submit_pledge", "PUT", round_id, pledge_id, terms)
+
+    def read_pledge(self, round_id, pledge_id):
+        self.call_as_agent(self.client.call_once, "read_pledge", "GET", round_id, pledge_id)
+
+    def observe_round(self, round_id, deadline, organization_id):
+        """Waits for the outcome, then asks other replicas, whose reads must be at least as new."""
+        path = f"/v1/rounds/{round_id}"
+        sleep_until(deadline - 1)
+        self.client.call_until(is_decided, "read_round", organization_id, "GET", f"{path}?wait=PT4S", round=round_id)
+        self.client.call_once("read_round", organization_id, "GET", path, round=round_id)
+        self.client.call_once("read_round", organization_id, "GET", f"{path}?stale=true", round=round_id, stale=True)
+        resource_id = random.choice(
+            [each for each in self.resource_ids if get_organization_id(each) == organization_id]
+        )
+        if random.random() < 0.2:
+            path = f"/v1/resources/{resource_id.split(':')[1]}"
+            self.client.call_once("read_resource", organization_id, "GET", path, resource=resource_id)
+
+    def read_feed_page(self, call, operation, organization_id, cursor, **options):
+        path = f"/v1/effects?after={cursor}" if cursor else "/v1/effects"
+        entry = call(operation, organization_id, "GET", path, None, self.agent_tokens[organization_id], **options)
+        return entry["response"].get("next_cursor", cursor)
+
+    def follow_feed(self, organization_id, is_finished):
+        """Carries one cursor from replica to replica."""
+        cursor = ""
+        while not is_finished.wait(0.1):
+            cursor = self.read_feed_page(self.client.call_once, "follow_feed", organization_id, cursor)
