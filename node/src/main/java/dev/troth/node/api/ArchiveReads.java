@@ -1,7 +1,7 @@
 package dev.troth.node.api;
 
 import dev.troth.audit.bundle.BundleExporter;
-import dev.troth.node.replica.BlockHistory;
+import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.ExportRoundRequest;

@@ -6,7 +6,7 @@ import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.PledgeView;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.node.api.PledgeCall.Group;
-import dev.troth.node.replica.CertifiedBlock;
+import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;

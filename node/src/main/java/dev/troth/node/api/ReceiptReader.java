@@ -2,7 +2,7 @@ package dev.troth.node.api;
 
 import dev.troth.core.view.PledgeView;
 import dev.troth.ledger.stream.BlockProofs;
-import dev.troth.node.replica.BlockHistory;
+import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.MessageLocation;

@@ -11,7 +11,7 @@ import dev.troth.core.validation.Validation;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.LoggedEvent;
 import dev.troth.node.api.feed.EffectFeed;
-import dev.troth.node.replica.CertifiedBlock;
+import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.Environment;

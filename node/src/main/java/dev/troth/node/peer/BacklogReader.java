@@ -2,7 +2,7 @@ package dev.troth.node.peer;
 
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.stream.StreamHeads;
-import dev.troth.node.replica.BlockHistory;
+import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.protocol.ApiException;

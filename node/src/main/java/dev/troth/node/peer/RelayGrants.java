@@ -5,7 +5,7 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.key.SigningKey;
-import dev.troth.node.replica.BlockHistory;
+import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RelayAuthorization;

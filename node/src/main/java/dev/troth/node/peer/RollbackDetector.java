@@ -4,7 +4,7 @@ import dev.troth.core.block.ChainState;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.KeyHistory;
-import dev.troth.node.replica.BlockHistory;
+import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ConflictEvidence;

@@ -2,13 +2,12 @@ package dev.troth.node.replica;
 
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.archive.BlockArchive;
-import dev.troth.ledger.stream.BlockProofs;
+import dev.troth.node.history.BlockHistory;
+import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ErrorCode;
-import dev.troth.proto.MessageLocation;
-import dev.troth.proto.Receipt;
 import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
 import java.util.List;
@@ -123,12 +122,6 @@ final class ArchivedHistory implements BlockHistory {
             throw createUnavailableError(height);
         }
         return block;
-    }
-
-    @Override
-    public Receipt readReceipt(MessageLocation location) {
-        return BlockProofs.fromArchive(readBlock(location.getHeight()), this::getKeyHistory)
-                .getReceipt(location);
     }
 
     @Override

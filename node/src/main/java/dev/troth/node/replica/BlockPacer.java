@@ -40,8 +40,11 @@ final class BlockPacer {
         nextProposalNanos = nowNanos + (backlogged ? 0 : intervalNanos);
     }
 
-    void onCertified(long nowNanos) {
-        long latencyNanos = nowNanos - proposalTimesNanos.removeFirst();
-        smoothedLatencyNanos += (latencyNanos - smoothedLatencyNanos) / 8;
+    /** Reports that all but the last {@code count} proposed blocks are certified. */
+    void setUncertifiedCount(long count, long nowNanos) {
+        while (proposalTimesNanos.size() > count) {
+            long latencyNanos = nowNanos - proposalTimesNanos.removeFirst();
+            smoothedLatencyNanos += (latencyNanos - smoothedLatencyNanos) / 8;
+        }
     }
 }

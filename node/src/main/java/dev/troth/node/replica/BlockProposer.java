@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
+import dev.troth.core.block.SealedBlock;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.node.clock.GroupClock;
 import dev.troth.node.peer.PeerStreams;
@@ -23,13 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * While this replica leads, batches commands and slices into blocks. It proposes only when there is an input, a timer is
- * due, or its term has no block yet. Runs on the propose executor.
+ * due, or its term has no block yet. Runs on the propose executor, except where noted.
  */
 final class BlockProposer {
     /** Commands and slices have separate budgets, so neither new work nor the closing of rounds starves the other. */
     private static final long MAX_COMMAND_BYTES = 256 << 10;
 
-    private static final long MAX_SLICE_BYTES = 1 << 20;
+    private static final long MAX_SLICE_BYTES = 256 << 10;
     private static final int SALT_SEED_BYTES = 32;
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
     private static final Duration MAX_SLEEP = Duration.ofMillis(100);
@@ -42,15 +43,16 @@ final class BlockProposer {
     private final GroupClock clock;
     private final PeerStreams peers;
     private final CommandQueue commands = new CommandQueue();
-    private @Nullable ChainState certifiedState;
+    private volatile @Nullable ChainState certifiedState;
     /** The archive's height at start. The pipeline may not have executed that far when this replica is elected. */
     private final long initialArchiveHeight;
 
-    private long sealedHeight;
-    private long nextTimerMillis;
-    private @Nullable Leadership leadership;
+    private volatile Sealed sealed;
+    private volatile @Nullable Leadership leadership;
     private @Nullable ScheduledTask wakeUp;
     private long wakeUpNanos;
+
+    private record Sealed(long height, long nextTimerMillis) {}
 
     /** The state of one term as leader. */
     private static final class Leadership {
@@ -90,8 +92,7 @@ final class BlockProposer {
         this.clock = clock;
         this.peers = peers;
         this.certifiedState = loadedState.getLoadedChainState();
-        this.sealedHeight = loadedState.getLoadedHeight();
-        this.nextTimerMillis = loadedState.getLoadedNextTimerMillis();
+        this.sealed = new Sealed(loadedState.getLoadedHeight(), loadedState.getLoadedNextTimerMillis());
     }
 
     /** Returns false if the batches are refused because too many are waiting. */
@@ -103,14 +104,15 @@ final class BlockProposer {
 
     void onLeaderChanged(long term) {
         commands.advanceTerm(term);
-        if (leadership != null && leadership.receiving) {
+        Leadership ended = leadership;
+        if (ended != null && ended.receiving) {
             peers.stopReceiving();
         }
         leadership = null;
     }
 
     void onLeading(long term, long committedHeight) {
-        long knownHeight = Math.max(sealedHeight, initialArchiveHeight);
+        long knownHeight = Math.max(sealed.height(), initialArchiveHeight);
         if (committedHeight < knownHeight) {
             throw new InvariantViolation(
                     "The Raft log ends at height=" + committedHeight + ", before the executed or archived height="
@@ -123,20 +125,23 @@ final class BlockProposer {
         proposeWhenDue();
     }
 
-    void onSealed(long height, long timerMillis) {
-        sealedHeight = height;
-        nextTimerMillis = timerMillis;
-        proposeWhenDue();
+    /** Any thread may call this. */
+    void onSealed(SealedBlock block) {
+        sealed = new Sealed(block.getHeight(), block.getOutput().nextTimerMillis());
+        wakeIfLeading();
     }
 
+    /** Any thread may call this. */
     void onCertified(ChainState state) {
         certifiedState = state;
-        if (leadership != null
-                && state.getHeight() > leadership.inheritedHeight
-                && state.getHeight() <= leadership.proposedHeight) {
-            leadership.pacer.onCertified(environment.getMonotonicNanos());
+        wakeIfLeading();
+    }
+
+    /** Waking a thread is a noticeable part of a small block's cost, and a follower has no use for it. */
+    private void wakeIfLeading() {
+        if (leadership != null) {
+            executor.execute(this::proposeWhenDue);
         }
-        proposeWhenDue();
     }
 
     private void proposeWhenDue() {
@@ -147,7 +152,9 @@ final class BlockProposer {
         long nowNanos = environment.getMonotonicNanos();
         OptionalLong clockMillis = clock.getTimeMillis();
         ChainState state = certifiedState;
-        boolean caughtUp = (state == null ? 0 : state.getHeight()) >= current.inheritedHeight;
+        long certifiedHeight = state == null ? 0 : state.getHeight();
+        current.pacer.setUncertifiedCount(Math.max(0, current.proposedHeight - certifiedHeight), nowNanos);
+        boolean caughtUp = certifiedHeight >= current.inheritedHeight;
         if ((!caughtUp || clock.isOutlier()) && nowNanos - current.nextHandoverNanos >= 0) {
             current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
             log.transferLeadership();
@@ -176,8 +183,10 @@ final class BlockProposer {
                 || (current.receiving && peers.hasSlices())) {
             return 0;
         }
-        boolean timerInFlight = sealedHeight < current.proposedHeight && current.proposedTimeMillis >= nextTimerMillis;
-        long idleMillis = timerInFlight ? Long.MAX_VALUE : nextTimerMillis - timeMillis;
+        Sealed last = sealed;
+        boolean timerInFlight =
+                last.height() < current.proposedHeight && current.proposedTimeMillis >= last.nextTimerMillis();
+        long idleMillis = timerInFlight ? Long.MAX_VALUE : last.nextTimerMillis() - timeMillis;
         return Duration.ofMillis(Math.clamp(idleMillis, 0, MAX_SLEEP.toMillis()))
                 .toNanos();
     }
@@ -206,10 +215,12 @@ final class BlockProposer {
         if (current.receiving) {
             block.addAllSlices(peers.takeSlices(MAX_SLICE_BYTES));
         }
-        log.propose(current.term, serializeBlock(block.build(), batches));
+        Block withoutCommands = block.build();
+        log.propose(current.term, serializeBlock(withoutCommands, batches));
         current.proposedHeight++;
         current.proposedTimeMillis = timeMillis;
-        current.pacer.onProposed(nowNanos, commands.hasBatches(current.term));
+        current.pacer.onProposed(
+                nowNanos, commands.hasBatches(current.term) || withoutCommands.getSerializedSize() > MAX_SLICE_BYTES / 2);
     }
 
     /** Appends the batches as they arrived, which spares the leader from parsing and serializing each command. */

@@ -4,6 +4,7 @@ import dev.troth.core.block.Checkpoint;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateStore;
+import dev.troth.node.history.Projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -2,6 +2,7 @@ package dev.troth.node.replica;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.view.CommandResult;
+import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.Block;

@@ -33,7 +33,7 @@ final class ExecutionPipeline {
     private final CheckpointWriter checkpoints;
     private final Consumer<SealedBlock> onSealed;
 
-    // Confined to the prepare executor.
+    // Guarded by this.
     private final Deque<Integer> inputSizes = new ArrayDeque<>();
     private long inputBytes;
 
@@ -78,11 +78,11 @@ final class ExecutionPipeline {
     }
 
     /** Frees the room of the oldest block in the pipeline. */
-    void onArchived() {
-        stages.prepare().execute(() -> {
-            inputBytes -= inputSizes.removeFirst();
-            admitBlocks();
-        });
+    synchronized void onArchived() {
+        if (!hasRoom()) {
+            stages.prepare().execute(this::admitBlocks);
+        }
+        inputBytes -= inputSizes.removeFirst();
     }
 
     /** Call it on the fold executor. */
@@ -90,14 +90,22 @@ final class ExecutionPipeline {
         return executedHeight;
     }
 
+    private synchronized boolean hasRoom() {
+        return inputSizes.size() < MAX_BLOCK_COUNT && inputBytes < MAX_INPUT_BYTES;
+    }
+
+    private synchronized void occupyRoom(int inputSize) {
+        inputSizes.add(inputSize);
+        inputBytes += inputSize;
+    }
+
     private void admitBlocks() {
-        while (inputSizes.size() < MAX_BLOCK_COUNT && inputBytes < MAX_INPUT_BYTES && !checkpoints.isBehind()) {
+        while (hasRoom() && !checkpoints.isBehind()) {
             CommittedBlock block = source.takeNextBlock();
             if (block == null) {
                 return;
             }
-            inputSizes.add(block.inputs().size());
-            inputBytes += block.inputs().size();
+            occupyRoom(block.inputs().size());
             PreparedBlock prepared = executor.prepare(block.height(), block.inputs(), checkpoints.getStoredHeight());
             stages.fold().execute(() -> executeBlock(block, prepared));
         }

@@ -2,6 +2,7 @@ package dev.troth.node.replica;
 
 import dev.troth.core.block.ChainState;
 import dev.troth.node.clock.GroupClock;
+import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replication.LogStatus;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.SerialExecutor;

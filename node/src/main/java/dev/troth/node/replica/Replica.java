@@ -14,6 +14,10 @@ import dev.troth.node.clock.GroupClock;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.node.group.GroupMessages;
+import dev.troth.node.history.BlockHistory;
+import dev.troth.node.history.BlockListener;
+import dev.troth.node.history.CertifiedBlock;
+import dev.troth.node.history.Projection;
 import dev.troth.node.peer.PeerStreams;
 import dev.troth.node.replication.RaftReplicatedLog;
 import dev.troth.node.replication.ReplicatedLog;
@@ -104,7 +108,7 @@ public final class Replica implements ReplicaService {
         proposer = new BlockProposer(
                 environment, stages.propose(), config, log, clock, peers, executor, archive.getHeight());
         pipeline = new ExecutionPipeline(
-                stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, this::onSealed);
+                stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, proposer::onSealed);
         router = new CommandRouter(environment, stages.publish(), this::forwardCommands);
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
         readiness = new Readiness(config, stages.publish(), log, clock, history, signer);
@@ -117,11 +121,6 @@ public final class Replica implements ReplicaService {
 
     public StateReader getStateReader() {
         return store;
-    }
-
-    /** Returns the state at the loaded checkpoint, from which listeners continue. Use it only before {@link #start}. */
-    public StateQueries getLoadedQueries() {
-        return executor.getQueries();
     }
 
     /** Call it before {@link #start}. A {@link Projection} is also stored with each checkpoint. */
@@ -239,12 +238,6 @@ public final class Replica implements ReplicaService {
         });
     }
 
-    private void onSealed(SealedBlock block) {
-        stages.propose()
-                .execute(() ->
-                        proposer.onSealed(block.getHeight(), block.getOutput().nextTimerMillis()));
-    }
-
     private void publishBlock(SealedBlock sealed, Certificate certificate) {
         ChainState previousState = history.getChainState();
         ChainState state = sealed.getChainState();
@@ -254,7 +247,7 @@ public final class Replica implements ReplicaService {
                 sealed.toArchived(certificate),
                 sealed.createProofs(certificate, history.getKeyHistory(config.organizationId())));
         history.append(block, pipeline::onArchived);
-        stages.propose().execute(() -> proposer.onCertified(state));
+        proposer.onCertified(state);
         if (sealed.getHeader().hasNextKeySet()) {
             applyKeySet(state.getKeySet());
         }

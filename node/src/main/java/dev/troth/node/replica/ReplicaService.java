@@ -2,6 +2,7 @@ package dev.troth.node.replica;
 
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
+import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.ReplicaStatus;

@@ -9,7 +9,7 @@ import dev.troth.core.block.SealedBlock;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.SliceVerdict;
-import dev.troth.node.replica.CertifiedBlock;
+import dev.troth.node.history.CertifiedBlock;
 import dev.troth.proto.Block;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;

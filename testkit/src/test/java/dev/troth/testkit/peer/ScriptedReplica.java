@@ -6,14 +6,12 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupLinks;
+import dev.troth.node.history.BlockHistory;
 import dev.troth.node.peer.PeerStreams;
-import dev.troth.node.replica.BlockHistory;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ErrorCode;
-import dev.troth.proto.MessageLocation;
-import dev.troth.proto.Receipt;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
@@ -113,11 +111,6 @@ final class ScriptedReplica implements GroupLinks, BlockHistory {
             throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "block " + blockHeight + " is damaged");
         }
         return group.blocks.get((int) blockHeight - 1).archived();
-    }
-
-    @Override
-    public Receipt readReceipt(MessageLocation location) {
-        throw new UnsupportedOperationException("peer links read no receipts");
     }
 
     @Override

@@ -2,8 +2,8 @@ package dev.troth.testkit.simulation.federation;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.key.KeySets;
-import dev.troth.node.replica.BlockListener;
-import dev.troth.node.replica.CertifiedBlock;
+import dev.troth.node.history.BlockListener;
+import dev.troth.node.history.CertifiedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;

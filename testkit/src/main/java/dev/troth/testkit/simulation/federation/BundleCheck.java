@@ -5,7 +5,7 @@ import dev.troth.audit.bundle.BundleExporter;
 import dev.troth.audit.bundle.BundleVerifier;
 import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.ledger.VerificationException;
-import dev.troth.node.replica.BlockHistory;
+import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
 import dev.troth.node.api.TrothService;
-import dev.troth.node.replica.BlockHistory;
+import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.proto.ErrorCode;

@@ -1,4 +1,4 @@
-package dev.troth.node.replica;
+package dev.troth.node.history;
 
 /** Observes every certified block after the loaded checkpoint, in height order. */
 @FunctionalInterface

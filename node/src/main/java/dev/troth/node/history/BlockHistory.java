@@ -1,10 +1,8 @@
-package dev.troth.node.replica;
+package dev.troth.node.history;
 
 import dev.troth.core.block.ChainState;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Certificate;
-import dev.troth.proto.MessageLocation;
-import dev.troth.proto.Receipt;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +18,6 @@ public interface BlockHistory {
     ChainState getChainState();
 
     ArchivedBlock readBlock(long height);
-
-    Receipt readReceipt(MessageLocation location);
 
     /** Returns the certificate that ends each past key epoch of {@code organizationId}, which may be this one. */
     List<Certificate> getKeyHistory(String organizationId);

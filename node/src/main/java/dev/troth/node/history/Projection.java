@@ -1,4 +1,4 @@
-package dev.troth.node.replica;
+package dev.troth.node.history;
 
 import dev.troth.core.store.RowSource;
 
