@@ -220,7 +220,8 @@ final class BlockProposer {
         current.proposedHeight++;
         current.proposedTimeMillis = timeMillis;
         current.pacer.onProposed(
-                nowNanos, commands.hasBatches(current.term) || withoutCommands.getSerializedSize() > MAX_SLICE_BYTES / 2);
+                nowNanos,
+                commands.hasBatches(current.term) || withoutCommands.getSerializedSize() > MAX_SLICE_BYTES / 2);
     }
 
     /** Appends the batches as they arrived, which spares the leader from parsing and serializing each command. */
