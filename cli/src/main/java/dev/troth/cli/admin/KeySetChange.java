@@ -57,7 +57,7 @@ abstract class KeySetChange extends ClientCommand {
             throw ApiErrors.createException(
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
                     "epoch=" + epoch + " is logged, but a majority is not ready or a former member still votes;"
-                            + " see `troth replica status`, and repeat this command before stopping a former member");
+                            + " keep it running while `troth replica status --json` lists it in voter_ids");
         }
         return view;
     }
