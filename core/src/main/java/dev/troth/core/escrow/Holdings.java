@@ -1,5 +1,9 @@
 package dev.troth.core.escrow;
 
+import java.util.Iterator;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import dev.troth.core.actor.Holders;
 import dev.troth.core.participation.Participation;
 import dev.troth.core.participation.PledgeRecords;
@@ -105,20 +109,25 @@ final class Holdings {
         if (reservations.isEmpty() || reservations.firstKey().getEndMillis() > horizonMillis) {
             return false;
         }
-        long earliestMillis = horizonMillis;
-        for (Reservation reservation : reservations.values()) {
-            if (!reservation.firmPledges.isEmpty()) {
-                earliestMillis = Math.min(earliestMillis, reservation.window.getStartMillis());
-            }
-        }
-        for (SharedClaim claim : claims) {
-            earliestMillis = Math.min(earliestMillis, claim.round.getWindow().getStartMillis());
-        }
-        long cutoffMillis = capacity.getConflictSpan(Windows.create(earliestMillis, earliestMillis + 1))
+        long cutoffMillis = capacity.getConflictSpan(Windows.create(horizonMillis, horizonMillis + 1))
                 .getStartMillis();
+        // A pledge whose home is cut off stays live after its window, and must not retain every later commitment.
+        Queue<Window> liveSpans = listLiveSpans();
+        long liveUntilMillis = Long.MIN_VALUE;
         boolean pruned = false;
-        while (!reservations.isEmpty() && reservations.firstKey().getEndMillis() <= cutoffMillis) {
-            Reservation reservation = reservations.pollFirstEntry().getValue();
+        for (Iterator<Reservation> iterator = reservations.values().iterator(); iterator.hasNext(); ) {
+            Reservation reservation = iterator.next();
+            long endMillis = reservation.window.getEndMillis();
+            if (endMillis > cutoffMillis) {
+                break;
+            }
+            while (!liveSpans.isEmpty() && liveSpans.element().getStartMillis() < endMillis) {
+                liveUntilMillis = Math.max(liveUntilMillis, liveSpans.remove().getEndMillis());
+            }
+            if (liveUntilMillis > reservation.window.getStartMillis()) {
+                continue;
+            }
+            iterator.remove();
             capacity.add(reservation.window, -reservation.committedKw, 0);
             reservation.committedKw = 0;
             changedCommitments.add(reservation);
@@ -187,6 +196,18 @@ final class Holdings {
                 .distinct()
                 .limit(Holders.MAX_NAMED_ROUNDS)
                 .toList();
+    }
+
+    /** Returns the conflict span of each window that has a live pledge, earliest start first. */
+    private Queue<Window> listLiveSpans() {
+        Queue<Window> spans = new PriorityQueue<>(Comparator.comparingLong(Window::getStartMillis));
+        for (Reservation reservation : reservations.values()) {
+            if (!reservation.firmPledges.isEmpty()) {
+                spans.add(capacity.getConflictSpan(reservation.window));
+            }
+        }
+        claims.forEach(claim -> spans.add(capacity.getConflictSpan(claim.round.getWindow())));
+        return spans;
     }
 
     private void addCommitment(Reservation reservation, PledgeHandle pledge, long kw) {

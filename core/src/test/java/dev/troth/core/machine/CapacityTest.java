@@ -201,6 +201,23 @@ class CapacityTest extends Scenario {
                 .contains("past commitment");
     }
 
+    @Test
+    void prunesTheCommitmentsThatAStalledPledgeDoesNotCompeteWith() {
+        long healMillis = START + 10 * HOUR;
+        openRound("west:stalled", createRoundTerms(10).setWindow(createWindow(1, 3)));
+        submitAccepted("home:b", "overlapping", createShared(PLANT, 20));
+        submitAccepted("home:c", "later", createShared(PLANT, 20));
+        submitAccepted("west:stalled", "s", createShared(PLANT, 40));
+        federation.pause("west", healMillis);
+        federation.runUntil(healMillis - 1);
+        federation.storeCheckpoints();
+
+        assertThat(listEffects("east")).hasSize(2);
+        assertThat(countCommitmentRows()).isOne();
+        federation.runUntil(healMillis + 500);
+        assertThat(getPledge("east:s").getDisposition()).isEqualTo(DISPOSITION_CAPACITY_TAKEN);
+    }
+
     private int countCommitmentRows() {
         List<CommitmentRow> rows = new ArrayList<>();
         Table.COMMITMENT.scanRows(federation.getOrganization("east").store, CommitmentRow.parser(), rows::add);
