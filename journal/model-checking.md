@@ -1,0 +1,36 @@
+# Model-checking the closing protocol
+
+## Problem
+
+The simulation samples schedules. The races between recall, parking, subscription and a change of pledge each need
+several particular steps in a row, so a passing seed says little about them. The protocol had been explored only in a
+sketch with one window, and without withdrawal, replacement, cancellation or `Activate`.
+
+## Decisions
+
+**Spin, following the Java method by method.** Debian has it, so CI needs one package. Quint was not tried. The Java
+already keeps votes in bit sets, so pledge sets became bytes, and `solve` a table that is computed once.
+
+**Evaluation and the lock pass are separate steps.** This covers every way of cutting messages into blocks without
+modelling blocks. The receiver's checks became assertions, which gives a property that the first sketch lacked: correct
+peers never produce an `InvalidMessage`. Three of the twelve planted bugs are caught that way.
+
+**Termination is checked as the absence of any cycle.** A bounded number of timeouts may fire at any moment, and the rest
+only at quiescence. No fairness is needed then.
+
+## What went wrong
+
+- The first searches reported double counts everywhere. Spin's cycle search executes the initial step twice, and hidden
+  variables are not restored in between, so a table that accumulated was doubled.
+- I guessed that once early timeouts stop, messages alone finish every run. Spin refuted that in `crossed-locks`: the
+  first round's request expires into a subscription, which does not recall, and the second round holds that lock while
+  it waits for the first. Only a grace timer ends this. It is the intended behaviour, so later timers were added.
+- That version passed, but so did `NO_RECALL`. While an early timeout was still allowed, the system was never quiescent,
+  so the check of runs without timeouts was vacuous, and parking hid the missing recall. The search now branches at the
+  start into timers on and timers off. Only the planted bug revealed this.
+
+## Result
+
+Seven configurations with 5.8 million states in all have no violation, so the model found no bug in the protocol. All
+twelve planted bugs are caught. The whole run took 2 min 19 s on a loaded machine, 85 s of it in `lock-cycle`, where one
+early timeout raises the count from 0.49 to 4.2 million states.
