@@ -1,9 +1,5 @@
 package dev.troth.core.escrow;
 
-import java.util.Iterator;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import dev.troth.core.actor.Holders;
 import dev.troth.core.participation.Participation;
 import dev.troth.core.participation.PledgeRecords;
@@ -13,12 +9,16 @@ import dev.troth.proto.PledgeRecord;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;

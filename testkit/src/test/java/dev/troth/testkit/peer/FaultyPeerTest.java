@@ -24,6 +24,7 @@ class FaultyPeerTest {
     private final ScriptedGroup receiver = federation.groups.get(1);
     private final ScriptedGroup third = federation.groups.get(2);
 
+    /** In https://github.com/cosmos/ibc-go/issues/1021, a proof that failed verification left a channel unusable. */
     @Test
     void takesTheStreamFromAnotherReplicaWhenOneAltersSlices() {
         SimulatedMachine server =

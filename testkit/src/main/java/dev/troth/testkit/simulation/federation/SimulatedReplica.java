@@ -114,7 +114,7 @@ final class SimulatedReplica {
         }
     }
 
-    /** Requires a running process. */
+    /** Requires a running process. Unlike {@link #call}, this does not check that the replica has caught up. */
     TrothService getService() {
         return Objects.requireNonNull(program).service();
     }

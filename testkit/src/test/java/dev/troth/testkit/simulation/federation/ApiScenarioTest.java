@@ -14,52 +14,35 @@ import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowHolder;
-import dev.troth.proto.Federation;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListRoundsRequest;
-import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PledgeResult;
 import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.PledgeStatus;
-import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
-import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
-import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
-import dev.troth.proto.Window;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.testkit.simulation.SimulatedMachine;
-import dev.troth.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Function;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The API's waits, timeouts and refusals, which need partitions, restarts and a clock that the test controls. */
-class ApiScenarioTest {
-    private static final String ROUND_ID = "org-1:round";
-
-    private final RunContext context = new RunContext(1, _ -> {});
-    private final Simulation simulation = context.getSimulation();
-    private final BlockMonitor monitor = new BlockMonitor(context);
-    private final SimulatedOrganization home = new SimulatedOrganization(context, "org-1", 3, monitor);
-    private final SimulatedOrganization participant = new SimulatedOrganization(context, "org-2", 3, monitor);
-
+class ApiScenarioTest extends TwoOrganizationScenario {
     /** A client that reads nothing until it is told to. */
     private static final class StalledStream implements ResponseStream<PledgeResultBatch> {
         final List<PledgeResult> results = new ArrayList<>();
@@ -80,27 +63,6 @@ class ApiScenarioTest {
         public CompletionStage<?> getClosed() {
             return new CompletableFuture<>();
         }
-    }
-
-    @BeforeEach
-    void startFederation() {
-        Federation federation = Federation.newBuilder()
-                .setId(SimulatedFederation.ID)
-                .addOrganizations(home.getDescription())
-                .addOrganizations(participant.getDescription())
-                .build();
-        for (SimulatedOrganization organization : List.of(home, participant)) {
-            organization.getKeySet().getMembersList().forEach(member -> organization.startReplica(member, federation));
-            waitUntilReady(organization);
-        }
-        call(
-                getReplica(0),
-                service -> service.putResource(
-                        ADMIN,
-                        PutResourceRequest.newBuilder()
-                                .setName("plant")
-                                .setTerms(ResourceTerms.newBuilder().setCapacityKw(1_000))
-                                .build()));
     }
 
     @Test
@@ -209,10 +171,7 @@ class ApiScenarioTest {
     @Test
     void replicaThatMissedARevocationGrantsNothing() {
         String secret = createToken("leaver");
-        SimulatedReplica lagging = participant.getReplicas().stream()
-                .filter(replica -> !replica.equals(participant.findLeader()))
-                .findFirst()
-                .orElseThrow();
+        SimulatedReplica lagging = findFollower();
         Caller caller = call(lagging, service -> service.authenticate(secret));
         simulation.getNetwork().isolate(List.of(lagging.getMachine()));
         call(
@@ -287,18 +246,6 @@ class ApiScenarioTest {
                         e -> assertThat(e.getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE));
     }
 
-    private SimulatedReplica getReplica(int index) {
-        return participant.getReplicas().get(index);
-    }
-
-    private void waitUntilReady(SimulatedOrganization organization) {
-        simulation.runUntil(
-                organization + " is ready",
-                () -> organization.getReplicas().stream()
-                        .allMatch(replica -> replica.getStatus().getReady()),
-                Duration.ofSeconds(60));
-    }
-
     private String createToken(String name) {
         var request = CreateTokenRequest.newBuilder()
                 .setName(name)
@@ -336,65 +283,5 @@ class ApiScenarioTest {
                         .getEffectsList())
                 .extracting(Effect::getId)
                 .containsExactly("org-2:granted");
-    }
-
-    private void openRound(Duration untilDeadline) {
-        long deadlineMillis = simulation.getWallMillis() + untilDeadline.toMillis();
-        RoundTerms.Builder terms = RoundTerms.newBuilder()
-                .setTargetKw(1)
-                .setDeadlineMillis(deadlineMillis)
-                .setWindow(Window.newBuilder()
-                        .setStartMillis(deadlineMillis + 30_000)
-                        .setEndMillis(deadlineMillis + 900_000));
-        call(
-                home.findLeader(),
-                service -> service.openRound(
-                        ADMIN,
-                        OpenRoundRequest.newBuilder()
-                                .setName("round")
-                                .setTerms(terms)
-                                .build()));
-    }
-
-    private static Function<TrothService, CompletableFuture<Pledge>> submit(String name) {
-        return service -> service.submitPledge(
-                ADMIN,
-                SubmitPledgeRequest.newBuilder()
-                        .setRoundId(ROUND_ID)
-                        .setName(name)
-                        .setTerms(PledgeTerms.newBuilder()
-                                .setResource("org-2:plant")
-                                .setKw(1))
-                        .build());
-    }
-
-    private <T> void assertRefused(
-            SimulatedReplica replica, Function<TrothService, CompletableFuture<T>> request, ErrorCode expected) {
-        assertThatThrownBy(() -> call(replica, request))
-                .cause()
-                .isInstanceOfSatisfying(
-                        ApiException.class,
-                        e -> assertThat(e.getError().getCode()).isEqualTo(expected));
-    }
-
-    private <T> T call(SimulatedReplica replica, Function<TrothService, CompletableFuture<T>> request) {
-        return await(send(replica, request));
-    }
-
-    private <T> T await(CompletableFuture<T> future) {
-        simulation.runUntil("the reply arrives", future::isDone, Duration.ofSeconds(30));
-        return future.join();
-    }
-
-    private static <T> CompletableFuture<T> send(
-            SimulatedReplica replica, Function<TrothService, CompletableFuture<T>> request) {
-        CompletableFuture<T> future = new CompletableFuture<>();
-        replica.call(request, reply -> {
-            switch (reply) {
-                case Reply.Success<T>(T value) -> future.complete(value);
-                case Reply.Failure<T>(ApiError error) -> future.completeExceptionally(new ApiException(error));
-            }
-        });
-        return future;
     }
 }

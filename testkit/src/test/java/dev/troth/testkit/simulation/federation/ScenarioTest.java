@@ -28,7 +28,10 @@ class ScenarioTest {
                         "event.LOCK_STATE_RECALLED");
     }
 
-    /** Another JVM has other identity hash codes and another iteration order of {@code Set.of} and {@code Map.of}. */
+    /**
+     * Another JVM has other identity hash codes and another iteration order of {@code Set.of} and {@code Map.of}. In
+     * https://github.com/cosmos/cosmos-sdk/issues/2158, penalties were applied in a hash map's order.
+     */
     @Test
     void seedHasTheSameTraceInAnotherJvmLocaleAndTimeZone() throws IOException, InterruptedException {
         Process other = new ProcessBuilder(

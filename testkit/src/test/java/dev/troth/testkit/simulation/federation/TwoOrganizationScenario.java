@@ -1,0 +1,150 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.testkit.simulation.federation.SimulatedOrganization.ADMIN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.node.api.TrothService;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Federation;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.Round;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Window;
+import dev.troth.protocol.ApiException;
+import dev.troth.testkit.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+
+/** A home and a participant of three simulated replicas each, with the steps that scenarios share. */
+abstract class TwoOrganizationScenario {
+    static final String ROUND_ID = "org-1:round";
+
+    final RunContext context = new RunContext(1, _ -> {});
+    final Simulation simulation = context.getSimulation();
+    final BlockMonitor monitor = new BlockMonitor(context);
+    final SimulatedOrganization home = new SimulatedOrganization(context, "org-1", 3, monitor);
+    final SimulatedOrganization participant = new SimulatedOrganization(context, "org-2", 3, monitor);
+
+    @BeforeEach
+    void startFederation() {
+        Federation federation = Federation.newBuilder()
+                .setId(SimulatedFederation.ID)
+                .addOrganizations(home.getDescription())
+                .addOrganizations(participant.getDescription())
+                .build();
+        for (SimulatedOrganization organization : List.of(home, participant)) {
+            organization.getKeySet().getMembersList().forEach(member -> organization.startReplica(member, federation));
+            waitUntilReady(organization);
+        }
+        call(getReplica(0), putResource("plant"));
+    }
+
+    SimulatedReplica getReplica(int index) {
+        return participant.getReplicas().get(index);
+    }
+
+    void waitUntilReady(SimulatedOrganization organization) {
+        simulation.runUntil(
+                organization + " is ready",
+                () -> organization.getReplicas().stream()
+                        .allMatch(replica -> replica.getStatus().getReady()),
+                Duration.ofSeconds(60));
+    }
+
+    SimulatedReplica findFollower() {
+        SimulatedReplica leader = participant.findLeader();
+        return participant.getReplicas().stream()
+                .filter(replica -> !replica.equals(leader))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    void openRound(Duration untilDeadline) {
+        call(home.findLeader(), openRound("round", 1, untilDeadline));
+    }
+
+    Function<TrothService, CompletableFuture<Round>> openRound(String name, long targetKw, Duration untilDeadline) {
+        return openRound(name, targetKw, untilDeadline, Duration.ofMinutes(15));
+    }
+
+    /** The window starts 30 s after the deadline. */
+    Function<TrothService, CompletableFuture<Round>> openRound(
+            String name, long targetKw, Duration untilDeadline, Duration windowLength) {
+        long deadlineMillis = simulation.getWallMillis() + untilDeadline.toMillis();
+        long startMillis = deadlineMillis + 30_000;
+        var request = OpenRoundRequest.newBuilder()
+                .setName(name)
+                .setTerms(RoundTerms.newBuilder()
+                        .setTargetKw(targetKw)
+                        .setDeadlineMillis(deadlineMillis)
+                        .setWindow(Window.newBuilder()
+                                .setStartMillis(startMillis)
+                                .setEndMillis(startMillis + windowLength.toMillis())))
+                .build();
+        return service -> service.openRound(ADMIN, request);
+    }
+
+    static Function<TrothService, CompletableFuture<Resource>> putResource(String name) {
+        return putResource(name, ResourceTerms.newBuilder().setCapacityKw(1_000));
+    }
+
+    static Function<TrothService, CompletableFuture<Resource>> putResource(String name, ResourceTerms.Builder terms) {
+        var request =
+                PutResourceRequest.newBuilder().setName(name).setTerms(terms).build();
+        return service -> service.putResource(ADMIN, request);
+    }
+
+    static Function<TrothService, CompletableFuture<Pledge>> submit(String name) {
+        return submit(ROUND_ID, name, "org-2:plant");
+    }
+
+    static Function<TrothService, CompletableFuture<Pledge>> submit(String roundId, String name, String resourceId) {
+        var request = SubmitPledgeRequest.newBuilder()
+                .setRoundId(roundId)
+                .setName(name)
+                .setTerms(PledgeTerms.newBuilder().setResource(resourceId).setKw(1))
+                .build();
+        return service -> service.submitPledge(ADMIN, request);
+    }
+
+    <T> void assertRefused(
+            SimulatedReplica replica, Function<TrothService, CompletableFuture<T>> request, ErrorCode expected) {
+        assertThatThrownBy(() -> call(replica, request))
+                .cause()
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        e -> assertThat(e.getError().getCode()).isEqualTo(expected));
+    }
+
+    <T> T call(SimulatedReplica replica, Function<TrothService, CompletableFuture<T>> request) {
+        return await(send(replica, request));
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        simulation.runUntil("the reply arrives", future::isDone, Duration.ofSeconds(30));
+        return future.join();
+    }
+
+    static <T> CompletableFuture<T> send(
+            SimulatedReplica replica, Function<TrothService, CompletableFuture<T>> request) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        replica.call(request, reply -> {
+            switch (reply) {
+                case Reply.Success<T>(T value) -> future.complete(value);
+                case Reply.Failure<T>(ApiError error) -> future.completeExceptionally(new ApiException(error));
+            }
+        });
+        return future;
+    }
+}
