@@ -39,3 +39,22 @@ but hold 1.5 B of memory for every key ever written, without a bound. By arithme
 85 million rows, after which lookups read partitions from the page cache. That regime was not measured.
 
 Each write is synced. That is one `fsync` every 2 s, and it bounds the replay after a power loss.
+
+## Ingesting table files: tried and reverted
+
+A checkpoint is one sorted, atomic run, so the write-ahead log and the memtable looked like waste. Commit `a750eea` wrote each
+checkpoint as a table file and ingested it. CPU per pledge in µs, on a busy machine:
+
+| Test | Store | Write | Lookup | Whole process |
+| --- | --- | --- | --- | --- |
+| 15 checkpoints of 170,000 names, two runs | memtable | 1.7 | 1.5 | 6.3 |
+| | ingestion | 1.1 to 1.3 | 1.9 to 2.0 | 5.3 to 5.7 |
+| 60 checkpoints of 40,000 names, with round rows rewritten 2.5 times, one run | memtable | 1.4 | 1.4 | 4.4 |
+| | ingestion | 1.1 | 1.8 | 5.3 |
+| | ingestion, two lazier compaction settings | 1.0 to 1.1 | 1.7 to 2.2 | 5.2 to 5.5 |
+
+The first test showed a gain, and the change went in. A profile of the running federation then showed compaction at 8.6% of
+all CPU, against 2.6% for flush and compaction before (at a higher rate, so not a clean comparison). The first test had
+never rewritten a row. Real round rows are rewritten in consecutive checkpoints, and a memtable absorbs that, while
+ingestion leaves it to compaction and makes more sorted runs for each lookup to probe. The second test models this, and
+the memtable is back. Ingestion would write fewer bytes, so it may win where the disk is the limit and the CPU is not.

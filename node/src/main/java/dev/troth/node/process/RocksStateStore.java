@@ -1,7 +1,6 @@
 package dev.troth.node.process;
 
 import dev.troth.core.store.EncodedRow;
-import dev.troth.core.store.EncodedRows;
 import dev.troth.core.store.StateStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,10 +16,8 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
-import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -28,15 +25,16 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
-import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /**
  * The state store in RocksDB, tuned for one large sorted batch per checkpoint and for lookups of names that are nearly
- * always new. The cache is allocated as it fills, so an idle store is small. A write is durable when it
+ * always new. Memtables and the cache are allocated as they fill, so an idle store is small. A write is durable when it
  * returns. Errors are thrown as {@link UncheckedIOException}.
  */
 public final class RocksStateStore implements StateStore {
-    private static final String INGESTED_FILE_NAME = "checkpoint.tmp";
+    private static final long MEMTABLE_BYTES = 32 << 20;
     private static final long CACHE_BYTES = 128 << 20;
     private static final double BLOOM_BITS_PER_KEY = 12;
 
@@ -48,7 +46,7 @@ public final class RocksStateStore implements StateStore {
     private final Cache cache = new LRUCache(CACHE_BYTES, 2);
     private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final Options options = createOptions(cache, filter);
-    private final IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions().setMoveFiles(true);
+    private final WriteOptions writeOptions = new WriteOptions().setSync(true);
     private final RocksDB database;
 
     /** Operations hold the read lock, because a native call on a closed database crashes the JVM. */
@@ -91,36 +89,22 @@ public final class RocksStateStore implements StateStore {
         });
     }
 
-    /** A checkpoint is already one sorted run, so it becomes a table file directly, without a log or a memtable. */
     @Override
     public void write(List<EncodedRow> rows) {
-        if (rows.isEmpty()) {
-            return;
-        }
-        Path file = directory.resolve(INGESTED_FILE_NAME);
         runOperation("write", () -> {
-            // A crash can leave this name as a second link to a live table file, which must not be overwritten.
-            Files.deleteIfExists(file);
-            writeTableFile(file, EncodedRows.sortDistinct(rows));
-            database.ingestExternalFile(List.of(file.toString()), ingestOptions);
-            return file;
-        });
-    }
-
-    private void writeTableFile(Path file, List<EncodedRow> sortedRows) throws RocksDBException {
-        try (var environmentOptions = new EnvOptions();
-                var writer = new SstFileWriter(environmentOptions, options)) {
-            writer.open(file.toString());
-            for (EncodedRow row : sortedRows) {
-                byte[] value = row.value();
-                if (value == null) {
-                    writer.delete(row.key());
-                } else {
-                    writer.put(row.key(), value);
+            try (var batch = new WriteBatch()) {
+                for (EncodedRow row : rows) {
+                    byte[] value = row.value();
+                    if (value == null) {
+                        batch.delete(row.key());
+                    } else {
+                        batch.put(row.key(), value);
+                    }
                 }
+                database.write(writeOptions, batch);
+                return batch.count();
             }
-            writer.finish();
-        }
+        });
     }
 
     @Override
@@ -151,6 +135,10 @@ public final class RocksStateStore implements StateStore {
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(table)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setWriteBufferSize(MEMTABLE_BYTES)
+                .setMaxWriteBufferNumber(3)
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtablePrefixBloomSizeRatio(0.02)
                 // Most rows are written once and kept for ever, so write amplification matters more than space.
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setLevel0FileNumCompactionTrigger(6)
@@ -182,7 +170,7 @@ public final class RocksStateStore implements StateStore {
     }
 
     private void closeOptions() {
-        ingestOptions.close();
+        writeOptions.close();
         options.close();
         filter.close();
         cache.close();
@@ -195,7 +183,7 @@ public final class RocksStateStore implements StateStore {
                 throw new IllegalStateException("the state store in directory=" + directory + " is closed");
             }
             return operation.run();
-        } catch (RocksDBException | IOException e) {
+        } catch (RocksDBException e) {
             throw createFailure(verb, e);
         } finally {
             lifecycleLock.readLock().unlock();
@@ -209,6 +197,6 @@ public final class RocksStateStore implements StateStore {
     }
 
     private interface Operation<T> {
-        T run() throws RocksDBException, IOException;
+        T run() throws RocksDBException;
     }
 }
