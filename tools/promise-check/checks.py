@@ -132,13 +132,13 @@ def check_no_double_count(history):
 
 
 def check_acknowledged_is_counted(history):
-    """Promise 5: an acknowledged pledge or withdrawal is in the outcome, and the deadline alone decides what is late."""
+    """Promise 5: an acknowledged pledge or withdrawal is in the outcome, and only the deadline makes one late."""
     for entry in history.get_successes(*PLEDGE_OPERATIONS):
         view, listed = entry["response"], history.listed_pledges.get(entry["pledge"], {})
         if view["status"] in ACKNOWLEDGED_STATUSES and select_fields(view, TERMS_FIELDS) != select_fields(
             listed, TERMS_FIELDS
         ):
-            yield f"{entry['pledge']} was acknowledged as {select_fields(view, TERMS_FIELDS)}; the outcome lists {listed}"
+            yield f"{entry['pledge']} was acknowledged as {select_fields(view, TERMS_FIELDS)}, listed as {listed}"
         if view["status"] == "WITHDRAWN" and listed.get("disposition") != "WITHDRAWN":
             yield f"{entry['pledge']} was withdrawn, but has disposition={listed.get('disposition')}"
     for entry in history.get_entries("submit_pledge", "withdraw_pledge"):
@@ -156,7 +156,7 @@ def check_acknowledged_is_counted(history):
             each["sent_at"] < latest_time and each["status"] != 409 for each in withdrawals[pledge_id]
         )
         if is_withdrawn != (pledge_id in replaced_ids) and not (is_withdrawn and may_be_withdrawn):
-            yield f"{pledge_id} has disposition={pledge.get('disposition')}, which its withdrawals and replacements contradict"
+            yield f"{pledge_id} has disposition={pledge.get('disposition')}, which its requests contradict"
     for entry, certified in history.get_certified_messages():
         if "pledge" in entry:
             answer = decode_protobuf(decode_protobuf(certified.message)[3])
@@ -261,7 +261,7 @@ def find_outcome_errors(history, round_id, outcome):
     if outcome.get("abort_reason") == "TARGET_NOT_MET":
         possible_kw = get_total_kw(solve_conditions(create_members(history, outcome, ("WITHDRAWN", "CAPACITY_TAKEN"))))
         if not 0 < terms["target_kw"] - possible_kw == outcome.get("shortfall_kw"):
-            yield f"aborted with shortfall_kw={outcome.get('shortfall_kw')}, but {possible_kw} of {terms['target_kw']} kW held"
+            yield f"shortfall_kw={outcome.get('shortfall_kw')}, but {possible_kw} of {terms['target_kw']} kW held"
     if outcome["status"] != "FINALIZED":
         return
     holding = solve_conditions(create_members(history, outcome, ("WITHDRAWN", "CAPACITY_TAKEN", "UNCONFIRMED")))
@@ -277,7 +277,7 @@ def find_outcome_errors(history, round_id, outcome):
     if solve_conditions(called) != called:
         yield "a condition is false at the called amounts"
     if not terms["target_kw"] <= outcome["committed_kw"] == get_total_kw(called):
-        yield f"committed_kw={outcome['committed_kw']}, target_kw={terms['target_kw']}, called {get_total_kw(called)} kW"
+        yield f"committed_kw={outcome['committed_kw']}, but {get_total_kw(called)} of {terms['target_kw']} kW is called"
 
 
 def could_be_taken(history, pledge, rival_requests):
@@ -341,12 +341,10 @@ def check_liveness(history):
     for entry in history.get_entries(
         *PLEDGE_OPERATIONS, *ROUND_OPERATIONS, "follow_feed", "read_feed", "read_resource"
     ):
-        if (
-            entry["status"] in (400, 401, 403, 500)
-            and entry["operation"] != "open_round"
-            or entry["status"] in (401, 500)
-        ):
-            yield f"a valid {entry['operation']} at {entry['organization']}:{entry['replica']} returned {entry['response']}"
+        # An outage can delay an open_round past its own deadline.
+        is_late_opening = entry["operation"] == "open_round" and entry["status"] == 400
+        if entry["status"] in (400, 401, 403, 500) and not is_late_opening:
+            yield f"a valid {entry['operation']} at {entry['organization']} returned {entry['response']}"
 
 
 CHECKS = [

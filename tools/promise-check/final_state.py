@@ -43,7 +43,9 @@ def read_final_state(workload):
         previous_cursor, cursor = None, ""
         while cursor != previous_cursor:
             previous_cursor = cursor
-            cursor = workload.read_feed_page(client.call, "read_feed", organization_id, cursor, replica_id=replica_id)
+            _, cursor = workload.read_feed_page(
+                client.call, "read_feed", organization_id, cursor, replica_id=replica_id
+            )
 
     round_ids = list(workload.audiences)
     settled_flags = run_in_parallel(wait_until_settled, round_ids)
@@ -52,7 +54,7 @@ def read_final_state(workload):
     run_in_parallel(read_resource, workload.resource_ids)
     organizations = client.cluster.organizations.values()
     run_in_parallel(read_feed, [(each.id, replica_id) for each in organizations for replica_id in each.replica_urls])
-    return [round_id for round_id, is_settled in zip(round_ids, settled_flags) if is_settled]
+    return [round_id for round_id, is_settled in zip(round_ids, settled_flags, strict=True) if is_settled]
 
 
 def run_audits(cluster, recorder, troth, output_directory, round_ids):

@@ -3,7 +3,7 @@
 
 Run it on each replica's host with the same --seed. The replicas of an organization derive the same schedule, in which
 each interval has one fault for one replica. After a power loss, run the same command again: it undoes an interrupted
-fault and resumes the schedule. It fills the data disk and sets the system clock, so use disposable hosts.
+fault and resumes the schedule. full_disk and clock_step affect the whole host, so use them on disposable hosts only.
 """
 
 import argparse
@@ -19,7 +19,7 @@ from pathlib import Path
 
 from client import Cluster, Recorder
 
-FAULT_KINDS = ["kill", "pause", "empty_disk", "old_disk", "full_disk", "clock_step"]
+FAULT_KINDS = ["kill", "pause", "empty_disk", "old_disk", "corrupt_disk", "full_disk", "clock_step"]
 DISK_FAILURE_EXIT_STATUS = 70
 
 
@@ -47,7 +47,7 @@ class FaultInjector:
 
     def run(self):
         self.filler_file.unlink(missing_ok=True)
-        if abs(time.time() - self.get_true_time()) > 60:
+        if "clock_step" in self.options.kinds and abs(time.time() - self.get_true_time()) > 60:
             self.set_clock(0)
         self.start_replica()
         schedule = random.Random(f"{self.options.seed}:{self.organization.id}")
@@ -154,6 +154,21 @@ class FaultInjector:
         self.kill_replica()
         self.delete_directory(self.data_directory)
         self.snapshot_directory.rename(self.data_directory)
+        self.start_replica()
+
+    def inject_corrupt_disk(self, duration_seconds):
+        """Overwrites bytes of the newest Raft and archive segments, and cuts the end off one of them."""
+        if not self.is_group_ready():
+            return self.inject_pause(duration_seconds)
+        self.record_event("fault", kind="corrupt_disk")
+        self.kill_replica()
+        segments = [max((self.data_directory / name).glob("*.log")) for name in ("raft", "archive")]
+        for segment in segments:
+            with open(segment, "r+b") as file:
+                file.seek(random.randint(0, segment.stat().st_size))
+                file.write(random.randbytes(random.choice([1, 4096])))
+        truncated_segment = random.choice(segments)
+        os.truncate(truncated_segment, max(0, truncated_segment.stat().st_size - random.randrange(100_000)))
         self.start_replica()
 
     def inject_full_disk(self, duration_seconds):

@@ -148,7 +148,7 @@ class Workload:
         candidates = [each for each in self.resource_ids if get_organization_id(each) in audience]
         resource_ids = generator.choices(candidates, k=generator.randrange(6, 16))
         pledge_ids = [f"{get_organization_id(each)}:{name}-{index}" for index, each in enumerate(resource_ids)]
-        for pledge_id, resource_id in zip(pledge_ids, resource_ids):
+        for pledge_id, resource_id in zip(pledge_ids, resource_ids, strict=True):
             is_shared = generator.random() < (0.9 if resource_id.endswith(("0", "1", "4")) else 0.2)
             pledge = {"resource": resource_id, "escrow": "SHARED" if is_shared else "FIRM"}
             pledge["kw"] = generator.randrange(30, 80) if is_shared else generator.randrange(10, 45)
@@ -229,10 +229,13 @@ class Workload:
     def read_feed_page(self, call, operation, organization_id, cursor, **options):
         path = f"/v1/effects?after={cursor}" if cursor else "/v1/effects"
         entry = call(operation, organization_id, "GET", path, None, self.agent_tokens[organization_id], **options)
-        return entry["response"].get("next_cursor", cursor)
+        return entry["response"].get("effects", []), entry["response"].get("next_cursor", cursor)
 
     def follow_feed(self, organization_id, is_finished):
-        """Carries one cursor from replica to replica."""
+        """Carries one cursor from replica to replica, and declines some effects, which must not free their capacity."""
         cursor = ""
         while not is_finished.wait(0.1):
-            cursor = self.read_feed_page(self.client.call_once, "follow_feed", organization_id, cursor)
+            effects, cursor = self.read_feed_page(self.client.call_once, "follow_feed", organization_id, cursor)
+            for effect in (each for each in effects if random.random() < 0.1):
+                path = f"/v1/effects/{effect['id']}/response"
+                self.client.call_once("decline_effect", organization_id, "PUT", path, {"response": "DECLINED"})
