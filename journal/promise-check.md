@@ -1,0 +1,48 @@
+# An independent promise check
+
+## Problem
+
+The history checker reads the certified logs with the product's own schemas, and the simulation replaces the disk, the
+network and the clock. A mistake in what a client is told, or in how a real process meets a real fault, can pass both. The
+author of this check wrote none of the product, and wrote the workload and the checks from the manual and the schemas
+before reading the implementation.
+
+## Choices
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| What to record | Every HTTP attempt, with its send and receive times | It is all that a user has. The times give linearizability of reads, which the log-based checker does not test |
+| A general linearizability checker? | No (reasoning) | A round or a pledge only moves forward, so comparing ranks is exact for them and needs no search |
+| Receipts | A second verifier, from `docs/formats.md` | It also tests that page. It verified all 44,148 receipts of the first run unchanged |
+| Ed25519 in Python | `libcrypto` through `ctypes` | The first version started `openssl` for each signature: 160 s for one check, on a host that was also replaying logs. With `ctypes`, the check and all 26 planted errors took 57 s |
+| Faults | A seeded schedule on each host, overlapped by the hypervisor's | One central schedule would run them one at a time. Two of the three bugs below need two faults |
+| Lost disks | Only while the whole group is ready | A second loss before the first is repaired is outside the fault model |
+
+## Set-up
+
+15 virtual machines of 4 cores, one replica each: organizations of 3, 4, 5 and 3 replicas, 40 ms apart. Two more machines
+ran the recorder (3 rounds a second) and `troth bench steady --grid --rate 1000` with its own checker.
+
+## First run: failed
+
+237 faults in 7 minutes, at commit "Share the addresses of former members, and document replication". No outcome was wrong
+and nothing was lost, but two checks failed. A review of the code then found a third bug.
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| 138 responses contradicted the deadline | After a late withdrawal, an `ACCEPTED` pledge carried `refusal: DEADLINE_PASSED`, even if it was committed | The checker read the field as an agent would, so the API changed and the check did not: `withdrawal_refusal` |
+| A replica exited with status 1 | Its disk filled while it was starting after a power loss. The manual says 70, on which systemd does not restart it | A disk error at start halts it too (`NodeTest`) |
+| Block time could jump by hours, with only one clock wrong at a time | A sample outlived the error that it showed ([group-clock.md](group-clock.md)) | Steps need samples of one request (`GroupClockTest`). The run's 41 clock steps had not hit it |
+
+A wrong guess: the slowest acknowledgement took 23 s, which looked like a stalled recovery. The logs of that time showed overlapping
+faults in the group of 4: a full disk, a power loss and a pause, then an empty disk and a partition. A restarted member
+of such a group waits for all three others, as designed. Only 78% of the benchmark's timely pledges were acknowledged in
+time, so this fault rate says nothing about latency.
+
+The review also covered recovery, certification, command forwarding, the effect feed, escrow and closing, and found no other
+way to break a promise. It found three statements in the manual that were too strong, now corrected:
+
+- A 401, 403 or 404 left "the name still free". An earlier attempt with an unknown result may have bound it.
+- A replica that has "recovered" its Raft log may still have an empty archive. It is safe to lose the next disk only once
+  it is ready.
+- `late` compares the window with block time, not with the time of delivery.
