@@ -27,7 +27,17 @@ mistyped directory could end an organization. The server cannot check that a new
 So the command refuses a change unless members that are ready now, and that the change leaves untouched, are a majority of
 the new key set. Whatever is wrong with the new member can then be corrected by another change. The rule allows replacing
 one dead replica of three. It refuses to grow to four, or to rotate a key, while one of three is down. A caller of
-`PUT /v1/key-set` does not get this check.
+`PUT /v1/key-set` did not get this check, so one request could still end an organization.
+
+The check is now the server's (`KeySetGuard`), and the command has none. Three rules were considered, by reasoning:
+
+| Rule | Verdict |
+| --- | --- |
+| A majority is unchanged, checked in the fold | Unsafe: two changes that each mistype one key of three both pass |
+| The request carries a signature by each new key | Proves that the administrator has the key, not that the replica has it |
+| A majority confirms over the group's links | Chosen. It also covers addresses and dead members, and allows rotating every key at once |
+
+"The server cannot check" was wrong: it only cannot check a member that is not linked yet, and need not count that one.
 
 ## What a backup is
 

@@ -7,7 +7,6 @@ import dev.troth.cli.common.ExitStatus;
 import dev.troth.client.TrothClient;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.KeySets;
-import dev.troth.node.deployment.DeploymentException;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
@@ -34,7 +33,6 @@ abstract class KeySetChange extends ClientCommand {
                         .addAllMembers(members)
                         .build();
                 KeySets.validate(next);
-                requireSurvivingMajority(view, next);
                 await(client.changeKeySet(next));
                 epoch = next.getEpoch();
             }
@@ -73,22 +71,5 @@ abstract class KeySetChange extends ClientCommand {
         return view.keySet().getEpoch() >= epoch
                 && readyStatuses.size() >= KeySets.getQuorum(view.keySet())
                 && readyStatuses.stream().allMatch(status -> memberIds.containsAll(status.getVoterIdsList()));
-    }
-
-    /**
-     * A key set that cannot certify a block can never be changed again. So members that are ready now, under keys that
-     * do not change, must be a majority of the next epoch by themselves: a mistake in the new member then stays fixable.
-     */
-    static void requireSurvivingMajority(ReplicaGroup.View current, KeySet next) {
-        List<String> survivorIds = next.getMembersList().stream()
-                .filter(current.keySet().getMembersList()::contains)
-                .map(Member::getId)
-                .filter(current::isReady)
-                .toList();
-        if (survivorIds.size() < KeySets.getQuorum(next)) {
-            throw new DeploymentException(
-                    "the next key set needs %d ready members that do not change, but has only %s; start or replace the others first"
-                            .formatted(KeySets.getQuorum(next), survivorIds));
-        }
     }
 }

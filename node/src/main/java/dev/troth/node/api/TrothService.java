@@ -224,8 +224,13 @@ public final class TrothService {
     }
 
     public CompletableFuture<KeySet> changeKeySet(Caller caller, KeySet keySet) {
-        return execute(caller, Permission.ADMINISTER, Command.newBuilder().setChangeKeySet(keySet))
-                .thenApply(_ -> keySet);
+        Command command = Command.newBuilder().setChangeKeySet(keySet).build();
+        return access.runCommand(caller, Permission.ADMINISTER, REQUEST_COST + command.getSerializedSize(), () -> {
+            requireValid(command);
+            return replica.checkKeySet(keySet)
+                    .thenCompose(_ -> submit(caller, command))
+                    .thenApply(_ -> keySet);
+        });
     }
 
     public CompletableFuture<Organization> addOrganization(Caller caller, Organization organization) {
@@ -328,12 +333,16 @@ public final class TrothService {
                 caller, permission, REQUEST_COST + command.getSerializedSize(), () -> submit(caller, command));
     }
 
-    /** A refusal fails the future. */
-    private CompletableFuture<CommandResult> submit(Caller caller, Command command) {
+    private void requireValid(Command command) {
         ApiError invalid = Validation.validateCommand(command, replica.getOrganizationId());
         if (invalid != null) {
             throw new ApiException(invalid);
         }
+    }
+
+    /** A refusal fails the future. */
+    private CompletableFuture<CommandResult> submit(Caller caller, Command command) {
+        requireValid(command);
         return replica.submit(caller, List.of(command)).thenApply(results -> {
             if (results.getFirst() instanceof CommandResult.Refused(ApiError error)) {
                 throw new ApiException(error);

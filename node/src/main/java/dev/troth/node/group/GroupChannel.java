@@ -9,7 +9,8 @@ public enum GroupChannel {
     COMMANDS(5),
     BLOCK_TRANSFER(6),
     PEER_STATUS(7),
-    READ_INDEX(8);
+    READ_INDEX(8),
+    KEY_SET(9);
 
     private final int code;
 

@@ -99,7 +99,7 @@ final class Readiness {
                 .addAllVoterIds(logStatus.voterIds());
     }
 
-    private KeySet getKeySet() {
+    KeySet getKeySet() {
         ChainState state = history.getChainState();
         return state == null ? config.getInitialKeySet() : state.getKeySet();
     }

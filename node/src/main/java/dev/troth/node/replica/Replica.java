@@ -32,6 +32,7 @@ import dev.troth.proto.CommandTraffic;
 import dev.troth.proto.Federation;
 import dev.troth.proto.ForwardedBatches;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.KeySetTraffic;
 import dev.troth.proto.OperatorAction;
 import dev.troth.proto.RefusedBatches;
 import dev.troth.proto.ReplicaStatus;
@@ -73,6 +74,7 @@ public final class Replica implements ReplicaService {
     private final CommandRouter router;
     private final HeightWaiters waiters;
     private final Readiness readiness;
+    private final KeySetGuard keySetGuard;
     private final List<BlockListener> listeners = new ArrayList<>();
     private long heightAtLastTick;
 
@@ -112,6 +114,7 @@ public final class Replica implements ReplicaService {
         router = new CommandRouter(environment, stages.publish(), this::forwardCommands);
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
         readiness = new Readiness(config, stages.publish(), log, clock, history, signer);
+        keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, readiness::isCaughtUp);
         addListener(peers);
     }
 
@@ -139,6 +142,7 @@ public final class Replica implements ReplicaService {
                 BlockSignature.parser(),
                 stages.publish(),
                 (_, signature) -> certifier.onSignature(signature));
+        registerHandler(GroupChannel.KEY_SET, KeySetTraffic.parser(), stages.publish(), keySetGuard::onTraffic);
         registerHandler(GroupChannel.COMMANDS, CommandTraffic.parser(), stages.propose(), this::onCommandTraffic);
         registerHandler(
                 GroupChannel.BLOCK_TRANSFER, TransferTraffic.parser(), transferExecutor, (senderId, traffic) -> {
@@ -195,6 +199,12 @@ public final class Replica implements ReplicaService {
                         observation ->
                                 waiters.waitForHeight(observation.height()).thenApply(_ -> observation.result()),
                         stages.publish());
+    }
+
+    @Override
+    public CompletableFuture<Void> checkKeySet(KeySet next) {
+        return read(/* stale= */ false, _ -> next)
+                .thenComposeAsync(_ -> keySetGuard.checkKeySet(readiness.getKeySet(), next), stages.publish());
     }
 
     @Override

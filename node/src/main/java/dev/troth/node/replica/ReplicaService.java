@@ -5,6 +5,7 @@ import dev.troth.core.view.StateQueries;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
+import dev.troth.proto.KeySet;
 import dev.troth.proto.ReplicaStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,12 @@ public interface ReplicaService {
      * query observed. Unless {@code stale} is set, the read is linearizable.
      */
     <T> CompletableFuture<T> read(boolean stale, Function<StateQueries, T> query);
+
+    /**
+     * Completes if a majority of the valid key set {@code next} confirms that it can sign. It can also fail with {@code
+     * INVALID_ARGUMENT} or {@code INVALID_STATE}.
+     */
+    CompletableFuture<Void> checkKeySet(KeySet next);
 
     ReplicaStatus getStatus();
 
