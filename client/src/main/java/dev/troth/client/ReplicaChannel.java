@@ -2,6 +2,7 @@ package dev.troth.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -27,6 +28,7 @@ final class ReplicaChannel {
     private final String url;
     private final ManagedChannel channel;
     private final Set<Call<?, ?>> openCalls = ConcurrentHashMap.newKeySet();
+    private final CallOptions watchedCallOptions = CallOptions.DEFAULT.withStreamTracerFactory(new ProgressTracers());
     private volatile long lastProgressNanos = System.nanoTime();
 
     ReplicaChannel(String url, SslContext sslContext) {
@@ -53,7 +55,7 @@ final class ReplicaChannel {
         if (openCalls.isEmpty()) {
             recordProgress();
         }
-        var call = new Call<>(channel.newCall(method, CallOptions.DEFAULT), listener);
+        var call = new Call<>(channel.newCall(method, watchedCallOptions), listener);
         call.start(token, true);
         return call;
     }
@@ -93,6 +95,22 @@ final class ReplicaChannel {
 
     void close() {
         channel.shutdownNow();
+    }
+
+    /**
+     * Counts each received part of a response as progress. A probe's answer queues behind a large response, so without
+     * this a slow link would fail over, and start the response again, for ever.
+     */
+    private final class ProgressTracers extends ClientStreamTracer.Factory {
+        @Override
+        public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+            return new ClientStreamTracer() {
+                @Override
+                public void inboundWireSize(long byteCount) {
+                    recordProgress();
+                }
+            };
+        }
     }
 
     /** Callbacks of one call run one at a time. */

@@ -19,6 +19,7 @@ import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -91,6 +92,23 @@ class TrothClientTest {
         }
 
         assertThat(first.receivedPledges).hasSize(1);
+        assertThat(second.receivedPledges).isEmpty();
+    }
+
+    @Test
+    void keepsReceivingALargeResponseThatDelaysProbes() throws IOException {
+        Pledge large =
+                FakeReplica.ACCEPTED.toBuilder().setId("x".repeat(2_000_000)).build();
+        first.pledgeHandler = _ -> large;
+        try (var slowLink = new ThrottledProxy(first.getUrl());
+                var remote = newBuilder()
+                        .setUrls(List.of(slowLink.getUrl(), second.getUrl()))
+                        .setFailoverTimeout(Duration.ofSeconds(2))
+                        .build()) {
+            await(remote.getStatus());
+            await(remote.submitPledge(createPledge(1)));
+        }
+
         assertThat(second.receivedPledges).isEmpty();
     }
 

@@ -97,6 +97,8 @@ public final class Benchmark {
 
         JsonObject report =
                 describeMeasurement(measurement, UsageMonitor.measureStoredBytes(cluster) - initialStoredBytes);
+        // The check can take minutes or fail to read a log, which must not lose the measurement.
+        progress.accept("unchecked report: " + report.encode());
         List<String> violations = new ArrayList<>();
         if (measurement.pledges().getMissingReceiptCount() > 0) {
             violations.add("missing_receipt");
