@@ -1,0 +1,61 @@
+# Bounding memory under overload and partition
+
+## Problem
+
+Three gaps were known from reading the code. Request bodies that were still arriving were outside admission control, at
+4 MiB on each of 10,000 streams a connection. Nothing limited a home's rounds. `WatchOutcomes` on an isolated replica
+stayed open and silent. Nobody had measured memory during a long partition.
+
+## Decisions
+
+These are reasoning, checked by tests. The alternatives were not built.
+
+**Bodies are charged as they arrive, to a pool of their own.** Reserving 4 MiB for each call would allow a token 16
+calls. Sharing the pool of requests in flight would end a busy pledge stream, which should get a refusal for each pledge
+instead. The first 1 KiB is free, so a pledge takes no extra lock and an overloaded client can still probe. The gRPC
+library reports nothing until a message is complete, so the HTTP/2 request beneath it is wrapped, with an internal class
+of Vert.x. A refused stream is also reset, because the library would otherwise keep its partial message.
+
+**A home has at most 1,000,000 unsettled rounds.** That is twice the open rounds at ten times the peak. The limit must be
+the same on every replica, so it cannot follow the heap size, and a small heap can run out first. It was not run at that
+size. A participant does not limit the rounds that a faulty home announces.
+
+**A watch ends after 5 s without a successful linearizable read.** The replica probes once a second while it has
+subscribers. Ending at the first failed probe would give every subscriber a gap at each election.
+
+## An hour-long partition
+
+`LongPartitionTest` simulates two organizations of three replicas at 556 pledges/s in all. Each clears its own rounds,
+whose announcements and outcomes for the other accumulate, and a tenth of the pledges go to the unreachable home. The
+simulated disks share the JVM's heap, so the test walks the objects that a replica reaches, and estimates their size. It
+does not see RocksDB, socket buffers, or tasks that wait in an executor.
+
+The first hour-long run was flat at 22 to 23 MB. It had a blind spot: the stranded pledges were for a window after the
+partition. With a window that ends during it, memory grew by about 20 KB/s without limit. Pruning stopped at the earliest
+live window, so one stranded pledge retained every later commitment of its resource. Pruning now keeps only the
+commitments that compete with a live pledge.
+
+The largest replica, in MB. "Without caches" leaves out the 16 MiB of recent batches and the recent certificates.
+
+| Partition so far | Before the fix, without caches | After, without caches | After, in all |
+| --- | --- | --- | --- |
+| 105 s | 3.6 | 3.8 | 11.8 |
+| 140 s | 4.3 | 3.9 | 14.7 |
+| 210 s | 5.9 | 3.6 | 20.2 |
+| 10 min | not run | 3.5 | 22.3 |
+| 20 min | | 3.8 | 22.6 |
+| 30 min | | 3.8 | 22.5 |
+| 40 min | | 3.6 | 22.5 |
+| 50 min | | 3.9 | 22.6 |
+| 60 min | | 3.8 | 22.6 |
+
+In the hour, 1,801,440 pledges were accepted, 224 stayed pending, and 199,936 were refused as `UNAVAILABLE`. Within 90 s
+of healing, both organizations had applied the outcomes of all 50,042 rounds. The run took 8 minutes of CPU. Each stream's
+index still grows by one number for each checkpoint, which is too little to see here.
+
+## A side result
+
+The overload scenario in `BugReportTest` offers 20 MB/s of commands to a group whose syncs all take 100 ms. Its first
+draft expected a round to close within 4 s of its deadline, and failed. The group went through five elections in 6 s,
+and the decision came about 6.5 s after the deadline. The simulation's log segments are far smaller than these blocks,
+which may multiply the syncs; I did not confirm that. The test now floods for 12 s, and asserts progress and not latency.
