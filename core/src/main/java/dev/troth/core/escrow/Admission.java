@@ -4,7 +4,6 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_CAPACITY_IN_USE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
-import dev.troth.core.participation.Participation;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;

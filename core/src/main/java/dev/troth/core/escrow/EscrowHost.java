@@ -1,14 +1,10 @@
 package dev.troth.core.escrow;
 
-import static dev.troth.proto.LockState.LOCK_STATE_UNSPECIFIED;
-
 import dev.troth.core.actor.ActorTable;
+import dev.troth.core.actor.EventBody;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.actor.TimerQueue;
-import dev.troth.core.participation.Participation;
-import dev.troth.core.participation.PledgeRecords;
-import dev.troth.core.participation.PledgeSnapshot;
 import dev.troth.core.state.Table;
 import dev.troth.core.state.WriteOnceIndex;
 import dev.troth.core.store.RowSource;
@@ -19,7 +15,6 @@ import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockState;
 import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.PledgeRecord;
-import dev.troth.proto.PledgeRecorded;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourceRow;
 import java.util.ArrayList;
@@ -49,7 +44,7 @@ public final class EscrowHost {
     private final ActorTable<ResourceActor> resources = new ActorTable<>(_ -> null);
     private final NavigableMap<String, ResourceActor> sortedResources = new TreeMap<>();
     private final TimerQueue<ResourceActor> timers = new TimerQueue<>();
-    private final WriteOnceIndex<PledgeNameRow> names;
+    private final WriteOnceIndex<NameBinding, PledgeNameRow> names;
     private final Map<String, Long> pendingBytesByHome = new HashMap<>();
 
     // Empty between blocks.
@@ -70,7 +65,8 @@ public final class EscrowHost {
         this.log = log;
         this.rounds = rounds;
         messages = new EscrowMessages(streams);
-        names = new WriteOnceIndex<>(Table.PLEDGE_NAME, PledgeNameRow.parser(), store);
+        names = new WriteOnceIndex<>(
+                Table.PLEDGE_NAME, PledgeNameRow.parser(), NameBinding::toRow, NameBinding::fromRow, store);
         Table.RESOURCE.scanRows(
                 store,
                 ResourceRow.parser(),
@@ -89,10 +85,7 @@ public final class EscrowHost {
     /** Decides the lock changes of every resource whose state changed, and sends the resulting votes. */
     public void grantLocks() {
         for (ResourceActor resource : List.copyOf(awaitingLockPass)) {
-            new LockPass(
-                            resource,
-                            (pledge, change) ->
-                                    recordEvent(pledge, EscrowEvent.newBuilder().setLockChanged(change)))
+            new LockPass(resource, (pledge, change) -> recordEvent(pledge, new PledgeEvent.LockStateChanged(change)))
                     .run(log.getTimeMillis());
             timers.schedule(resource, resource.getLockQueue().getDueMillis());
         }
@@ -139,14 +132,15 @@ public final class EscrowHost {
 
     /** May read the store. */
     public @Nullable PledgeView peekPledge(String name) {
-        PledgeNameRow binding = names.find(name);
+        NameBinding binding = names.find(name);
         if (binding == null) {
             return null;
         }
-        PledgeRecord pledge = binding.hasRefused()
-                ? binding.getRefused()
-                : Objects.requireNonNull(rounds.peek(binding.getRoundId())).getPledge(binding.getIndex());
-        return new PledgeSnapshot(binding.getRoundId(), pledge);
+        return binding.refused() != null
+                ? new PledgeSnapshot(binding.roundId(), new PledgeState(binding.refused()))
+                : Objects.requireNonNull(rounds.peek(binding.roundId()))
+                        .getPledge(binding.index())
+                        .toView();
     }
 
     long getTimeMillis() {
@@ -157,7 +151,7 @@ public final class EscrowHost {
         return messages;
     }
 
-    WriteOnceIndex<PledgeNameRow> getNames() {
+    WriteOnceIndex<NameBinding, PledgeNameRow> getNames() {
         return names;
     }
 
@@ -175,6 +169,13 @@ public final class EscrowHost {
         return Objects.requireNonNull(findResource(resourceId), resourceId);
     }
 
+    ResourceActor getResource(OwnPledge pledge) {
+        if (pledge.resource == null) {
+            pledge.resource = getResource(pledge.getTerms().getResource());
+        }
+        return pledge.resource;
+    }
+
     long getPendingBytes(String homeId) {
         return pendingBytesByHome.getOrDefault(homeId, 0L);
     }
@@ -187,7 +188,7 @@ public final class EscrowHost {
     /** Records {@code resource_put}, {@code resource_put_refused} or {@code refused}, which change no recorded pledge. */
     void recordEvent(ResourceActor resource, EscrowEvent.Builder builder) {
         EscrowEvent event = builder.build();
-        appendEvent(resource, event);
+        appendEvent(resource, envelope -> envelope.setEscrow(event));
         if (event.hasResourcePut()) {
             resource.applyPut(event.getResourcePut());
             requestLockPass(resource);
@@ -197,63 +198,42 @@ public final class EscrowHost {
                     .setTerms(event.getRefused().getTerms())
                     .setSubject(event.getRefused().getSubject())
                     .setRefusal(event.getRefused().getRefusal());
-            names.put(
-                    event.getPledgeName(),
-                    PledgeNameRow.newBuilder()
-                            .setRoundId(event.getRoundId())
-                            .setRefused(refused)
-                            .build());
+            names.put(event.getPledgeName(), new NameBinding(event.getRoundId(), 0, refused.build()));
         }
     }
 
-    PledgeHandle recordNewPledge(
-            ResourceActor resource, Participation round, String name, PledgeRecorded.Builder recorded) {
-        PledgeHandle pledge = new PledgeHandle(round, round.getOfferedCount());
-        recordEvent(
-                resource,
-                pledge,
-                EscrowEvent.newBuilder().setPledgeName(name).setRecorded(recorded),
-                LOCK_STATE_UNSPECIFIED);
-        names.put(
-                name,
-                PledgeNameRow.newBuilder()
-                        .setRoundId(round.getId())
-                        .setIndex(pledge.index())
-                        .build());
+    OwnPledge recordNewPledge(ResourceActor resource, Participation round, String name, PledgeEvent.Recorded event) {
+        long sequence = appendEvent(resource, event.toBody(round.getId(), name));
+        OwnPledge pledge = resource.applyRecorded(round, name, event, sequence);
+        requestLockPass(resource);
+        rounds.markChanged(round);
+        names.put(name, new NameBinding(round.getId(), pledge.getIndex(), null));
         addPendingBytes(pledge, 1);
+        messages.sendOffer(pledge, resource.getTerms());
         return pledge;
     }
 
-    void recordEvent(PledgeHandle pledge, EscrowEvent.Builder event) {
-        PledgeRecord before = pledge.getRecord();
-        recordEvent(
-                getResource(before.getTerms().getResource()),
-                pledge,
-                event.setPledgeName(before.getName()),
-                before.getLockState());
-        if (event.hasAnswered()) {
+    void recordEvent(OwnPledge pledge, PledgeEvent event) {
+        ResourceActor resource = getResource(pledge);
+        LockState previousState = pledge.getLockState();
+        appendEvent(resource, event.toBody(pledge.getRound().getId(), pledge.getName()));
+        // Also before the event, which may remove the last request: the resource's timer must then be cancelled.
+        requestLockPass(resource);
+        resource.applyEvent(pledge, event, log.getHeight());
+        requestLockPass(resource);
+        rounds.markChanged(pledge.getRound());
+        messages.sendMessages(pledge, event, previousState);
+        if (event instanceof PledgeEvent.Answered) {
             addPendingBytes(pledge, -1);
         }
-        if (event.hasAnswered() || event.hasWithdrawAnswered()) {
+        if (event instanceof PledgeEvent.Answered || event instanceof PledgeEvent.WithdrawalAnswered) {
             answeredPledges.add(pledge.toView());
         }
     }
 
-    private void recordEvent(
-            ResourceActor resource, PledgeHandle pledge, EscrowEvent.Builder builder, LockState previousState) {
-        EscrowEvent event = builder.setRoundId(pledge.round().getId()).build();
-        long sequence = appendEvent(resource, event);
-        // Also before the event, which may remove the last request: the resource's timer must then be cancelled.
-        requestLockPass(resource);
-        resource.applyEvent(event, sequence, log.getHeight(), pledge);
-        requestLockPass(resource);
-        rounds.markChanged(pledge.round());
-        messages.sendMessages(resource, pledge, event, previousState);
-    }
-
-    private long appendEvent(ResourceActor resource, EscrowEvent event) {
+    private long appendEvent(ResourceActor resource, EventBody body) {
         resources.markChanged(resource);
-        return log.append(resource, envelope -> envelope.setEscrow(event));
+        return log.append(resource, body);
     }
 
     private void requestLockPass(ResourceActor resource) {
@@ -262,32 +242,29 @@ public final class EscrowHost {
         }
     }
 
-    private void addPendingBytes(PledgeHandle pledge, int sign) {
-        long bytes = PENDING_OVERHEAD_BYTES + pledge.getRecord().getTerms().getSerializedSize();
-        pendingBytesByHome.merge(pledge.round().getHomeId(), sign * bytes, Long::sum);
+    private void addPendingBytes(OwnPledge pledge, int sign) {
+        long bytes = PENDING_OVERHEAD_BYTES + pledge.getTerms().getSerializedSize();
+        pendingBytesByHome.merge(pledge.getRound().getHomeId(), sign * bytes, Long::sum);
     }
 
     private void restorePledges(List<Participation> liveRounds) {
-        record LivePledge(long recordedSequence, PledgeHandle handle) {}
-        Map<String, List<LivePledge>> pledgesByResource = new LinkedHashMap<>();
+        Map<ResourceActor, List<OwnPledge>> pledgesByResource = new LinkedHashMap<>();
         for (Participation round : liveRounds) {
             for (int index = 0; index < round.getOfferedCount(); index++) {
-                PledgeRecord stored = round.getPledge(index);
-                PledgeHandle pledge = new PledgeHandle(round, index);
-                if (PledgeRecords.isLive(stored)) {
+                OwnPledge pledge = round.getPledge(index);
+                if (pledge.isLive()) {
                     pledgesByResource
-                            .computeIfAbsent(stored.getTerms().getResource(), _ -> new ArrayList<>())
-                            .add(new LivePledge(stored.getRecordedSequence(), pledge));
+                            .computeIfAbsent(getResource(pledge), _ -> new ArrayList<>())
+                            .add(pledge);
                 }
-                if (PledgeRecords.isPending(stored)) {
+                if (pledge.isPending()) {
                     addPendingBytes(pledge, 1);
                 }
             }
         }
-        pledgesByResource.forEach((resourceId, pledges) -> {
-            ResourceActor resource = getResource(resourceId);
-            pledges.sort(Comparator.comparingLong(LivePledge::recordedSequence));
-            pledges.forEach(pledge -> resource.restorePledge(pledge.handle()));
+        pledgesByResource.forEach((resource, pledges) -> {
+            pledges.sort(Comparator.comparingLong(OwnPledge::getRecordedSequence));
+            pledges.forEach(resource::restorePledge);
             timers.schedule(resource, resource.getLockQueue().getDueMillis());
         });
     }

@@ -5,13 +5,14 @@ import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 import static dev.troth.proto.LockState.LOCK_STATE_UNSPECIFIED;
 
 import dev.troth.core.actor.Streams;
-import dev.troth.core.participation.Participation;
 import dev.troth.proto.EffectReport;
-import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.EffectResponded;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Offer;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Recall;
+import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.TakenVote;
 import dev.troth.proto.Votes;
@@ -37,33 +38,42 @@ final class EscrowMessages {
         this.streams = streams;
     }
 
-    /** Requires that {@code resource} has applied {@code event}, which changed the pledge from {@code previousState}. */
-    void sendMessages(ResourceActor resource, PledgeHandle pledge, EscrowEvent event, LockState previousState) {
-        Participation round = pledge.round();
-        int number = pledge.getRecord().getNumber();
-        switch (event.getKindCase()) {
-            case RECORDED ->
-                sendToHome(
-                        round,
-                        StreamMessage.newBuilder()
-                                .setOffer(Offer.newBuilder()
-                                        .setName(event.getPledgeName())
-                                        .setTerms(event.getRecorded().getTerms())
-                                        .setProduct(resource.getTerms().getProduct())
-                                        .setZone(resource.getTerms().getZone())));
-            case WITHDRAW_REQUESTED ->
+    void sendOffer(OwnPledge pledge, ResourceTerms resourceTerms) {
+        Participation round = pledge.getRound();
+        String roundName = round.getName();
+        String name = pledge.getName();
+        PledgeTerms terms = pledge.getTerms();
+        streams.send(
+                round.getHomeId(),
+                round.getId(),
+                () -> StreamMessage.newBuilder()
+                        .setRoundName(roundName)
+                        .setOffer(Offer.newBuilder()
+                                .setName(name)
+                                .setTerms(terms)
+                                .setProduct(resourceTerms.getProduct())
+                                .setZone(resourceTerms.getZone()))
+                        .build());
+    }
+
+    /** Requires that {@code event} was applied, and changed the pledge from {@code previousState}. */
+    void sendMessages(OwnPledge pledge, PledgeEvent event, LockState previousState) {
+        Participation round = pledge.getRound();
+        int number = pledge.getNumber();
+        switch (event) {
+            case PledgeEvent.WithdrawalRequested _ ->
                 sendToHome(
                         round,
                         StreamMessage.newBuilder()
                                 .setWithdraw(Withdraw.newBuilder().setNumber(number)));
-            case EFFECT_RESPONDED ->
+            case PledgeEvent.Responded(EffectResponded response) ->
                 sendToHome(
                         round,
                         StreamMessage.newBuilder()
                                 .setEffectReport(EffectReport.newBuilder()
                                         .setNumber(number)
-                                        .setResponse(event.getEffectResponded().getResponse())));
-            case LOCK_CHANGED -> addVote(round, number, previousState, event.getLockChanged());
+                                        .setResponse(response.getResponse())));
+            case PledgeEvent.LockStateChanged(LockChanged change) -> addVote(round, number, previousState, change);
             default -> {}
         }
     }

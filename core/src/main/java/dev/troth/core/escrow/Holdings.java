@@ -1,13 +1,11 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.actor.Holders;
-import dev.troth.core.participation.Participation;
-import dev.troth.core.participation.PledgeRecords;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.CommitmentRow;
-import dev.troth.proto.PledgeRecord;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** What rounds have of one resource, by window and by round. Apart from commitments, it derives from the live pledges. */
 final class Holdings {
     private final NavigableMap<Window, Reservation> reservations = new TreeMap<>(Windows.BY_END);
-    private final Set<Reservation> changedCommitments = new LinkedHashSet<>();
+    private final List<Reservation> changedCommitments = new ArrayList<>();
     private final Map<Participation, SharedClaim> claimByRound = new HashMap<>();
     private final NavigableSet<SharedClaim> claims = new TreeSet<>(SharedClaim.LARGEST_FIRST);
     private Capacity capacity = new Capacity(ResourceTerms.getDefaultInstance());
@@ -58,36 +56,32 @@ final class Holdings {
     }
 
     void restoreCommitment(CommitmentRow row) {
-        Reservation reservation = getReservation(row.getWindow());
-        reservation.committedKw = row.getCommittedKw();
-        reservation.declinedKw = row.getDeclinedKw();
-        reservation.namedRounds.addAll(row.getRoundsList());
+        getReservation(row.getWindow()).restoreCommitment(row);
         capacity.add(row.getWindow(), row.getCommittedKw(), 0);
     }
 
-    /** Accounts for a pledge's change from {@code before}, which is null for a new pledge, to {@code after}. */
-    void updatePledge(PledgeHandle pledge, @Nullable PledgeRecord before, PledgeRecord after) {
-        boolean wasLive = before != null && PledgeRecords.isLive(before);
-        boolean isLive = PledgeRecords.isLive(after);
-        long heldKw = (isLive ? after.getHeldKw() : 0) - (before != null && wasLive ? before.getHeldKw() : 0);
-        long lockedKw = getLockedKw(after) - (before == null ? 0 : getLockedKw(before));
-        if (wasLive == isLive && heldKw == 0 && lockedKw == 0) {
+    /** Accounts for a change to {@code pledge}. */
+    void updatePledge(OwnPledge pledge, OwnPledge.Contribution before, OwnPledge.Contribution after) {
+        long heldKw = after.heldKw() - before.heldKw();
+        long lockedKw = after.lockedKw() - before.lockedKw();
+        if (before.live() == after.live() && heldKw == 0 && lockedKw == 0) {
             return;
         }
         // Only a live pledge is committed, by the change that ends its life.
-        long committedKw = after.getResolution().getCommittedKw();
-        if (PledgeRecords.isShared(after)) {
+        long committedKw = pledge.getResolution().getCommittedKw();
+        if (pledge.isShared()) {
             if (committedKw != 0) {
                 addCommitment(getReservation(pledge.getWindow()), pledge, committedKw);
             }
-            updateClaim(pledge, isLive, heldKw, lockedKw);
+            updateClaim(pledge, after.live(), heldKw, lockedKw);
             capacity.add(pledge.getWindow(), committedKw, lockedKw);
         } else {
-            Reservation reservation = getReservation(pledge.getWindow());
+            Reservation reservation =
+                    pledge.list instanceof Reservation current ? current : getReservation(pledge.getWindow());
             if (committedKw != 0) {
                 addCommitment(reservation, pledge, committedKw);
             }
-            updateFirmHold(reservation, pledge, isLive, heldKw);
+            updateFirmHold(reservation, pledge, after.live(), heldKw);
             capacity.add(pledge.getWindow(), committedKw + heldKw, 0);
         }
     }
@@ -97,7 +91,7 @@ final class Holdings {
         Reservation reservation = reservations.get(window);
         if (reservation != null && reservation.committedKw > 0) {
             reservation.declinedKw += kw;
-            changedCommitments.add(reservation);
+            markChanged(reservation);
         }
     }
 
@@ -130,7 +124,7 @@ final class Holdings {
             iterator.remove();
             capacity.add(reservation.window, -reservation.committedKw, 0);
             reservation.committedKw = 0;
-            changedCommitments.add(reservation);
+            markChanged(reservation);
             prunedUntilMillis = Math.max(
                     prunedUntilMillis,
                     capacity.getConflictSpan(reservation.window).getEndMillis());
@@ -140,7 +134,10 @@ final class Holdings {
     }
 
     void captureCommitments(String resourceId, List<RowSource> sources) {
-        changedCommitments.forEach(reservation -> sources.add(reservation.captureCommitment(resourceId)));
+        for (Reservation reservation : changedCommitments) {
+            reservation.changed = false;
+            sources.add(reservation.captureCommitment(resourceId));
+        }
         changedCommitments.clear();
     }
 
@@ -178,10 +175,11 @@ final class Holdings {
                 break;
             }
             if (Windows.overlap(reservation.window, span)) {
-                reservation.namedRounds.forEach(round -> roundIds.add(round.getRoundId()));
-                reservation.firmPledges.stream()
+                reservation.getNamedRounds().forEach(round -> roundIds.add(round.roundId()));
+                reservation
+                        .streamPledges()
                         .limit(Holders.MAX_NAMED_ROUNDS)
-                        .forEach(pledge -> roundIds.add(pledge.round().getId()));
+                        .forEach(pledge -> roundIds.add(pledge.getRound().getId()));
             }
         }
         return roundIds.stream().limit(Holders.MAX_NAMED_ROUNDS).toList();
@@ -202,7 +200,7 @@ final class Holdings {
     private Queue<Window> listLiveSpans() {
         Queue<Window> spans = new PriorityQueue<>(Comparator.comparingLong(Window::getStartMillis));
         for (Reservation reservation : reservations.values()) {
-            if (!reservation.firmPledges.isEmpty()) {
+            if (reservation.hasPledges()) {
                 spans.add(capacity.getConflictSpan(reservation.window));
             }
         }
@@ -210,52 +208,55 @@ final class Holdings {
         return spans;
     }
 
-    private void addCommitment(Reservation reservation, PledgeHandle pledge, long kw) {
-        reservation.addCommitment(pledge.round().getId(), kw);
-        changedCommitments.add(reservation);
+    private void addCommitment(Reservation reservation, OwnPledge pledge, long kw) {
+        reservation.addCommitment(pledge.getRound().getId(), kw);
+        markChanged(reservation);
     }
 
-    private void updateFirmHold(Reservation reservation, PledgeHandle pledge, boolean isLive, long heldKw) {
+    private void updateFirmHold(Reservation reservation, OwnPledge pledge, boolean isLive, long heldKw) {
         reservation.firmKw += heldKw;
-        if (isLive) {
-            reservation.firmPledges.add(pledge);
-        } else {
-            reservation.firmPledges.remove(pledge);
-            if (reservation.firmPledges.isEmpty() && reservation.committedKw == 0) {
-                reservations.remove(reservation.window);
-            }
+        reservation.setMembership(pledge, isLive);
+        if (!reservation.hasPledges() && reservation.committedKw == 0) {
+            reservations.remove(reservation.window);
         }
     }
 
-    private void updateClaim(PledgeHandle pledge, boolean isLive, long heldKw, long lockedKw) {
-        SharedClaim claim = claimByRound.computeIfAbsent(pledge.round(), SharedClaim::new);
+    private void updateClaim(OwnPledge pledge, boolean isLive, long heldKw, long lockedKw) {
+        SharedClaim claim = pledge.list instanceof SharedClaim current
+                ? current
+                : claimByRound.computeIfAbsent(pledge.getRound(), SharedClaim::new);
         claim.lockedKw += lockedKw;
         if (heldKw == 0 && lockedKw != 0) {
             // Only the lock changed, which does not affect the claim's position.
             return;
         }
-        if (!claim.pledges.isEmpty()) {
+        if (claim.hasPledges()) {
             claims.remove(claim);
         }
         claim.sharedKw += heldKw;
-        if (isLive) {
-            claim.pledges.add(pledge);
-        } else {
-            claim.pledges.remove(pledge);
-        }
-        if (claim.pledges.isEmpty()) {
-            claimByRound.remove(pledge.round());
-        } else {
+        claim.setMembership(pledge, isLive);
+        if (claim.hasPledges()) {
             claims.add(claim);
+        } else {
+            claimByRound.remove(pledge.getRound());
         }
     }
 
     private Reservation getReservation(Window window) {
-        longestWindowMillis = Math.max(longestWindowMillis, window.getEndMillis() - window.getStartMillis());
-        return reservations.computeIfAbsent(window, Reservation::new);
+        Reservation reservation = reservations.get(window);
+        if (reservation == null) {
+            longestWindowMillis = Math.max(longestWindowMillis, window.getEndMillis() - window.getStartMillis());
+            // A search compares keys, and a copy is allocated beside its entry instead of beside the round's terms.
+            reservation = new Reservation(Windows.create(window.getStartMillis(), window.getEndMillis()));
+            reservations.put(reservation.window, reservation);
+        }
+        return reservation;
     }
 
-    private static long getLockedKw(PledgeRecord pledge) {
-        return PledgeRecords.isLocked(pledge) ? pledge.getTerms().getKw() : 0;
+    private void markChanged(Reservation reservation) {
+        if (!reservation.changed) {
+            reservation.changed = true;
+            changedCommitments.add(reservation);
+        }
     }
 }

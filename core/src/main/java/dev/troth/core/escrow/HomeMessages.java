@@ -7,24 +7,18 @@ import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
-import dev.troth.core.participation.Participation;
-import dev.troth.core.participation.ParticipationHost;
-import dev.troth.core.participation.PledgeRecords;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Applied;
-import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
-import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.PledgeAnswer;
-import dev.troth.proto.PledgeAnswered;
-import dev.troth.proto.PledgeRecord;
 import dev.troth.proto.PledgeResolved;
 import dev.troth.proto.Prepare;
 import dev.troth.proto.ReleaseLocks;
 import dev.troth.proto.StreamMessage;
+import dev.troth.proto.Window;
 import dev.troth.proto.WithdrawAnswer;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +55,7 @@ public final class HomeMessages {
             case RELEASE_LOCKS -> handleReleaseLocks(round, message.getReleaseLocks());
             case OUTCOME -> handleOutcome(round, inbound);
             case ACTIVATE ->
-                findPledges(round, message.getActivate().getNumbersList(), PledgeRecords::isDeferred, "is not deferred")
+                findPledges(round, message.getActivate().getNumbersList(), OwnPledge::isDeferred, "is not deferred")
                         .forEach(this::issueEffect);
             default ->
                 throw new InvalidMessageException("kind=" + message.getKindCase() + " is not a message from a home");
@@ -70,34 +64,31 @@ public final class HomeMessages {
 
     private void handlePledgeAnswer(Participation round, PledgeAnswer answer, long sequence)
             throws InvalidMessageException {
-        PledgeHandle pledge = new PledgeHandle(round, round.getAnsweredCount());
-        if (pledge.index() == round.getOfferedCount()
-                || !pledge.getRecord().getName().equals(answer.getName())) {
+        OwnPledge pledge =
+                round.getAnsweredCount() < round.getOfferedCount() ? round.getPledge(round.getAnsweredCount()) : null;
+        if (pledge == null || !pledge.getName().equals(answer.getName())) {
             throw new InvalidMessageException(
                     "the answer is not for the oldest pending pledge of round " + round.getId());
         }
-        PledgeAnswered.Builder answered = PledgeAnswered.newBuilder().setSequence(sequence);
+        PledgeEvent.Answered answered;
         if (answer.hasRefusal()) {
-            answered.setRefusal(requireValid(answer.getRefusal()));
+            answered = new PledgeEvent.Answered(sequence, 0, requireValid(answer.getRefusal()));
         } else if (round.isClosed()) {
             throw new InvalidMessageException(
                     "pledge name=" + answer.getName() + " is accepted after the round closed");
         } else if (answer.getNumber() <= round.getLastNumber()
-                || !answer.getTerms().equals(pledge.getRecord().getTerms())) {
+                || !answer.getTerms().equals(pledge.getTerms())) {
             throw new InvalidMessageException(
                     "pledge name=" + answer.getName() + " is accepted with other terms or a number out of order");
         } else {
-            answered.setNumber(answer.getNumber());
+            answered = new PledgeEvent.Answered(sequence, answer.getNumber(), null);
         }
-        escrow.recordEvent(pledge, EscrowEvent.newBuilder().setAnswered(answered));
+        escrow.recordEvent(pledge, answered);
     }
 
     private void handleWithdrawAnswer(Participation round, WithdrawAnswer answer) throws InvalidMessageException {
-        PledgeHandle pledge = findPledges(
-                        round,
-                        List.of(answer.getNumber()),
-                        PledgeRecord::getWithdrawalPending,
-                        "has no pending withdrawal")
+        OwnPledge pledge = findPledges(
+                        round, List.of(answer.getNumber()), OwnPledge::isWithdrawalPending, "has no pending withdrawal")
                 .getFirst();
         if (answer.hasRefusal()) {
             requireValid(answer.getRefusal());
@@ -105,7 +96,7 @@ public final class HomeMessages {
             throw new InvalidMessageException(
                     "pledge number=" + answer.getNumber() + " is withdrawn after the round closed");
         }
-        escrow.recordEvent(pledge, EscrowEvent.newBuilder().setWithdrawAnswered(answer));
+        escrow.recordEvent(pledge, new PledgeEvent.WithdrawalAnswered(answer));
     }
 
     private void handlePrepare(Participation round, InboundMessage inbound) throws InvalidMessageException {
@@ -114,33 +105,33 @@ public final class HomeMessages {
             throw new InvalidMessageException(
                     "grace_millis=" + prepare.getGraceMillis() + " is not from 1 to " + Limits.MAX_GRACE_MILLIS);
         }
-        List<PledgeHandle> pledges = findPledges(
+        List<OwnPledge> pledges = findPledges(
                 round,
                 prepare.getNumbersList(),
-                pledge -> !pledge.getWithdrawn() && PledgeRecords.isIdle(pledge),
+                pledge -> !pledge.isWithdrawn() && pledge.isIdle(),
                 "is withdrawn or was already asked");
         if (!round.isClosed()) {
             participations.recordClosing(round, inbound);
         }
-        for (PledgeHandle pledge : pledges) {
-            if (PledgeRecords.isShared(pledge.getRecord())) {
+        for (OwnPledge pledge : pledges) {
+            if (pledge.isShared()) {
                 queuePledge(pledge, escrow.getTimeMillis() + prepare.getGraceMillis());
             } else {
-                escrow.getMessages().confirmFirmPledge(round, pledge.getRecord().getNumber());
+                escrow.getMessages().confirmFirmPledge(round, pledge.getNumber());
             }
         }
     }
 
     private void handleReleaseLocks(Participation round, ReleaseLocks release) throws InvalidMessageException {
-        for (PledgeHandle pledge :
-                findPledges(round, release.getNumbersList(), PledgeRecords::isLocked, "is not locked")) {
+        for (OwnPledge pledge : findPledges(round, release.getNumbersList(), OwnPledge::isLocked, "is not locked")) {
             if (release.getRequeue()) {
-                queuePledge(pledge, pledge.getRecord().getQueuedUntilMillis());
+                queuePledge(pledge, pledge.getQueuedUntilMillis());
             } else {
                 escrow.recordEvent(
                         pledge,
-                        EscrowEvent.newBuilder()
-                                .setLockChanged(LockChanged.newBuilder().setState(LOCK_STATE_UNLOCKED)));
+                        new PledgeEvent.LockStateChanged(LockChanged.newBuilder()
+                                .setState(LOCK_STATE_UNLOCKED)
+                                .build()));
             }
         }
     }
@@ -148,7 +139,7 @@ public final class HomeMessages {
     private void handleOutcome(Participation round, InboundMessage inbound) throws InvalidMessageException {
         Outcome outcome = inbound.message().getOutcome();
         List<Integer> numbers = outcome.getDispositions().getNumbersList();
-        List<PledgeHandle> pledges = numbers.isEmpty() ? List.of() : findPledges(round, numbers, _ -> true, "");
+        List<OwnPledge> pledges = numbers.isEmpty() ? List.of() : findPledges(round, numbers, _ -> true, "");
         List<PledgeResolved> resolutions = Resolutions.checkOutcome(round, outcome, pledges);
         participations.recordOutcome(round, inbound);
         if (pledges.isEmpty()) {
@@ -156,14 +147,14 @@ public final class HomeMessages {
         }
         Applied.Builder applied = Applied.newBuilder().setTimeMillis(escrow.getTimeMillis());
         for (int position = 0; position < pledges.size(); position++) {
-            PledgeHandle pledge = pledges.get(position);
+            OwnPledge pledge = pledges.get(position);
             PledgeResolved resolution = resolutions.get(position);
-            escrow.recordEvent(pledge, EscrowEvent.newBuilder().setResolved(resolution));
+            escrow.recordEvent(pledge, new PledgeEvent.Resolved(resolution));
             if (resolution.getDisposition() != DISPOSITION_COMMITTED) {
-                applied.addReleased(pledge.getRecord().getNumber());
+                applied.addReleased(pledge.getNumber());
                 continue;
             }
-            applied.addCommitted(pledge.getRecord().getNumber()).addCommittedKw(resolution.getCommittedKw());
+            applied.addCommitted(pledge.getNumber()).addCommittedKw(resolution.getCommittedKw());
             if (!resolution.getDetail().getDeferred()) {
                 issueEffect(pledge);
             }
@@ -171,50 +162,46 @@ public final class HomeMessages {
         escrow.getMessages().sendToHome(round, StreamMessage.newBuilder().setApplied(applied));
     }
 
-    private void queuePledge(PledgeHandle pledge, long untilMillis) {
+    private void queuePledge(OwnPledge pledge, long untilMillis) {
         escrow.recordEvent(
                 pledge,
-                EscrowEvent.newBuilder()
-                        .setLockChanged(LockChanged.newBuilder()
-                                .setState(LOCK_STATE_QUEUED)
-                                .setQueuedUntilMillis(untilMillis)));
+                new PledgeEvent.LockStateChanged(LockChanged.newBuilder()
+                        .setState(LOCK_STATE_QUEUED)
+                        .setQueuedUntilMillis(untilMillis)
+                        .build()));
     }
 
-    private void issueEffect(PledgeHandle pledge) {
-        PledgeRecord committed = pledge.getRecord();
-        String pledgeId = PledgeRecords.getId(committed);
+    private void issueEffect(OwnPledge pledge) {
+        Window window = pledge.getWindow();
         escrow.recordEvent(
                 pledge,
-                EscrowEvent.newBuilder()
-                        .setEffectIssued(Effect.newBuilder()
-                                .setId(pledgeId)
-                                .setRoundId(pledge.round().getId())
-                                .setPledgeId(pledgeId)
-                                .setResource(committed.getTerms().getResource())
-                                .setKw(committed.getResolution().getCommittedKw())
-                                .setWindow(pledge.getWindow())
-                                .setLate(escrow.getTimeMillis()
-                                        > pledge.getWindow().getStartMillis())));
+                new PledgeEvent.EffectIssued(
+                        escrow.getResource(pledge).getId(),
+                        pledge.getResolution().getCommittedKw(),
+                        window,
+                        escrow.getTimeMillis() > window.getStartMillis()));
     }
 
     /** Resolves ascending pledge numbers, each of which must be an accepted pledge that meets {@code requirement}. */
-    private static List<PledgeHandle> findPledges(
-            Participation round, List<Integer> numbers, Predicate<PledgeRecord> requirement, String violation)
+    private static List<OwnPledge> findPledges(
+            Participation round, List<Integer> numbers, Predicate<OwnPledge> requirement, String violation)
             throws InvalidMessageException {
         if (numbers.isEmpty()) {
             throw new InvalidMessageException("numbers is empty");
         }
-        List<PledgeHandle> pledges = new ArrayList<>(numbers.size());
+        List<OwnPledge> pledges = new ArrayList<>(numbers.size());
         for (int number : numbers) {
-            int index = round.findIndex(number);
-            if (index < 0 || (!pledges.isEmpty() && index <= pledges.getLast().index())) {
+            OwnPledge pledge = round.findPledge(number);
+            if (pledge == null
+                    || (!pledges.isEmpty()
+                            && pledge.getIndex() <= pledges.getLast().getIndex())) {
                 throw new InvalidMessageException(
                         "number=" + number + " is out of order or is not a pledge of the receiver");
             }
-            if (!requirement.test(round.getPledge(index))) {
+            if (!requirement.test(pledge)) {
                 throw new InvalidMessageException("pledge number=" + number + " " + violation);
             }
-            pledges.add(new PledgeHandle(round, index));
+            pledges.add(pledge);
         }
         return pledges;
     }

@@ -6,7 +6,6 @@ import static dev.troth.proto.LockState.LOCK_STATE_SUBSCRIBED;
 import static dev.troth.proto.LockState.LOCK_STATE_TAKEN;
 import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 
-import dev.troth.core.participation.Participation;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Window;
@@ -24,46 +23,46 @@ import org.jspecify.annotations.Nullable;
 final class LockPass {
     private final Holdings holdings;
     private final LockQueue queue;
-    private final BiConsumer<PledgeHandle, LockChanged> recorder;
+    private final BiConsumer<OwnPledge, LockChanged> recorder;
     /** For each window that has a blocked waiter, the round of the first one. Priority descends. */
     private final Map<Window, Participation> blocked = new LinkedHashMap<>();
 
     /** @param recorder must apply each event before it returns, because later decisions depend on it */
-    LockPass(ResourceActor resource, BiConsumer<PledgeHandle, LockChanged> recorder) {
+    LockPass(ResourceActor resource, BiConsumer<OwnPledge, LockChanged> recorder) {
         this.holdings = resource.getHoldings();
         this.queue = resource.getLockQueue();
         this.recorder = recorder;
     }
 
     void run(long nowMillis) {
-        for (PledgeHandle waiter : List.copyOf(queue.waiters)) {
-            if (waiter.getRecord().getQueuedUntilMillis() <= nowMillis) {
+        for (OwnPledge waiter : List.copyOf(queue.waiters)) {
+            if (waiter.getQueuedUntilMillis() <= nowMillis) {
                 // Its round has parked, or its home is unreachable. Either way it must not block or take capacity.
                 changeState(waiter, LOCK_STATE_SUBSCRIBED);
             } else if (!tryAnswer(waiter, LOCK_STATE_LOCKED)) {
-                blocked.putIfAbsent(waiter.getWindow(), waiter.round());
+                blocked.putIfAbsent(waiter.getWindow(), waiter.getRound());
             }
         }
-        for (PledgeHandle subscriber : List.copyOf(queue.subscribers)) {
+        for (OwnPledge subscriber : List.copyOf(queue.subscribers)) {
             tryAnswer(subscriber, LOCK_STATE_UNLOCKED);
         }
         if (blocked.isEmpty()) {
             return;
         }
-        for (PledgeHandle holder : List.copyOf(queue.recallable)) {
+        for (OwnPledge holder : List.copyOf(queue.recallable)) {
             Participation rival = findBlockedRival(holder);
-            if (rival != null && Participation.PRIORITY.compare(rival, holder.round()) < 0) {
+            if (rival != null && Participation.PRIORITY.compare(rival, holder.getRound()) < 0) {
                 changeState(holder, LOCK_STATE_RECALLED);
             }
         }
     }
 
     /** Moves a request to TAKEN or to {@code stateIfFree}. Returns false if it must keep waiting. */
-    private boolean tryAnswer(PledgeHandle request, LockState stateIfFree) {
+    private boolean tryAnswer(OwnPledge request, LockState stateIfFree) {
         Capacity capacity = holdings.getCapacity();
         Window window = request.getWindow();
-        long kw = request.getRecord().getTerms().getKw();
-        long ownLockedKw = Objects.requireNonNull(holdings.findClaim(request.round())).lockedKw;
+        long kw = request.getKw();
+        long ownLockedKw = Objects.requireNonNull(holdings.findClaim(request.getRound())).lockedKw;
         if (kw + ownLockedKw > capacity.getUnreservedKw(window)) {
             List<String> takenBy = holdings.listReservingRoundIds(capacity.getConflictSpan(window));
             recorder.accept(
@@ -83,7 +82,7 @@ final class LockPass {
     }
 
     /** Returns the blocked round of highest priority that competes with {@code pledge}. */
-    private @Nullable Participation findBlockedRival(PledgeHandle pledge) {
+    private @Nullable Participation findBlockedRival(OwnPledge pledge) {
         Window span = holdings.getCapacity().getConflictSpan(pledge.getWindow());
         for (Participation round : blocked.values()) {
             if (Windows.overlap(round.getWindow(), span)) {
@@ -93,7 +92,7 @@ final class LockPass {
         return null;
     }
 
-    private void changeState(PledgeHandle pledge, LockState state) {
+    private void changeState(OwnPledge pledge, LockState state) {
         recorder.accept(pledge, LockChanged.newBuilder().setState(state).build());
     }
 }

@@ -9,35 +9,39 @@ import org.jspecify.annotations.Nullable;
 
 /** The shared pledges of one resource that wait for, watch or hold a lock, each in priority order. */
 final class LockQueue {
-    final NavigableSet<PledgeHandle> waiters = new TreeSet<>(PledgeHandle.PRIORITY);
-    final NavigableSet<PledgeHandle> subscribers = new TreeSet<>(PledgeHandle.PRIORITY);
+    final NavigableSet<OwnPledge> waiters = new TreeSet<>(OwnPledge.PRIORITY);
+    final NavigableSet<OwnPledge> subscribers = new TreeSet<>(OwnPledge.PRIORITY);
     /** The holders that have not been recalled yet. */
-    final NavigableSet<PledgeHandle> recallable = new TreeSet<>(PledgeHandle.PRIORITY);
+    final NavigableSet<OwnPledge> recallable = new TreeSet<>(OwnPledge.PRIORITY);
 
-    void movePledge(PledgeHandle pledge, LockState before, LockState after) {
-        Set<PledgeHandle> source = findSet(before);
+    /** The sum of the first two sizes. Every event of the resource reads it. */
+    private int requestCount;
+
+    void movePledge(OwnPledge pledge, LockState before, LockState after) {
+        Set<OwnPledge> source = findSet(before);
         if (source != null) {
             source.remove(pledge);
         }
-        Set<PledgeHandle> destination = findSet(after);
+        Set<OwnPledge> destination = findSet(after);
         if (destination != null) {
             destination.add(pledge);
         }
+        requestCount = waiters.size() + subscribers.size();
     }
 
     int getRequestCount() {
-        return waiters.size() + subscribers.size();
+        return requestCount;
     }
 
     /** Returns when the next waiter becomes a subscriber. */
     long getDueMillis() {
         return waiters.stream()
-                .mapToLong(waiter -> waiter.getRecord().getQueuedUntilMillis())
+                .mapToLong(waiter -> waiter.getQueuedUntilMillis())
                 .min()
                 .orElse(TimerQueue.NEVER);
     }
 
-    private @Nullable Set<PledgeHandle> findSet(LockState state) {
+    private @Nullable Set<OwnPledge> findSet(LockState state) {
         return switch (state) {
             case LOCK_STATE_QUEUED -> waiters;
             case LOCK_STATE_SUBSCRIBED -> subscribers;

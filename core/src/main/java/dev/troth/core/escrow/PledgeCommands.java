@@ -9,9 +9,6 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.actor.Refusals;
-import dev.troth.core.participation.Participation;
-import dev.troth.core.participation.PledgeRecords;
-import dev.troth.core.participation.PledgeSnapshot;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
@@ -20,14 +17,11 @@ import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeNameRow;
-import dev.troth.proto.PledgeRecord;
-import dev.troth.proto.PledgeRecorded;
 import dev.troth.proto.PledgeRefused;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
-import dev.troth.proto.WithdrawRequested;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.Identifiers;
 import java.util.Map;
@@ -60,7 +54,7 @@ public final class PledgeCommands {
         if (!resource.isOperatedBy(caller)) {
             return Refusals.denyPermission(caller, "pledge resource " + resource.getId());
         }
-        PledgeNameRow binding = escrow.getNames().find(request.getName(), storedNames);
+        NameBinding binding = escrow.getNames().find(request.getName(), storedNames);
         if (binding != null) {
             return repeatSubmission(caller, request, binding);
         }
@@ -74,7 +68,7 @@ public final class PledgeCommands {
                     "pledges that await an answer from " + round.getHomeId() + " have reached the limit of "
                             + MAX_PENDING_BYTES_PER_HOME + " bytes");
         }
-        PledgeHandle replaced = terms.getReplaces().isEmpty()
+        OwnPledge replaced = terms.getReplaces().isEmpty()
                 ? null
                 : findPledge(Identifiers.getName(terms.getReplaces()), storedNames);
         ApiError refusal = checkNewPledge(resource, round, terms, replaced);
@@ -90,50 +84,45 @@ public final class PledgeCommands {
                                     .setRefusal(refusal)));
             return new CommandResult.OfPledge(Objects.requireNonNull(escrow.peekPledge(request.getName())));
         }
-        PledgeRecorded.Builder recorded = PledgeRecorded.newBuilder()
-                .setTerms(terms)
-                .setSubject(caller.getSubject())
-                .setWindow(round.getWindow())
-                .setReplacedIndex(replaced == null ? 0 : replaced.index());
+        PledgeEvent.Recorded recorded = new PledgeEvent.Recorded(
+                terms, caller.getSubject(), round.getWindow(), replaced == null ? 0 : replaced.getIndex());
         return new CommandResult.OfPledge(escrow.recordNewPledge(resource, round, request.getName(), recorded)
                 .toView());
     }
 
     public CommandResult withdrawPledge(
             Caller caller, WithdrawPledgeRequest request, Map<String, PledgeNameRow> storedNames) {
-        PledgeHandle pledge = findPledge(request.getName(), storedNames);
-        if (pledge == null || !pledge.round().getId().equals(request.getRoundId())) {
+        OwnPledge pledge = findPledge(request.getName(), storedNames);
+        if (pledge == null || !pledge.getRound().getId().equals(request.getRoundId())) {
             return Refusals.refuse(
                     ERROR_CODE_NOT_FOUND,
                     "no pledge with name=" + request.getName() + " was offered to round " + request.getRoundId());
         }
-        PledgeRecord current = pledge.getRecord();
-        if (!isOperatedBy(current, caller)) {
-            return Refusals.denyPermission(caller, "withdraw pledge " + PledgeRecords.getId(current));
+
+        if (!isOperatedBy(pledge, caller)) {
+            return Refusals.denyPermission(caller, "withdraw pledge " + pledge.getId());
         }
-        if (!current.getWithdrawn() && !current.getWithdrawalPending()) {
-            ApiError refusal = pledge.round().isClosed() ? createClosedError(pledge.round()) : checkChangeable(current);
+        if (!pledge.isWithdrawn() && !pledge.isWithdrawalPending()) {
+            ApiError refusal =
+                    pledge.getRound().isClosed() ? createClosedError(pledge.getRound()) : checkChangeable(pledge);
             if (refusal != null) {
                 return new CommandResult.Refused(refusal);
             }
-            escrow.recordEvent(
-                    pledge,
-                    EscrowEvent.newBuilder()
-                            .setWithdrawRequested(WithdrawRequested.newBuilder().setSubject(caller.getSubject())));
+            escrow.recordEvent(pledge, new PledgeEvent.WithdrawalRequested(caller.getSubject()));
         }
         return new CommandResult.OfPledge(pledge.toView());
     }
 
     public CommandResult respondToEffect(
             Caller caller, RespondToEffectRequest request, Map<String, PledgeNameRow> storedNames) {
-        PledgeHandle pledge = findPledge(Identifiers.getName(request.getEffectId()), storedNames);
-        if (pledge == null || !pledge.getRecord().getEffectIssued()) {
+        OwnPledge pledge = findPledge(Identifiers.getName(request.getEffectId()), storedNames);
+        if (pledge == null || !pledge.isEffectIssued()) {
             return Refusals.refuse(ERROR_CODE_NOT_FOUND, "effect_id=" + request.getEffectId() + " was not issued");
         }
-        if (!isOperatedBy(pledge.getRecord(), caller)) {
+        if (!isOperatedBy(pledge, caller)) {
             return Refusals.denyPermission(caller, "respond to effect " + request.getEffectId());
         }
-        EffectResponse previous = pledge.getRecord().getEffectResponse();
+        EffectResponse previous = pledge.getEffectResponse();
         if (previous != request.getResponse()) {
             if (!EffectResponses.canFollow(previous, request.getResponse())) {
                 return Refusals.refuse(
@@ -142,23 +131,23 @@ public final class PledgeCommands {
             }
             escrow.recordEvent(
                     pledge,
-                    EscrowEvent.newBuilder()
-                            .setEffectResponded(EffectResponded.newBuilder()
-                                    .setResponse(request.getResponse())
-                                    .setSubject(caller.getSubject())
-                                    .setReason(request.getReason())));
+                    new PledgeEvent.Responded(EffectResponded.newBuilder()
+                            .setResponse(request.getResponse())
+                            .setSubject(caller.getSubject())
+                            .setReason(request.getReason())
+                            .build()));
         }
         return new CommandResult.OfPledge(pledge.toView());
     }
 
-    private CommandResult repeatSubmission(Caller caller, SubmitPledgeRequest request, PledgeNameRow binding) {
-        if (binding.getRoundId().equals(request.getRoundId())) {
-            PledgeRecord pledge = binding.hasRefused()
-                    ? binding.getRefused()
-                    : toHandle(binding).getRecord();
+    private CommandResult repeatSubmission(Caller caller, SubmitPledgeRequest request, NameBinding binding) {
+        if (binding.roundId().equals(request.getRoundId())) {
+            PledgeState pledge = binding.refused() != null
+                    ? new PledgeState(binding.refused())
+                    : new PledgeState(getPledge(binding));
             if (pledge.getSubject().equals(caller.getSubject())
                     && pledge.getTerms().equals(request.getTerms())) {
-                return new CommandResult.OfPledge(new PledgeSnapshot(binding.getRoundId(), pledge));
+                return new CommandResult.OfPledge(new PledgeSnapshot(binding.roundId(), pledge));
             }
         }
         return Refusals.refuse(
@@ -167,7 +156,7 @@ public final class PledgeCommands {
     }
 
     private @Nullable ApiError checkNewPledge(
-            ResourceActor resource, Participation round, PledgeTerms terms, @Nullable PledgeHandle replaced) {
+            ResourceActor resource, Participation round, PledgeTerms terms, @Nullable OwnPledge replaced) {
         if (round.isClosed()) {
             return createClosedError(round);
         }
@@ -187,28 +176,28 @@ public final class PledgeCommands {
 
     /** The escrow class cannot change: a pending firm hold could make the shared original TAKEN before it is refused. */
     private static @Nullable ApiError checkReplacement(
-            Participation round, PledgeTerms terms, @Nullable PledgeHandle replaced) {
+            Participation round, PledgeTerms terms, @Nullable OwnPledge replaced) {
         if (replaced == null
-                || !replaced.round().equals(round)
-                || !replaced.getRecord().getTerms().getResource().equals(terms.getResource())
-                || replaced.getRecord().getTerms().getEscrow() != terms.getEscrow()) {
+                || !replaced.getRound().equals(round)
+                || !replaced.getTerms().getResource().equals(terms.getResource())
+                || replaced.getTerms().getEscrow() != terms.getEscrow()) {
             return ApiErrors.create(
                     ERROR_CODE_INVALID_STATE,
                     "replaces=" + terms.getReplaces() + " must be a pledge with the same round, resource and escrow");
         }
-        return checkChangeable(replaced.getRecord());
+        return checkChangeable(replaced);
     }
 
-    private static @Nullable ApiError checkChangeable(PledgeRecord pledge) {
-        String problem = switch (PledgeRecords.getStatus(pledge)) {
+    private static @Nullable ApiError checkChangeable(OwnPledge pledge) {
+        String problem = switch (pledge.getStatus()) {
             case PLEDGE_STATUS_PENDING -> "awaits the home's answer";
             case PLEDGE_STATUS_REFUSED -> "was refused";
             case PLEDGE_STATUS_WITHDRAWN -> "was withdrawn or replaced";
-            default -> PledgeRecords.isChangePending(pledge) ? "awaits the home's answer to another change" : null;
+            default -> pledge.isChangePending() ? "awaits the home's answer to another change" : null;
         };
         return problem == null
                 ? null
-                : ApiErrors.create(ERROR_CODE_INVALID_STATE, "pledge " + PledgeRecords.getId(pledge) + " " + problem);
+                : ApiErrors.create(ERROR_CODE_INVALID_STATE, "pledge " + pledge.getId() + " " + problem);
     }
 
     private ApiError createClosedError(Participation round) {
@@ -219,16 +208,16 @@ public final class PledgeCommands {
     }
 
     /** Returns null for a name that is unbound, or whose pledge this organization refused and never offered. */
-    private @Nullable PledgeHandle findPledge(String name, Map<String, PledgeNameRow> storedNames) {
-        PledgeNameRow binding = escrow.getNames().find(name, storedNames);
-        return binding == null || binding.hasRefused() ? null : toHandle(binding);
+    private @Nullable OwnPledge findPledge(String name, Map<String, PledgeNameRow> storedNames) {
+        NameBinding binding = escrow.getNames().find(name, storedNames);
+        return binding == null || binding.refused() != null ? null : getPledge(binding);
     }
 
-    private PledgeHandle toHandle(PledgeNameRow binding) {
-        return new PledgeHandle(Objects.requireNonNull(rounds.find(binding.getRoundId())), binding.getIndex());
+    private OwnPledge getPledge(NameBinding binding) {
+        return Objects.requireNonNull(rounds.find(binding.roundId())).getPledge(binding.index());
     }
 
-    private boolean isOperatedBy(PledgeRecord pledge, Caller caller) {
-        return escrow.getResource(pledge.getTerms().getResource()).isOperatedBy(caller);
+    private boolean isOperatedBy(OwnPledge pledge, Caller caller) {
+        return escrow.getResource(pledge).isOperatedBy(caller);
     }
 }

@@ -7,36 +7,52 @@ import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.RoundCommitment;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Everything that is committed or held firm on one resource for exactly one window. */
-final class Reservation {
+/** Everything that is committed or held firm on one resource for exactly one window. Its pledges are the firm ones. */
+final class Reservation extends PledgeList {
+    /** What one round has committed. */
+    record NamedRound(String roundId, long kw) {}
+
     final Window window;
-    /** In the order in which they were recorded. */
-    final Set<PledgeHandle> firmPledges = new LinkedHashSet<>();
-    /** The first {@link Holders#MAX_NAMED_ROUNDS} rounds that committed capacity. */
-    final List<RoundCommitment> namedRounds = new ArrayList<>();
-
     long firmKw;
     long committedKw;
     long declinedKw;
+
+    /** Whether the next checkpoint writes this reservation's row. Maintained by {@link Holdings}. */
+    boolean changed;
+
+    private final List<NamedRound> namedRounds = new ArrayList<>(0);
+
+    /** A round's pledges are committed consecutively, in one block. This is the round, if it is named. */
+    private @Nullable String committingRoundId;
 
     Reservation(Window window) {
         this.window = window;
     }
 
+    void restoreCommitment(CommitmentRow row) {
+        committedKw = row.getCommittedKw();
+        declinedKw = row.getDeclinedKw();
+        row.getRoundsList().forEach(round -> namedRounds.add(new NamedRound(round.getRoundId(), round.getKw())));
+    }
+
     void addCommitment(String roundId, long kw) {
         committedKw += kw;
-        // A round's pledges are committed consecutively.
-        if (!namedRounds.isEmpty() && namedRounds.getLast().getRoundId().equals(roundId)) {
-            RoundCommitment last = namedRounds.removeLast();
-            namedRounds.add(last.toBuilder().setKw(last.getKw() + kw).build());
+        if (roundId.equals(committingRoundId)) {
+            namedRounds.add(new NamedRound(roundId, namedRounds.removeLast().kw() + kw));
         } else if (namedRounds.size() < Holders.MAX_NAMED_ROUNDS) {
-            namedRounds.add(
-                    RoundCommitment.newBuilder().setRoundId(roundId).setKw(kw).build());
+            namedRounds.add(new NamedRound(roundId, kw));
+            committingRoundId = roundId;
+        } else {
+            committingRoundId = null;
         }
+    }
+
+    /** Returns the first {@link Holders#MAX_NAMED_ROUNDS} rounds that committed capacity. */
+    List<NamedRound> getNamedRounds() {
+        return namedRounds;
     }
 
     RowSource captureCommitment(String resourceId) {
@@ -45,13 +61,17 @@ final class Reservation {
         if (committedKw == 0) {
             return output -> output.accept(Table.COMMITMENT.encodeDeletion(resourceId, endMillis, startMillis));
         }
-        CommitmentRow row = CommitmentRow.newBuilder()
+        CommitmentRow.Builder row = CommitmentRow.newBuilder()
                 .setResourceId(resourceId)
                 .setWindow(window)
                 .setCommittedKw(committedKw)
-                .setDeclinedKw(declinedKw)
-                .addAllRounds(namedRounds)
-                .build();
-        return output -> output.accept(Table.COMMITMENT.encodeRow(row, resourceId, endMillis, startMillis));
+                .setDeclinedKw(declinedKw);
+        List<NamedRound> rounds = List.copyOf(namedRounds);
+        return output -> {
+            row.clearRounds();
+            rounds.forEach(round -> row.addRounds(
+                    RoundCommitment.newBuilder().setRoundId(round.roundId()).setKw(round.kw())));
+            output.accept(Table.COMMITMENT.encodeRow(row.build(), resourceId, endMillis, startMillis));
+        };
     }
 }

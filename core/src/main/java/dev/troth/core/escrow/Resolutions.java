@@ -7,8 +7,6 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.InvalidMessageException;
-import dev.troth.core.participation.Participation;
-import dev.troth.core.participation.PledgeRecords;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.Disposition;
@@ -16,9 +14,7 @@ import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Dispositions;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
-import dev.troth.proto.PledgeRecord;
 import dev.troth.proto.PledgeResolved;
-import dev.troth.proto.PledgeTerms;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,7 +23,7 @@ final class Resolutions {
     private Resolutions() {}
 
     /** Returns the effect or release of each of {@code pledges}, which are those that the outcome lists. */
-    static List<PledgeResolved> checkOutcome(Participation round, Outcome outcome, List<PledgeHandle> pledges)
+    static List<PledgeResolved> checkOutcome(Participation round, Outcome outcome, List<OwnPledge> pledges)
             throws InvalidMessageException {
         OutcomeSummary summary = outcome.getSummary();
         boolean finalized = summary.getStatus() == ROUND_STATUS_FINALIZED;
@@ -45,7 +41,7 @@ final class Resolutions {
         List<PledgeResolved> resolutions = new ArrayList<>(pledges.size());
         int detailCount = 0;
         for (int position = 0; position < pledges.size(); position++) {
-            PledgeRecord pledge = pledges.get(position).getRecord();
+            OwnPledge pledge = pledges.get(position);
             Disposition disposition = dispositions.getDispositions(position);
             if (disposition == Disposition.UNRECOGNIZED || disposition == DISPOSITION_UNSPECIFIED) {
                 throw new InvalidMessageException(
@@ -70,24 +66,29 @@ final class Resolutions {
     }
 
     /** Returns the kW to commit. A {@code calledKw} of 0 means the whole pledge. */
-    private static long checkCommitment(PledgeRecord pledge, long calledKw, boolean finalized)
+    private static long checkCommitment(OwnPledge pledge, long calledKw, boolean finalized)
             throws InvalidMessageException {
-        PledgeTerms terms = pledge.getTerms();
-        long committedKw = calledKw == 0 ? terms.getKw() : calledKw;
-        long minimumKw = terms.getMinKw() == 0 ? terms.getKw() : terms.getMinKw();
+        long committedKw = calledKw == 0 ? pledge.getKw() : calledKw;
         String problem;
         if (!finalized) {
             problem = "by an aborted round";
-        } else if (pledge.getWithdrawn()) {
+        } else if (pledge.isWithdrawn()) {
             problem = "after its withdrawal";
-        } else if (PledgeRecords.isShared(pledge) && !PledgeRecords.isLocked(pledge)) {
+        } else if (pledge.isShared() && !pledge.isLocked()) {
             problem = "without a lock";
-        } else if (committedKw < minimumKw || committedKw > terms.getKw()) {
-            problem = "for kw=" + committedKw + ", which is not from " + minimumKw + " to " + terms.getKw();
+        } else if (committedKw != pledge.getKw()
+                && (committedKw < getMinimumKw(pledge) || committedKw > pledge.getKw())) {
+            problem = "for kw=" + committedKw + ", which is not from " + getMinimumKw(pledge) + " to " + pledge.getKw();
         } else {
             return committedKw;
         }
         throw new InvalidMessageException("pledge number=" + pledge.getNumber() + " is committed " + problem);
+    }
+
+    private static long getMinimumKw(OwnPledge pledge) {
+        return pledge.getTerms().getMinKw() == 0
+                ? pledge.getKw()
+                : pledge.getTerms().getMinKw();
     }
 
     private static DispositionDetail requireValid(DispositionDetail detail) throws InvalidMessageException {

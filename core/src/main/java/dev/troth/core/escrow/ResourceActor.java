@@ -1,23 +1,16 @@
 package dev.troth.core.escrow;
 
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
-import static dev.troth.proto.LockState.LOCK_STATE_QUEUED;
 import static dev.troth.proto.LockState.LOCK_STATE_UNSPECIFIED;
 import static dev.troth.proto.Role.ROLE_ADMIN;
 import static dev.troth.proto.Role.ROLE_AGENT;
 
 import dev.troth.core.actor.Actor;
-import dev.troth.core.participation.Participation;
-import dev.troth.core.participation.PledgeRecords;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
-import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.Caller;
-import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.EffectResponded;
 import dev.troth.proto.LogHead;
-import dev.troth.proto.PledgeAnswered;
-import dev.troth.proto.PledgeRecord;
-import dev.troth.proto.PledgeRecorded;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourcePut;
@@ -28,7 +21,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The escrow actor of one resource. Its events also change the records of the pledges that they name. */
+/** The escrow actor of one resource. Its events also change the pledges that they name. */
 final class ResourceActor extends Actor {
     private final Holdings holdings;
     private final LockQueue lockQueue = new LockQueue();
@@ -45,9 +38,9 @@ final class ResourceActor extends Actor {
     }
 
     /** Restores a live pledge after a restart. Requires ascending {@code recorded_sequence}. */
-    void restorePledge(PledgeHandle pledge) {
-        holdings.updatePledge(pledge, null, pledge.getRecord());
-        lockQueue.movePledge(pledge, LOCK_STATE_UNSPECIFIED, pledge.getRecord().getLockState());
+    void restorePledge(OwnPledge pledge) {
+        holdings.updatePledge(pledge, OwnPledge.Contribution.NONE, pledge.getContribution());
+        lockQueue.movePledge(pledge, LOCK_STATE_UNSPECIFIED, pledge.getLockState());
     }
 
     void applyPut(ResourcePut event) {
@@ -57,48 +50,40 @@ final class ResourceActor extends Actor {
         holdings.setTerms(terms);
     }
 
-    /** Applies an event that names {@code pledge}. */
-    void applyEvent(EscrowEvent event, long sequence, long height, PledgeHandle pledge) {
-        if (event.hasRecorded()) {
-            addPledge(event, sequence, pledge);
-            return;
+    /** Applies the event that creates a pledge. {@code sequence} is its position in this actor's log. */
+    OwnPledge applyRecorded(Participation round, String name, PledgeEvent.Recorded event, long sequence) {
+        OwnPledge replaced = findReplaced(round, event.terms(), event.replacedIndex());
+        boolean otherProduct = !terms.getProduct().equals(round.getProduct());
+        OwnPledge pledge =
+                new OwnPledge(round, name, event, sequence, otherProduct, getInitialHeldKw(event.terms(), replaced));
+        pledge.resource = this;
+        round.addPledge(pledge);
+        holdings.updatePledge(pledge, OwnPledge.Contribution.NONE, pledge.getContribution());
+        if (replaced != null) {
+            OwnPledge.Contribution before = replaced.getContribution();
+            replaced.beginReplacement();
+            accountForChange(replaced, before);
         }
-        PledgeRecord.Builder next = pledge.getRecord().toBuilder();
-        switch (event.getKindCase()) {
-            case ANSWERED -> applyAnswer(pledge, event.getAnswered(), next.setAnswerHeight(height));
-            case WITHDRAW_REQUESTED -> next.setWithdrawalPending(true).clearRefusal();
-            case WITHDRAW_ANSWERED -> {
-                next.setWithdrawalPending(false);
-                if (event.getWithdrawAnswered().hasRefusal()) {
-                    next.setRefusal(event.getWithdrawAnswered().getRefusal());
-                } else {
-                    next.setWithdrawn(true).setHeldKw(0);
-                }
+        return pledge;
+    }
+
+    /** Applies a later event of {@code pledge}, from the block at {@code height}. */
+    void applyEvent(OwnPledge pledge, PledgeEvent event, long height) {
+        if (event instanceof PledgeEvent.Answered answer) {
+            OwnPledge replaced = findReplaced(pledge.getRound(), pledge.getTerms(), pledge.getReplacedIndex());
+            if (replaced != null) {
+                OwnPledge.Contribution before = replaced.getContribution();
+                replaced.endReplacement(pledge, answer);
+                accountForChange(replaced, before);
             }
-            case LOCK_CHANGED -> {
-                next.setLockState(event.getLockChanged().getState());
-                if (next.getLockState() == LOCK_STATE_QUEUED) {
-                    next.setQueuedUntilMillis(event.getLockChanged().getQueuedUntilMillis());
-                }
-            }
-            case RESOLVED ->
-                next.setResolution(event.getResolved())
-                        .setHeldKw(0)
-                        .clearLockState()
-                        .clearQueuedUntilMillis();
-            case EFFECT_ISSUED -> next.setEffectIssued(true);
-            case EFFECT_RESPONDED -> {
-                next.setEffectResponse(event.getEffectResponded().getResponse());
-                if (next.getEffectResponse() == EFFECT_RESPONSE_DECLINED) {
-                    holdings.declineCommitment(
-                            pledge.getWindow(), next.getResolution().getCommittedKw());
-                }
-            }
-            case RESOURCE_PUT, RESOURCE_PUT_REFUSED, RECORDED, REFUSED, KIND_NOT_SET ->
-                throw new InvariantViolation(
-                        "kind=" + event.getKindCase() + " changes no pledge: resourceId=" + getId());
+        } else if (event instanceof PledgeEvent.Responded(EffectResponded response)
+                && response.getResponse() == EFFECT_RESPONSE_DECLINED) {
+            holdings.declineCommitment(
+                    pledge.getWindow(), pledge.getResolution().getCommittedKw());
         }
-        updatePledge(pledge, next);
+        OwnPledge.Contribution before = pledge.getContribution();
+        pledge.applyEvent(event, height);
+        accountForChange(pledge, before);
     }
 
     ResourceTerms getTerms() {
@@ -127,10 +112,8 @@ final class ResourceActor extends Actor {
     }
 
     /** Returns what a new pledge holds while it is pending. Its predecessor, if any, still holds its own amount. */
-    static long getInitialHeldKw(PledgeTerms terms, @Nullable PledgeHandle replaced) {
-        return replaced == null
-                ? terms.getKw()
-                : Math.max(0, terms.getKw() - replaced.getRecord().getTerms().getKw());
+    static long getInitialHeldKw(PledgeTerms terms, @Nullable OwnPledge replaced) {
+        return replaced == null ? terms.getKw() : Math.max(0, terms.getKw() - replaced.getKw());
     }
 
     @Override
@@ -152,58 +135,16 @@ final class ResourceActor extends Actor {
         holdings.captureCommitments(getId(), sources);
     }
 
-    private void addPledge(EscrowEvent envelope, long sequence, PledgeHandle pledge) {
-        PledgeRecorded event = envelope.getRecorded();
-        Participation round = pledge.round();
-        PledgeHandle replaced = findReplaced(round, event.getTerms(), event.getReplacedIndex());
-        PledgeRecord added = PledgeRecord.newBuilder()
-                .setName(envelope.getPledgeName())
-                .setTerms(event.getTerms())
-                .setSubject(event.getSubject())
-                .setRecordedSequence(sequence)
-                .setHeldKw(getInitialHeldKw(event.getTerms(), replaced))
-                .setReplacedIndex(event.getReplacedIndex())
-                .setOtherProduct(!terms.getProduct().equals(round.getTerms().getProduct()))
-                .build();
-        round.addPledge(added);
-        holdings.updatePledge(pledge, null, added);
-        if (replaced != null) {
-            updatePledge(replaced, replaced.getRecord().toBuilder().setReplacementPending(true));
-        }
-    }
-
-    private void applyAnswer(PledgeHandle pledge, PledgeAnswered answer, PledgeRecord.Builder next) {
-        next.setAnswerSequence(answer.getSequence());
-        if (answer.hasRefusal()) {
-            next.setRefusal(answer.getRefusal()).setHeldKw(0);
-        } else {
-            next.setNumber(answer.getNumber()).setHeldKw(next.getTerms().getKw());
-        }
-        PledgeHandle replaced = findReplaced(pledge.round(), next.getTerms(), next.getReplacedIndex());
-        if (replaced != null) {
-            PledgeRecord.Builder predecessor = replaced.getRecord().toBuilder().setReplacementPending(false);
-            if (!answer.hasRefusal()) {
-                predecessor
-                        .setWithdrawn(true)
-                        .setHeldKw(0)
-                        .clearRefusal()
-                        .setReplacedBy(PledgeRecords.getId(pledge.getRecord()));
-            }
-            updatePledge(replaced, predecessor);
-        }
-    }
-
-    private void updatePledge(PledgeHandle pledge, PledgeRecord.Builder next) {
-        PledgeRecord before = pledge.getRecord();
-        PledgeRecord after = next.build();
-        pledge.round().setPledge(pledge.index(), after);
+    private void accountForChange(OwnPledge pledge, OwnPledge.Contribution before) {
+        OwnPledge.Contribution after = pledge.getContribution();
+        pledge.getRound().updatePledge(pledge, before, after);
         holdings.updatePledge(pledge, before, after);
-        if (before.getLockState() != after.getLockState()) {
-            lockQueue.movePledge(pledge, before.getLockState(), after.getLockState());
+        if (before.lockState() != after.lockState()) {
+            lockQueue.movePledge(pledge, before.lockState(), after.lockState());
         }
     }
 
-    private static @Nullable PledgeHandle findReplaced(Participation round, PledgeTerms terms, int replacedIndex) {
-        return terms.getReplaces().isEmpty() ? null : new PledgeHandle(round, replacedIndex);
+    private static @Nullable OwnPledge findReplaced(Participation round, PledgeTerms terms, int replacedIndex) {
+        return terms.getReplaces().isEmpty() ? null : round.getPledge(replacedIndex);
     }
 }

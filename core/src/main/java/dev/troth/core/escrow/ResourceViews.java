@@ -1,15 +1,12 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.actor.Actor;
-import dev.troth.core.participation.PledgeRecords;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.CapacityStep;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.EscrowInterval;
 import dev.troth.proto.ListResourcesResponse;
-import dev.troth.proto.PledgeRecord;
 import dev.troth.proto.Resource;
-import dev.troth.proto.RoundCommitment;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
@@ -144,8 +141,8 @@ public final class ResourceViews {
 
     private static List<EscrowHolder> listHolders(Holdings holdings, long nowMillis) {
         Stream<EscrowHolder> live = Stream.concat(
-                        holdings.getReservations().stream().flatMap(reservation -> reservation.firmPledges.stream()),
-                        holdings.getClaims().stream().flatMap(claim -> claim.pledges.stream()))
+                        holdings.getReservations().stream().flatMap(Reservation::streamPledges),
+                        holdings.getClaims().stream().flatMap(SharedClaim::streamPledges))
                 .map(ResourceViews::describeHolder);
         Stream<EscrowHolder> committed = holdings.getReservations().stream()
                 .filter(reservation -> reservation.window.getEndMillis() > nowMillis)
@@ -153,15 +150,15 @@ public final class ResourceViews {
         return Stream.concat(live, committed).limit(MAX_ENTRY_COUNT).toList();
     }
 
-    private static EscrowHolder describeHolder(PledgeHandle pledge) {
-        PledgeRecord held = pledge.getRecord();
+    private static EscrowHolder describeHolder(OwnPledge pledge) {
+
         return EscrowHolder.newBuilder()
-                .setRoundId(pledge.round().getId())
-                .setPledgeId(PledgeRecords.getId(held))
-                .setKw(held.getHeldKw())
+                .setRoundId(pledge.getRound().getId())
+                .setPledgeId(pledge.getId())
+                .setKw(pledge.getHeldKw())
                 .setWindow(pledge.getWindow())
-                .setEscrow(held.getTerms().getEscrow())
-                .setLocked(PledgeRecords.isLocked(held))
+                .setEscrow(pledge.getTerms().getEscrow())
+                .setLocked(pledge.isLocked())
                 .build();
     }
 
@@ -171,10 +168,9 @@ public final class ResourceViews {
         EscrowHolder.Builder holder =
                 EscrowHolder.newBuilder().setWindow(reservation.window).setCommitted(true);
         long unnamedKw = reservation.committedKw;
-        for (RoundCommitment round : reservation.namedRounds) {
-            holders.add(
-                    holder.setRoundId(round.getRoundId()).setKw(round.getKw()).build());
-            unnamedKw -= round.getKw();
+        for (Reservation.NamedRound round : reservation.getNamedRounds()) {
+            holders.add(holder.setRoundId(round.roundId()).setKw(round.kw()).build());
+            unnamedKw -= round.kw();
         }
         if (unnamedKw > 0) {
             holders.add(holder.clearRoundId().setKw(unnamedKw).build());

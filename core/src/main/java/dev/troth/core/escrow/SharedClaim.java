@@ -1,12 +1,9 @@
 package dev.troth.core.escrow;
 
-import dev.troth.core.participation.Participation;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
 /** The live shared pledges of one round on one resource. They add up, whereas the claims of two rounds do not. */
-final class SharedClaim {
+final class SharedClaim extends PledgeList {
     /** Equal amounts are common, so ties go to a field of the claim before they go to the round's id. */
     static final Comparator<SharedClaim> LARGEST_FIRST = (first, second) -> {
         int order = Long.compare(second.sharedKw, first.sharedKw);
@@ -17,8 +14,6 @@ final class SharedClaim {
     };
 
     final Participation round;
-    /** In the order in which they were recorded. */
-    final Set<PledgeHandle> pledges = new LinkedHashSet<>();
 
     long sharedKw;
     long lockedKw;
@@ -37,8 +32,8 @@ final class SharedClaim {
             return sharedKw;
         }
         long fittingKw = 0;
-        for (PledgeHandle pledge : pledges) {
-            long heldKw = pledge.getRecord().getHeldKw();
+        for (OwnPledge pledge : this) {
+            long heldKw = pledge.getHeldKw();
             if (fittingKw + heldKw <= unreservedKw) {
                 fittingKw += heldKw;
             }

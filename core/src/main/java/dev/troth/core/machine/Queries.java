@@ -2,10 +2,9 @@ package dev.troth.core.machine;
 
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 
+import dev.troth.core.escrow.Participation;
+import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.ResourceViews;
-import dev.troth.core.participation.Participation;
-import dev.troth.core.participation.ParticipationHost;
-import dev.troth.core.participation.PledgeRecords;
 import dev.troth.core.view.PledgeView;
 import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
@@ -18,7 +17,6 @@ import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads from the actors. */
@@ -73,9 +71,7 @@ final class Queries implements StateQueries {
     @Override
     public long getOldestHoldDeadlineMillis() {
         return machine.getActors().participations.getUndecided().stream()
-                .filter(round -> IntStream.range(0, round.getOfferedCount())
-                        .mapToObj(round::getPledge)
-                        .anyMatch(PledgeRecords::isLive))
+                .filter(Participation::hasLivePledge)
                 .mapToLong(Participation::getDeadlineMillis)
                 .findFirst()
                 .orElse(Long.MAX_VALUE);

@@ -1,7 +1,7 @@
 package dev.troth.core.machine;
 
-import dev.troth.core.participation.Participation;
-import dev.troth.core.participation.ParticipationViews;
+import dev.troth.core.escrow.Participation;
+import dev.troth.core.escrow.ParticipationViews;
 import dev.troth.core.round.RoundActor;
 import dev.troth.core.round.RoundViews;
 import dev.troth.core.view.RoundView;

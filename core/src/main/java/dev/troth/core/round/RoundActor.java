@@ -35,14 +35,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a round at its home. A pledge's index is its number minus 1. */
 public final class RoundActor extends Actor {
-    private static final ChunkedList.Format<AcceptedPledge, AcceptedPledgeChunk> PLEDGE_FORMAT =
-            new ChunkedList.Format<>(
-                    Table.ACCEPTED_PLEDGE_CHUNK,
-                    AcceptedPledgeChunk.parser(),
-                    pledges -> AcceptedPledgeChunk.newBuilder()
-                            .addAllPledges(pledges)
-                            .build(),
-                    AcceptedPledgeChunk::getPledgesList);
+    private record PledgeFormat(StateReader store, String roundId) implements ChunkedList.Format<AcceptedPledge> {
+        @Override
+        public List<AcceptedPledge> readChunk(int chunkIndex, int firstIndex) {
+            return Table.ACCEPTED_PLEDGE_CHUNK
+                    .getRow(store, AcceptedPledgeChunk.parser(), roundId, chunkIndex)
+                    .getPledgesList();
+        }
+
+        @Override
+        public RowSource captureChunk(int chunkIndex, List<AcceptedPledge> pledges) {
+            return output -> output.accept(Table.ACCEPTED_PLEDGE_CHUNK.encodeRow(
+                    AcceptedPledgeChunk.newBuilder().addAllPledges(pledges).build(), roundId, chunkIndex));
+        }
+    }
 
     private final String name;
     private final ChunkedList<AcceptedPledge> pledges;
@@ -73,7 +79,7 @@ public final class RoundActor extends Actor {
     RoundActor(RoundRow row, StateReader store) {
         super(row.getRoundId(), row.getLog());
         name = Identifiers.getName(row.getRoundId());
-        pledges = new ChunkedList<>(PLEDGE_FORMAT, store, row.getRoundId(), row.getPledgeCount());
+        pledges = new ChunkedList<>(new PledgeFormat(store, row.getRoundId()), row.getPledgeCount());
         row.getParticipantsList()
                 .forEach(participant -> participants.put(participant.getOrganizationId(), participant));
         deferred = PledgeSets.decode(row.getDeferred());

@@ -1,97 +1,118 @@
 package dev.troth.core.state;
 
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
-import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
-import dev.troth.core.store.StateReader;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A list of immutable elements that is stored in fixed-size chunks. A checkpoint writes only the changed chunks, and a
- * stored chunk is read on first use, so neither costs time proportional to the size of the list.
+ * A list that is stored in fixed-size chunks. A checkpoint writes only the changed chunks, and a stored chunk is read on
+ * first use, so neither costs time proportional to the size of the list.
  */
 public final class ChunkedList<T> {
     private static final int CHUNK_SIZE = 256;
+    private static final int INITIAL_CHUNK_CAPACITY = 8;
+    private static final int NO_CHUNK = -1;
 
-    /** Converts between a chunk and its row. */
-    public record Format<T, C extends MessageLite>(
-            Table table, Parser<C> parser, Function<List<T>, C> encoder, Function<C, List<T>> decoder) {
-        List<T> readChunk(StateReader store, String ownerId, int chunkIndex) {
-            return decoder.apply(table.getRow(store, parser, ownerId, chunkIndex));
-        }
+    /** Converts between chunks and their rows. */
+    public interface Format<T> {
+        /** Returns the elements of a stored chunk, the first of which is at {@code firstIndex} in the list. */
+        List<T> readChunk(int chunkIndex, int firstIndex);
 
-        EncodedRow encodeChunk(String ownerId, int chunkIndex, List<T> elements) {
-            return table.encodeRow(encoder.apply(elements), ownerId, chunkIndex);
-        }
+        /** Returns a capture that later changes to {@code elements}, which is a copy of the chunk, do not affect. */
+        RowSource captureChunk(int chunkIndex, List<T> elements);
     }
 
-    private final Format<T, ?> format;
-    private final StateReader store;
-    private final String ownerId;
-    private final List<@Nullable List<T>> chunks = new ArrayList<>();
+    private final Format<T> format;
     private final BitSet changedChunks = new BitSet(0);
+
+    /** A chunk that was not read yet is null. Plain arrays keep an element two loads away. */
+    private Object[] @Nullable [] chunks;
+
+    /** A member of {@link #changedChunks}. Most lists have one chunk, and this spares them the access to the set. */
+    private int lastChangedChunk = NO_CHUNK;
+
     private int size;
 
-    public ChunkedList(Format<T, ?> format, StateReader store, String ownerId, int storedSize) {
+    public ChunkedList(Format<T> format, int storedSize) {
         this.format = format;
-        this.store = store;
-        this.ownerId = ownerId;
-        this.size = storedSize;
-        for (int count = Math.ceilDiv(storedSize, CHUNK_SIZE); count > 0; count--) {
-            chunks.add(null);
-        }
+        size = storedSize;
+        chunks = new Object[Math.ceilDiv(storedSize, CHUNK_SIZE)][];
     }
 
     public int size() {
         return size;
     }
 
+    @SuppressWarnings("unchecked") // Only elements of type T are stored.
     public T get(int index) {
-        return getChunk(index / CHUNK_SIZE).get(index % CHUNK_SIZE);
+        return (T) getChunk(Objects.checkIndex(index, size) / CHUNK_SIZE)[index % CHUNK_SIZE];
     }
 
     public void set(int index, T element) {
-        getChunk(index / CHUNK_SIZE).set(index % CHUNK_SIZE, element);
-        changedChunks.set(index / CHUNK_SIZE);
+        getChunk(Objects.checkIndex(index, size) / CHUNK_SIZE)[index % CHUNK_SIZE] = element;
+        markChanged(index);
     }
 
     public void add(T element) {
-        if (size % CHUNK_SIZE == 0) {
-            chunks.add(new ArrayList<>());
+        int chunkIndex = size / CHUNK_SIZE;
+        int offset = size % CHUNK_SIZE;
+        if (offset == 0) {
+            chunks = Arrays.copyOf(chunks, chunkIndex + 1);
+            chunks[chunkIndex] = new Object[INITIAL_CHUNK_CAPACITY];
+        } else if (offset == getChunk(chunkIndex).length) {
+            chunks[chunkIndex] = Arrays.copyOf(getChunk(chunkIndex), Math.min(2 * offset, CHUNK_SIZE));
         }
-        getChunk(size / CHUNK_SIZE).add(element);
-        changedChunks.set(size / CHUNK_SIZE);
-        size++;
+        set(size++, element);
     }
 
-    /** Returns a copy that later changes do not affect. */
-    public List<T> toList() {
-        List<T> elements = new ArrayList<>(size);
-        for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
-            elements.addAll(getChunk(chunkIndex));
+    /** Call it after changing a mutable element. */
+    public void markChanged(int index) {
+        if (lastChangedChunk != index / CHUNK_SIZE) {
+            lastChangedChunk = index / CHUNK_SIZE;
+            changedChunks.set(lastChangedChunk);
         }
-        return elements;
+    }
+
+    /** Returns a shallow copy. */
+    public List<T> toList() {
+        return copyRange(0, size);
     }
 
     public void captureChanges(List<RowSource> sources) {
-        for (int next = changedChunks.nextSetBit(0); next >= 0; next = changedChunks.nextSetBit(next + 1)) {
-            int chunkIndex = next;
-            List<T> elements = new ArrayList<>(getChunk(chunkIndex));
-            sources.add(output -> output.accept(format.encodeChunk(ownerId, chunkIndex, elements)));
+        for (int chunkIndex = changedChunks.nextSetBit(0);
+                chunkIndex >= 0;
+                chunkIndex = changedChunks.nextSetBit(chunkIndex + 1)) {
+            int firstIndex = chunkIndex * CHUNK_SIZE;
+            sources.add(
+                    format.captureChunk(chunkIndex, copyRange(firstIndex, Math.min(size, firstIndex + CHUNK_SIZE))));
         }
         changedChunks.clear();
+        lastChangedChunk = NO_CHUNK;
     }
 
-    private List<T> getChunk(int chunkIndex) {
-        List<T> chunk = chunks.get(chunkIndex);
+    /** Requires that {@code fromIndex} starts a chunk. */
+    @SuppressWarnings("unchecked") // Only elements of type T are stored.
+    private List<T> copyRange(int fromIndex, int toIndex) {
+        Object[] elements = new Object[toIndex - fromIndex];
+        for (int index = fromIndex; index < toIndex; index += CHUNK_SIZE) {
+            System.arraycopy(
+                    getChunk(index / CHUNK_SIZE),
+                    0,
+                    elements,
+                    index - fromIndex,
+                    Math.min(CHUNK_SIZE, toIndex - index));
+        }
+        return (List<T>) Arrays.asList(elements);
+    }
+
+    private Object[] getChunk(int chunkIndex) {
+        Object[] chunk = chunks[chunkIndex];
         if (chunk == null) {
-            chunk = new ArrayList<>(format.readChunk(store, ownerId, chunkIndex));
-            chunks.set(chunkIndex, chunk);
+            chunk = format.readChunk(chunkIndex, chunkIndex * CHUNK_SIZE).toArray(Object[]::new);
+            chunks[chunkIndex] = chunk;
         }
         return chunk;
     }

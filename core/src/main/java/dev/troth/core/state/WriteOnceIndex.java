@@ -9,24 +9,31 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An unbounded map whose entries never change. Memory holds the entries that the store may still lack, in one
- * generation per checkpoint, so capturing and evicting a generation take constant time.
+ * generation per checkpoint, so capturing and evicting a generation take constant time. Values are immutable, and
+ * become rows of type {@code R} off the fold thread.
  */
-public final class WriteOnceIndex<V extends MessageLite> {
+public final class WriteOnceIndex<V, R extends MessageLite> {
     private record Generation<V>(long height, Map<String, V> entries) {}
 
     private final Table table;
-    private final Parser<V> parser;
+    private final Parser<R> parser;
+    private final Function<V, R> encoder;
+    private final Function<R, V> decoder;
     private final StateReader store;
     private final Deque<Generation<V>> captured = new ArrayDeque<>();
     private Map<String, V> current = new LinkedHashMap<>();
 
-    public WriteOnceIndex(Table table, Parser<V> parser, StateReader store) {
+    public WriteOnceIndex(
+            Table table, Parser<R> parser, Function<V, R> encoder, Function<R, V> decoder, StateReader store) {
         this.table = table;
         this.parser = parser;
+        this.encoder = encoder;
+        this.decoder = decoder;
         this.store = store;
     }
 
@@ -38,7 +45,7 @@ public final class WriteOnceIndex<V extends MessageLite> {
     /** May read the store. */
     public @Nullable V find(String key) {
         V value = findInMemory(key);
-        return value != null ? value : table.findRow(store, parser, key);
+        return value != null ? value : decodeRow(table.findRow(store, parser, key));
     }
 
     /**
@@ -47,9 +54,9 @@ public final class WriteOnceIndex<V extends MessageLite> {
      * @param prefetched the result of a store lookup that included {@code key}, made when the store held at least the
      *     height last passed to {@link #evictStored}
      */
-    public @Nullable V find(String key, Map<String, V> prefetched) {
+    public @Nullable V find(String key, Map<String, R> prefetched) {
         V value = findInMemory(key);
-        return value != null ? value : prefetched.get(key);
+        return value != null ? value : decodeRow(prefetched.get(key));
     }
 
     public void captureChanges(long height, List<RowSource> sources) {
@@ -59,13 +66,18 @@ public final class WriteOnceIndex<V extends MessageLite> {
         }
         current = LinkedHashMap.newLinkedHashMap(entries.size());
         captured.addLast(new Generation<>(height, entries));
-        sources.add(output -> entries.forEach((key, value) -> output.accept(table.encodeRow(value, key))));
+        sources.add(
+                output -> entries.forEach((key, value) -> output.accept(table.encodeRow(encoder.apply(value), key))));
     }
 
     public void evictStored(long storedHeight) {
         while (!captured.isEmpty() && captured.getFirst().height() <= storedHeight) {
             captured.removeFirst();
         }
+    }
+
+    private @Nullable V decodeRow(@Nullable R row) {
+        return row == null ? null : decoder.apply(row);
     }
 
     private @Nullable V findInMemory(String key) {

@@ -8,6 +8,7 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.PledgeView;
 import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.Protobufs;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -147,10 +149,20 @@ final class TestOrganization {
     private static List<Object> describeOutput(BlockOutput output) {
         List<Object> results = output.results().stream()
                 .flatMap(List::stream)
-                .<Object>map(
-                        result -> result instanceof CommandResult.OfRound(RoundView round) ? round.toProto() : result)
+                .<Object>map(result -> switch (result) {
+                    case CommandResult.OfRound(RoundView round) -> round.toProto();
+                    case CommandResult.OfPledge(PledgeView pledge) -> describePledge(pledge);
+                    default -> result;
+                })
                 .toList();
-        return List.of(output.events(), output.outgoing(), results, output.answeredPledges(), output.nextTimerMillis());
+        List<List<Object>> answered = output.answeredPledges().stream()
+                .map(TestOrganization::describePledge)
+                .toList();
+        return List.of(output.events(), output.outgoing(), results, answered, output.nextTimerMillis());
+    }
+
+    private static List<Object> describePledge(PledgeView pledge) {
+        return List.of(pledge.toProto(), Optional.ofNullable(pledge.getAnswerLocation()));
     }
 
     private static List<EncodedRow> encodeRows(BlockOutput output) {

@@ -1,4 +1,4 @@
-package dev.troth.core.participation;
+package dev.troth.core.escrow;
 
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
@@ -26,8 +26,8 @@ public final class ParticipationHost {
     private final EventLog log;
     private final ActorTable<Participation> rounds;
     private final NavigableSet<Participation> undecided = new TreeSet<>(Participation.PRIORITY);
-    /** Keyed by the position, from 1, at which this organization applied the round's outcome. */
-    private final WriteOnceIndex<DecidedRoundRow> decided;
+    /** Round ids, keyed by the position, from 1, at which this organization applied the round's outcome. */
+    private final WriteOnceIndex<String, DecidedRoundRow> decided;
 
     private long decidedCount;
 
@@ -41,7 +41,12 @@ public final class ParticipationHost {
         this.store = store;
         this.log = log;
         this.decidedCount = decidedCount;
-        decided = new WriteOnceIndex<>(Table.DECIDED_ROUND, DecidedRoundRow.parser(), store);
+        decided = new WriteOnceIndex<>(
+                Table.DECIDED_ROUND,
+                DecidedRoundRow.parser(),
+                roundId -> DecidedRoundRow.newBuilder().setRoundId(roundId).build(),
+                DecidedRoundRow::getRoundId,
+                store);
         rounds = new ActorTable<>(roundId -> {
             ParticipationRow row = Table.RETIRED_PARTICIPATION.findRow(store, ParticipationRow.parser(), roundId);
             return row == null ? null : new Participation(row, store);
@@ -96,9 +101,7 @@ public final class ParticipationHost {
                 ParticipationEvent.newBuilder()
                         .setOutcomeApplied(outcome.message().getOutcome().getSummary()));
         undecided.remove(round);
-        decided.put(
-                Long.toString(++decidedCount),
-                DecidedRoundRow.newBuilder().setRoundId(round.getId()).build());
+        decided.put(Long.toString(++decidedCount), round.getId());
     }
 
     /** Returns the undecided rounds in priority order. The caller must not change the set. */
@@ -121,8 +124,8 @@ public final class ParticipationHost {
 
     /** Requires {@code 1 <= position <= getDecidedCount()}. */
     public Participation peekDecided(long position) {
-        DecidedRoundRow row = Objects.requireNonNull(decided.find(Long.toString(position)));
-        return Objects.requireNonNull(rounds.peek(row.getRoundId()));
+        String roundId = Objects.requireNonNull(decided.find(Long.toString(position)));
+        return Objects.requireNonNull(rounds.peek(roundId));
     }
 
     public void captureChanges(long height, List<RowSource> sources) {

@@ -1,18 +1,17 @@
-package dev.troth.core.participation;
+package dev.troth.core.escrow;
 
 import dev.troth.core.view.PledgeView;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Pledge;
-import dev.troth.proto.PledgeRecord;
 import dev.troth.proto.PledgeResolved;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.protocol.Identifiers;
 import org.jspecify.annotations.Nullable;
 
-/** A view of an immutable {@link PledgeRecord}. */
-public record PledgeSnapshot(String roundId, PledgeRecord pledge) implements PledgeView {
+/** @param pledge a snapshot, never the {@link OwnPledge} itself */
+record PledgeSnapshot(String roundId, PledgeState pledge) implements PledgeView {
     @Override
     public String getName() {
         return pledge.getName();
@@ -20,7 +19,7 @@ public record PledgeSnapshot(String roundId, PledgeRecord pledge) implements Ple
 
     @Override
     public PledgeStatus getStatus() {
-        return PledgeRecords.getStatus(pledge);
+        return pledge.getStatus();
     }
 
     @Override
@@ -30,23 +29,23 @@ public record PledgeSnapshot(String roundId, PledgeRecord pledge) implements Ple
 
     @Override
     public boolean isChangePending() {
-        return PledgeRecords.isChangePending(pledge);
+        return pledge.isChangePending();
     }
 
     @Override
     public @Nullable ApiError getRefusal() {
-        return pledge.hasRefusal() ? pledge.getRefusal() : null;
+        return pledge.refusal;
     }
 
     @Override
     public @Nullable MessageLocation getAnswerLocation() {
-        if (pledge.getAnswerHeight() == 0) {
+        if (pledge.answerHeight == 0) {
             return null;
         }
         return MessageLocation.newBuilder()
                 .setSender(Identifiers.getOrganizationId(roundId))
-                .setSequence(pledge.getAnswerSequence())
-                .setHeight(pledge.getAnswerHeight())
+                .setSequence(pledge.answerSequence)
+                .setHeight(pledge.answerHeight)
                 .build();
     }
 
@@ -54,23 +53,22 @@ public record PledgeSnapshot(String roundId, PledgeRecord pledge) implements Ple
     public Pledge toProto() {
         PledgeResolved resolution = pledge.getResolution();
         Pledge.Builder view = Pledge.newBuilder()
-                .setId(PledgeRecords.getId(pledge))
+                .setId(pledge.getId())
                 .setRoundId(roundId)
                 .setStatus(getStatus())
                 .setTerms(pledge.getTerms())
                 .setChangePending(isChangePending())
-                .setReplacedBy(pledge.getReplacedBy())
+                .setReplacedBy(pledge.replacedBy)
                 .setDisposition(resolution.getDisposition())
                 .setCommittedKw(resolution.getCommittedKw())
-                .setDeferred(PledgeRecords.isDeferred(pledge))
+                .setDeferred(pledge.isDeferred())
                 .addAllTakenBy(resolution.getDetail().getTakenByList())
                 .setReason(resolution.getDetail().getReason())
                 .setEffectResponse(pledge.getEffectResponse());
-        if (getStatus() == PledgeStatus.PLEDGE_STATUS_REFUSED) {
-            view.setRefusal(pledge.getRefusal());
-        } else if (pledge.hasRefusal()) {
-            view.setWithdrawalRefusal(pledge.getRefusal());
+        if (pledge.refusal == null) {
+            return view.build();
         }
-        return view.build();
+        boolean refused = getStatus() == PledgeStatus.PLEDGE_STATUS_REFUSED;
+        return (refused ? view.setRefusal(pledge.refusal) : view.setWithdrawalRefusal(pledge.refusal)).build();
     }
 }

@@ -1,4 +1,4 @@
-package dev.troth.core.participation;
+package dev.troth.core.escrow;
 
 import dev.troth.core.actor.Actor;
 import dev.troth.core.state.ChunkedList;
@@ -15,9 +15,11 @@ import dev.troth.proto.PledgeRecord;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,16 +31,39 @@ public final class Participation extends Actor {
     public static final Comparator<Participation> PRIORITY =
             Comparator.comparingLong(Participation::getDeadlineMillis).thenComparing(Actor::getId);
 
-    private static final ChunkedList.Format<PledgeRecord, PledgeChunk> PLEDGE_FORMAT = new ChunkedList.Format<>(
-            Table.PLEDGE_CHUNK,
-            PledgeChunk.parser(),
-            pledges -> PledgeChunk.newBuilder().addAllPledges(pledges).build(),
-            PledgeChunk::getPledgesList);
+    private record PledgeFormat(StateReader store, Participation round) implements ChunkedList.Format<OwnPledge> {
+        @Override
+        public List<OwnPledge> readChunk(int chunkIndex, int firstIndex) {
+            List<OwnPledge> pledges = new ArrayList<>();
+            for (PledgeRecord row : Table.PLEDGE_CHUNK
+                    .getRow(store, PledgeChunk.parser(), round.getId(), chunkIndex)
+                    .getPledgesList()) {
+                pledges.add(new OwnPledge(round, firstIndex + pledges.size(), row));
+            }
+            return pledges;
+        }
+
+        @Override
+        public RowSource captureChunk(int chunkIndex, List<OwnPledge> pledges) {
+            String roundId = round.getId();
+            List<PledgeState> snapshots = new ArrayList<>(pledges.size());
+            for (OwnPledge pledge : pledges) {
+                snapshots.add(new PledgeState(pledge));
+            }
+            return output -> {
+                PledgeChunk.Builder chunk = PledgeChunk.newBuilder();
+                snapshots.forEach(pledge -> chunk.addPledges(pledge.toRow()));
+                output.accept(Table.PLEDGE_CHUNK.encodeRow(chunk.build(), roundId, chunkIndex));
+            };
+        }
+    }
 
     private final String homeId;
     private final String name;
-    private final ChunkedList<PledgeRecord> pledges;
+    private final ChunkedList<OwnPledge> pledges;
     private RoundTerms terms;
+    private String product;
+    private Window window;
     private boolean closing;
     private @Nullable OutcomeSummary outcome;
     private @Nullable MessageLocation outcomeLocation;
@@ -46,17 +71,19 @@ public final class Participation extends Actor {
     private long pledgedKw;
 
     // Derived from the pledges, and not rebuilt for a retired round, which accepts no message.
-    private int[] acceptedIndexes = {};
+    private OwnPledge[] accepted = {};
     private int[] acceptedNumbers = {};
+    private int lastNumber;
     private int answeredCount;
     private int unfinishedCount;
 
     Participation(ParticipationRow row, StateReader store) {
         super(row.getRoundId(), row.getLog());
-        homeId = Identifiers.getOrganizationId(row.getRoundId());
+        // Interned, like the product: every pledge reads both, and a string that all rounds share stays in the cache.
+        homeId = Identifiers.getOrganizationId(row.getRoundId()).intern();
         name = Identifiers.getName(row.getRoundId());
-        pledges = new ChunkedList<>(PLEDGE_FORMAT, store, row.getRoundId(), row.getOfferedCount());
-        terms = row.getTerms();
+        pledges = new ChunkedList<>(new PledgeFormat(store, this), row.getOfferedCount());
+        setTerms(row.getTerms());
         closing = row.getClosing();
         outcome = row.hasOutcome() ? row.getOutcome() : null;
         outcomeLocation = row.hasOutcome() ? row.getOutcomeLocation() : null;
@@ -68,17 +95,17 @@ public final class Participation extends Actor {
     void indexPledges() {
         acceptedCount = 0;
         for (int index = 0; index < pledges.size(); index++) {
-            PledgeRecord pledge = pledges.get(index);
-            unfinishedCount += isFinished(pledge) ? 0 : 1;
-            if (!PledgeRecords.isPending(pledge)) {
-                indexAnswer(index, pledge);
+            OwnPledge pledge = pledges.get(index);
+            unfinishedCount += pledge.isFinished() ? 0 : 1;
+            if (!pledge.isPending()) {
+                indexAnswer(pledge);
             }
         }
     }
 
     void applyEvent(ParticipationEvent event, long height) {
         switch (event.getKindCase()) {
-            case ANNOUNCED -> terms = event.getAnnounced();
+            case ANNOUNCED -> setTerms(event.getAnnounced());
             case CLOSING_OBSERVED -> closing = true;
             case OUTCOME_APPLIED -> {
                 outcome = event.getOutcomeApplied();
@@ -92,19 +119,25 @@ public final class Participation extends Actor {
         }
     }
 
-    public void addPledge(PledgeRecord pledge) {
+    void addPledge(OwnPledge pledge) {
         pledges.add(pledge);
         unfinishedCount++;
     }
 
-    public void setPledge(int index, PledgeRecord pledge) {
-        PledgeRecord previous = pledges.get(index);
-        pledges.set(index, pledge);
-        unfinishedCount += (isFinished(previous) ? 1 : 0) - (isFinished(pledge) ? 1 : 0);
-        pledgedKw += getCountedKw(pledge) - getCountedKw(previous);
-        if (PledgeRecords.isPending(previous) && !PledgeRecords.isPending(pledge)) {
-            indexAnswer(index, pledge);
+    /** Accounts for a change to {@code pledge}. */
+    void updatePledge(OwnPledge pledge, OwnPledge.Contribution before, OwnPledge.Contribution after) {
+        pledges.markChanged(pledge.getIndex());
+        unfinishedCount += (before.finished() ? 1 : 0) - (after.finished() ? 1 : 0);
+        pledgedKw += after.countedKw() - before.countedKw();
+        if (before.pending() && !after.pending()) {
+            indexAnswer(pledge);
         }
+    }
+
+    /** Returns whether a pledge of this organization can still be committed. */
+    public boolean hasLivePledge() {
+        return IntStream.range(0, pledges.size())
+                .anyMatch(index -> pledges.get(index).isLive());
     }
 
     public String getHomeId() {
@@ -120,7 +153,11 @@ public final class Participation extends Actor {
     }
 
     public Window getWindow() {
-        return terms.getWindow();
+        return window;
+    }
+
+    String getProduct() {
+        return product;
     }
 
     public long getDeadlineMillis() {
@@ -140,7 +177,7 @@ public final class Participation extends Actor {
         return outcomeLocation;
     }
 
-    public PledgeRecord getPledge(int index) {
+    OwnPledge getPledge(int index) {
         return pledges.get(index);
     }
 
@@ -159,13 +196,14 @@ public final class Participation extends Actor {
 
     /** Returns the highest number that the home gave to a pledge of this organization, or 0. */
     public int getLastNumber() {
-        return acceptedCount == 0 ? 0 : acceptedNumbers[acceptedCount - 1];
+        return lastNumber;
     }
 
-    /** Returns the index of the pledge to which the home gave {@code number}, or -1. */
-    public int findIndex(int number) {
+    /** Returns the pledge to which the home gave {@code number}, or null. */
+    @Nullable
+    OwnPledge findPledge(int number) {
         int position = Arrays.binarySearch(acceptedNumbers, 0, acceptedCount, number);
-        return position < 0 ? -1 : acceptedIndexes[position];
+        return position < 0 ? null : accepted[position];
     }
 
     long getPledgedKw() {
@@ -193,31 +231,24 @@ public final class Participation extends Actor {
         pledges.captureChanges(sources);
     }
 
-    private void indexAnswer(int index, PledgeRecord pledge) {
+    private void setTerms(RoundTerms announced) {
+        terms = announced;
+        product = announced.getProduct().intern();
+        window = announced.getWindow();
+    }
+
+    private void indexAnswer(OwnPledge pledge) {
         answeredCount++;
         if (pledge.getNumber() == 0) {
             return;
         }
-        if (acceptedCount == acceptedIndexes.length) {
-            acceptedIndexes = Arrays.copyOf(acceptedIndexes, 2 * acceptedCount + 8);
-            acceptedNumbers = Arrays.copyOf(acceptedNumbers, acceptedIndexes.length);
+        if (acceptedCount == accepted.length) {
+            accepted = Arrays.copyOf(accepted, 2 * acceptedCount + 8);
+            acceptedNumbers = Arrays.copyOf(acceptedNumbers, accepted.length);
         }
-        acceptedIndexes[acceptedCount] = index;
-        acceptedNumbers[acceptedCount] = pledge.getNumber();
+        lastNumber = pledge.getNumber();
+        accepted[acceptedCount] = pledge;
+        acceptedNumbers[acceptedCount] = lastNumber;
         acceptedCount++;
-    }
-
-    /** Returns whether the pledge expects no further message from the home. */
-    private static boolean isFinished(PledgeRecord pledge) {
-        if (PledgeRecords.isPending(pledge) || pledge.getWithdrawalPending()) {
-            return false;
-        }
-        return pledge.getNumber() == 0 || (pledge.hasResolution() && !PledgeRecords.isDeferred(pledge));
-    }
-
-    private static long getCountedKw(PledgeRecord pledge) {
-        return pledge.getNumber() != 0 && !pledge.getWithdrawn() && !pledge.getOtherProduct()
-                ? pledge.getTerms().getKw()
-                : 0;
     }
 }

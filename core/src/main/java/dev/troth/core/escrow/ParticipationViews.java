@@ -1,10 +1,9 @@
-package dev.troth.core.participation;
+package dev.troth.core.escrow;
 
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 
 import dev.troth.proto.OutcomeSummary;
-import dev.troth.proto.PledgeRecord;
 import dev.troth.proto.Round;
 
 /** What any organization in a round's audience can say about the round. */
@@ -33,9 +32,9 @@ public final class ParticipationViews {
     public static void listPledges(Participation round, int firstIndex, int limit, Round.Builder view) {
         int index = firstIndex;
         for (; index < round.getOfferedCount() && view.getPledgesCount() < limit; index++) {
-            PledgeRecord pledge = round.getPledge(index);
+            OwnPledge pledge = round.getPledge(index);
             if (pledge.getNumber() != 0) {
-                view.addPledges(new PledgeSnapshot(round.getId(), pledge).toProto());
+                view.addPledges(pledge.toView().toProto());
             }
         }
         if (index < round.getOfferedCount()) {
