@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -84,6 +86,21 @@ final class ConditionGraph {
         for (int counter = 0; counter < counterCount; counter++) {
             firstLeaves[counter + 1] += firstLeaves[counter];
         }
+    }
+
+    /** Creates a graph without conditions, which answers only for amounts. */
+    ConditionGraph(int pledgeCount, IntToLongFunction kwByIndex, IntPredicate isCounted) {
+        pledges = List.of();
+        pledgedKw = new long[pledgeCount];
+        addsToTotal = new boolean[pledgeCount];
+        for (int index = 0; index < pledgeCount; index++) {
+            pledgedKw[index] = kwByIndex.applyAsLong(index);
+            addsToTotal[index] = isCounted.test(index);
+        }
+        zoneCounters = new int[0];
+        resourceCounters = new int[0];
+        pledgeCounters = new int[0];
+        firstLeaves = new int[counterCount + 1];
     }
 
     /** Returns the children of a gate, or an empty list for a leaf. */

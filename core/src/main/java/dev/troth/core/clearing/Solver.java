@@ -4,6 +4,8 @@ import dev.troth.core.validation.Defaults;
 import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /**
  * Evaluates the conditions of one round. Immutable and thread-safe. Sets of pledges are bit sets of indexes into the list
@@ -13,14 +15,21 @@ public final class Solver {
     private final RoundTerms terms;
     private final ConditionGraph graph;
 
-    private Solver(RoundTerms terms, List<Candidate> pledges) {
+    private Solver(RoundTerms terms, ConditionGraph graph) {
         this.terms = terms;
-        this.graph = new ConditionGraph(terms.getProduct(), pledges);
+        this.graph = graph;
     }
 
     /** Compiles {@code pledges}: every accepted pledge in order of acceptance, including withdrawn and replaced ones. */
     public static Solver compile(RoundTerms terms, List<Candidate> pledges) {
-        return new Solver(Defaults.apply(terms), pledges);
+        RoundTerms canonical = Defaults.apply(terms);
+        return new Solver(canonical, new ConditionGraph(canonical.getProduct(), pledges));
+    }
+
+    /** Equals {@link #compile} for a round without a cap in which no pledge has a condition, and needs only amounts. */
+    public static Solver compileUnconditional(
+            RoundTerms terms, int pledgeCount, IntToLongFunction pledgedKw, IntPredicate addsToTotal) {
+        return new Solver(terms, new ConditionGraph(pledgeCount, pledgedKw, addsToTotal));
     }
 
     /** Returns the largest subset of {@code candidates} that satisfies all its members' conditions, whatever the target. */
@@ -35,10 +44,11 @@ public final class Solver {
 
     /** Returns the pledged kW of the {@code members} whose product is the round's. */
     public long getTotalKw(BitSet members) {
-        return members.stream()
-                .filter(graph::addsToTotal)
-                .mapToLong(graph::getPledgedKw)
-                .sum();
+        long totalKw = 0;
+        for (int index = members.nextSetBit(0); index >= 0; index = members.nextSetBit(index + 1)) {
+            totalKw += graph.addsToTotal(index) ? graph.getPledgedKw(index) : 0;
+        }
+        return totalKw;
     }
 
     /** Takes linear time, so create one explainer for all the pledges that are missing from {@code members}. */

@@ -26,7 +26,7 @@ final class Actors {
     final EscrowHost escrow;
 
     Actors(OrganizationRow organizationRow, MachineRow machineRow, StateReader store) {
-        organizationId = organizationRow.getId();
+        organizationId = organizationRow.getId().intern();
         streams = new Streams(organizationId, machineRow.getStreamsList());
         organization = new OrganizationHost(organizationRow, store, log, streams);
         rounds = new RoundHost(organizationId, store, log, streams, Limits.MAX_UNSETTLED_ROUNDS);

@@ -83,10 +83,11 @@ final class InputPreparer {
     private PreparedInput.Messages prepareDelivery(Delivery delivery) {
         List<PreparedInput.Message> messages =
                 new ArrayList<>(delivery.messages().size());
+        // Each accepted pledge refers to its sender, and one instance per organization makes comparing them cheap.
+        String sender = delivery.sender().intern();
         boolean needsAcknowledgement = false;
         for (ByteString bytes : delivery.messages()) {
-            PreparedInput.Message message =
-                    prepareMessage(delivery.sender(), delivery.firstSequence() + messages.size(), bytes);
+            PreparedInput.Message message = prepareMessage(sender, delivery.firstSequence() + messages.size(), bytes);
             needsAcknowledgement |= message.inbound().message().getControl() != STREAM_CONTROL_ACKNOWLEDGE;
             messages.add(message);
         }

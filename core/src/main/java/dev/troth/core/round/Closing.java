@@ -1,10 +1,7 @@
 package dev.troth.core.round;
 
-import static dev.troth.proto.Escrow.ESCROW_SHARED;
-
 import dev.troth.core.clearing.Candidate;
 import dev.troth.core.clearing.Solver;
-import dev.troth.proto.AcceptedPledge;
 import dev.troth.proto.AttemptStarted;
 import dev.troth.proto.ClosingRow;
 import dev.troth.proto.LocksReleased;
@@ -12,6 +9,7 @@ import dev.troth.proto.Offer;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.TakenVote;
 import dev.troth.proto.Votes;
+import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Closing {
     private final RoundTerms terms;
-    private final List<AcceptedPledge> pledges;
+    private final List<HomePledge> pledges;
     private final Solver solver;
     private final BitSet active;
     private final BitSet firm;
@@ -47,15 +45,12 @@ final class Closing {
     /** Caches {@link #getPossible}, which only a TAKEN vote changes. */
     private @Nullable BitSet possible;
 
-    Closing(RoundTerms terms, List<AcceptedPledge> pledges, ClosingRow row) {
+    Closing(RoundTerms terms, List<HomePledge> pledges, ClosingRow row) {
         this.terms = terms;
         this.pledges = pledges;
         solver = compileSolver(terms, pledges);
-        active = PledgeSets.select(pledges, pledge -> !pledge.getWithdrawn());
-        firm = PledgeSets.intersect(
-                active,
-                PledgeSets.select(
-                        pledges, pledge -> pledge.getOffer().getTerms().getEscrow() != ESCROW_SHARED));
+        active = PledgeSets.select(pledges, pledge -> !pledge.withdrawn());
+        firm = PledgeSets.intersect(active, PledgeSets.select(pledges, pledge -> !pledge.shared()));
         outstanding = PledgeSets.decode(row.getOutstanding());
         ready = PledgeSets.decode(row.getReady());
         recalled = PledgeSets.decode(row.getRecalled());
@@ -67,12 +62,22 @@ final class Closing {
         parked = row.getParked();
     }
 
-    static Solver compileSolver(RoundTerms terms, List<AcceptedPledge> pledges) {
+    static Solver compileSolver(RoundTerms terms, List<HomePledge> pledges) {
+        if (terms.getCapKw() == 0 && pledges.stream().noneMatch(HomePledge::conditional)) {
+            return Solver.compileUnconditional(
+                    terms,
+                    pledges.size(),
+                    index -> pledges.get(index).kw(),
+                    index -> pledges.get(index).counted());
+        }
         List<Candidate> candidates = new ArrayList<>(pledges.size());
-        for (AcceptedPledge pledge : pledges) {
-            Offer offer = pledge.getOffer();
+        for (HomePledge pledge : pledges) {
+            Offer offer = pledge.parseOffer();
             candidates.add(new Candidate(
-                    RoundActor.getPledgeId(pledge), offer.getTerms(), offer.getProduct(), offer.getZone()));
+                    Identifiers.join(pledge.organizationId(), offer.getName()),
+                    offer.getTerms(),
+                    offer.getProduct(),
+                    offer.getZone()));
         }
         return Solver.compile(terms, candidates);
     }
@@ -167,7 +172,7 @@ final class Closing {
     }
 
     BitSet selectPledgesOf(Set<String> organizationIds) {
-        return PledgeSets.select(pledges, pledge -> organizationIds.contains(pledge.getOrganizationId()));
+        return PledgeSets.select(pledges, pledge -> organizationIds.contains(pledge.organizationId()));
     }
 
     BitSet getFirm() {

@@ -16,7 +16,6 @@ import dev.troth.core.clearing.Explainer;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.AbortReason;
-import dev.troth.proto.AcceptedPledge;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
@@ -75,7 +74,7 @@ final class Outcomes {
         for (int index = 0; index < round.getPledgeCount(); index++) {
             if (round.hasClosing()
                     ? round.getClosing().getPossible().get(index)
-                    : !round.getPledge(index).getWithdrawn()) {
+                    : !round.getPledge(index).withdrawn()) {
                 outcome.add(index, DISPOSITION_ROUND_ABORTED);
             } else {
                 outcome.addImpossible(index, DISPOSITION_ROUND_ABORTED);
@@ -120,10 +119,10 @@ final class Outcomes {
         BitSet confirmed = solveConfirmed(closing, selection);
         Map<String, BitSet> conditionalByOrganization = new LinkedHashMap<>();
         PledgeSets.subtract(selection.getMembers(), confirmed).stream().forEach(index -> {
-            AcceptedPledge pledge = round.getPledge(index);
-            if (pledge.getOffer().getTerms().hasCondition()) {
+            HomePledge pledge = round.getPledge(index);
+            if (pledge.conditional()) {
                 conditionalByOrganization
-                        .computeIfAbsent(pledge.getOrganizationId(), _ -> new BitSet())
+                        .computeIfAbsent(pledge.organizationId(), _ -> new BitSet())
                         .set(index);
             }
         });
@@ -151,8 +150,7 @@ final class Outcomes {
     }
 
     private void addCommitted(int index, long calledKw, boolean deferred) {
-        boolean partial =
-                calledKw != round.getPledge(index).getOffer().getTerms().getKw();
+        boolean partial = calledKw != round.getPledge(index).kw();
         if (partial || deferred) {
             add(
                     index,
@@ -167,7 +165,7 @@ final class Outcomes {
 
     /** Adds a pledge that no further vote could have committed. */
     private void addImpossible(int index, Disposition dispositionIfUnmet) {
-        if (round.getPledge(index).getWithdrawn()) {
+        if (round.getPledge(index).withdrawn()) {
             add(index, DISPOSITION_WITHDRAWN);
             return;
         }

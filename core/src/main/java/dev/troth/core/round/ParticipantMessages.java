@@ -11,7 +11,6 @@ import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.validation.Limits;
-import dev.troth.proto.AcceptedPledge;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Applied;
 import dev.troth.proto.EffectReport;
@@ -79,15 +78,15 @@ final class ParticipantMessages {
     }
 
     private static @Nullable ApiError checkOpen(RoundActor round, long nowMillis) {
-        boolean pastDeadline = nowMillis >= round.getTerms().getDeadlineMillis();
+        boolean pastDeadline = nowMillis >= round.getDeadlineMillis();
         return pastDeadline || round.getOutcome() != null
                 ? Refusals.createRoundClosedError(round.getId(), round.getTerms(), pastDeadline)
                 : null;
     }
 
     private static @Nullable ApiError checkOffer(RoundActor round, String sender, Offer offer) {
-        String pledgeId = Identifiers.join(sender, offer.getName());
-        if (round.findPledgeIndex(pledgeId) != null) {
+        if (round.findPledgeIndex(sender, offer.getName()) != PledgeIndex.ABSENT) {
+            String pledgeId = Identifiers.join(sender, offer.getName());
             return ApiErrors.create(ERROR_CODE_ID_CONFLICT, "pledge " + pledgeId + " was already accepted");
         }
         if (round.getPledgeCount() >= Limits.MAX_PLEDGES_PER_ROUND
@@ -102,12 +101,13 @@ final class ParticipantMessages {
         if (replacedId.isEmpty()) {
             return null;
         }
-        Integer replacedIndex = round.findPledgeIndex(replacedId);
-        AcceptedPledge replaced = replacedIndex == null ? null : round.getPledge(replacedIndex);
+        int replacedIndex = Identifiers.getOrganizationId(replacedId).equals(sender)
+                ? round.findPledgeIndex(sender, Identifiers.getName(replacedId))
+                : PledgeIndex.ABSENT;
+        HomePledge replaced = replacedIndex == PledgeIndex.ABSENT ? null : round.getPledge(replacedIndex);
         if (replaced == null
-                || replaced.getWithdrawn()
-                || !replaced.getOrganizationId().equals(sender)
-                || !replaced.getOffer()
+                || replaced.withdrawn()
+                || !replaced.parseOffer()
                         .getTerms()
                         .getResource()
                         .equals(offer.getTerms().getResource())) {
@@ -120,7 +120,7 @@ final class ParticipantMessages {
 
     private static WithdrawAnswer answerWithdraw(RoundActor round, String sender, Withdraw withdraw, long nowMillis)
             throws InvalidMessageException {
-        if (getOwnPledge(round, sender, withdraw.getNumber()).getWithdrawn()) {
+        if (getOwnPledge(round, sender, withdraw.getNumber()).withdrawn()) {
             throw new InvalidMessageException("pledge number=" + withdraw.getNumber() + " is already withdrawn");
         }
         WithdrawAnswer.Builder answer = WithdrawAnswer.newBuilder().setNumber(withdraw.getNumber());
@@ -181,7 +181,7 @@ final class ParticipantMessages {
             int number = committed
                     ? applied.getCommitted(position)
                     : applied.getReleased(position - applied.getCommittedCount());
-            long expectedKw = RoundActor.getCommittedKw(getOwnPledge(round, sender, number));
+            long expectedKw = getOwnPledge(round, sender, number).getCommittedKw();
             boolean matches =
                     committed ? expectedKw > 0 && expectedKw == applied.getCommittedKw(position) : expectedKw == 0;
             if (!matches || listed.get(number - 1)) {
@@ -194,9 +194,9 @@ final class ParticipantMessages {
 
     private static EffectReport checkEffectReport(RoundActor round, String sender, EffectReport report)
             throws InvalidMessageException {
-        AcceptedPledge pledge = getOwnPledge(round, sender, report.getNumber());
-        if (pledge.getDisposition() != DISPOSITION_COMMITTED
-                || !EffectResponses.canFollow(pledge.getEffectResponse(), report.getResponse())) {
+        HomePledge pledge = getOwnPledge(round, sender, report.getNumber());
+        if (pledge.disposition() != DISPOSITION_COMMITTED
+                || !EffectResponses.canFollow(pledge.effectResponse(), report.getResponse())) {
             throw new InvalidMessageException(
                     "pledge number=" + report.getNumber() + " cannot have response=" + report.getResponse());
         }
@@ -210,10 +210,9 @@ final class ParticipantMessages {
         return round.getClosing();
     }
 
-    private static AcceptedPledge getOwnPledge(RoundActor round, String sender, int number)
-            throws InvalidMessageException {
-        AcceptedPledge pledge = number >= 1 && number <= round.getPledgeCount() ? round.getPledge(number - 1) : null;
-        if (pledge == null || !pledge.getOrganizationId().equals(sender)) {
+    private static HomePledge getOwnPledge(RoundActor round, String sender, int number) throws InvalidMessageException {
+        HomePledge pledge = number >= 1 && number <= round.getPledgeCount() ? round.getPledge(number - 1) : null;
+        if (pledge == null || !pledge.organizationId().equals(sender)) {
             throw new InvalidMessageException(
                     "number=" + number + " is not a pledge of the sender in round " + round.getId());
         }

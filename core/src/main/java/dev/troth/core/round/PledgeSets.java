@@ -1,7 +1,6 @@
 package dev.troth.core.round;
 
 import com.google.protobuf.ByteString;
-import dev.troth.proto.AcceptedPledge;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -28,7 +27,7 @@ final class PledgeSets {
         return result;
     }
 
-    static BitSet select(List<AcceptedPledge> pledges, Predicate<AcceptedPledge> predicate) {
+    static BitSet select(List<HomePledge> pledges, Predicate<HomePledge> predicate) {
         BitSet indexes = new BitSet(pledges.size());
         for (int index = 0; index < pledges.size(); index++) {
             if (predicate.test(pledges.get(index))) {

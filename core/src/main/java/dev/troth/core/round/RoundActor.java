@@ -1,7 +1,5 @@
 package dev.troth.core.round;
 
-import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
-
 import dev.troth.core.actor.Actor;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.state.ChunkedList;
@@ -9,7 +7,6 @@ import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.ledger.InvariantViolation;
-import dev.troth.proto.AcceptedPledge;
 import dev.troth.proto.AcceptedPledgeChunk;
 import dev.troth.proto.ClosingRow;
 import dev.troth.proto.DispositionDetail;
@@ -24,7 +21,6 @@ import dev.troth.proto.RoundRow;
 import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,31 +31,43 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a round at its home. A pledge's index is its number minus 1. */
 public final class RoundActor extends Actor {
-    private record PledgeFormat(StateReader store, String roundId) implements ChunkedList.Format<AcceptedPledge> {
+    private record PledgeFormat(StateReader store, RoundActor round) implements ChunkedList.Format<HomePledge> {
         @Override
-        public List<AcceptedPledge> readChunk(int chunkIndex, int firstIndex) {
+        public List<HomePledge> readChunk(int chunkIndex, int firstIndex) {
             return Table.ACCEPTED_PLEDGE_CHUNK
-                    .getRow(store, AcceptedPledgeChunk.parser(), roundId, chunkIndex)
-                    .getPledgesList();
+                    .getRow(store, AcceptedPledgeChunk.parser(), round.getId(), chunkIndex)
+                    .getPledgesList()
+                    .stream()
+                    .map(row -> HomePledge.fromRow(row, round.product))
+                    .toList();
         }
 
         @Override
-        public RowSource captureChunk(int chunkIndex, List<AcceptedPledge> pledges) {
-            return output -> output.accept(Table.ACCEPTED_PLEDGE_CHUNK.encodeRow(
-                    AcceptedPledgeChunk.newBuilder().addAllPledges(pledges).build(), roundId, chunkIndex));
+        public RowSource captureChunk(int chunkIndex, List<HomePledge> pledges) {
+            String roundId = round.getId();
+            return output -> {
+                AcceptedPledgeChunk.Builder chunk = AcceptedPledgeChunk.newBuilder();
+                pledges.forEach(pledge -> chunk.addPledges(pledge.toRow()));
+                output.accept(Table.ACCEPTED_PLEDGE_CHUNK.encodeRow(chunk.build(), roundId, chunkIndex));
+            };
         }
     }
 
     private final String name;
-    private final ChunkedList<AcceptedPledge> pledges;
+    private final ChunkedList<HomePledge> pledges;
     /** Ascending by id. Filled at the decision with the organizations that have a pledge. */
     private final NavigableMap<String, ParticipantRow> participants = new TreeMap<>();
 
     private final BitSet deferred;
-    /** Holds every pledge until closing starts, and none afterwards. */
-    private Map<String, Integer> indexById = new HashMap<>();
+    /** Present until closing starts. */
+    private @Nullable PledgeIndex pledgeIndex;
 
     private RoundTerms terms;
+
+    // Copies of two fields of the terms, which every offer reads. All rounds share the interned product.
+    private long deadlineMillis;
+    private String product;
+
     private String openerSubject;
     private List<String> audience;
     private long pledgedKw;
@@ -79,11 +87,11 @@ public final class RoundActor extends Actor {
     RoundActor(RoundRow row, StateReader store) {
         super(row.getRoundId(), row.getLog());
         name = Identifiers.getName(row.getRoundId());
-        pledges = new ChunkedList<>(new PledgeFormat(store, row.getRoundId()), row.getPledgeCount());
+        pledges = new ChunkedList<>(new PledgeFormat(store, this), row.getPledgeCount());
         row.getParticipantsList()
                 .forEach(participant -> participants.put(participant.getOrganizationId(), participant));
         deferred = PledgeSets.decode(row.getDeferred());
-        terms = row.getTerms();
+        setTerms(row.getTerms());
         openerSubject = row.getOpenerSubject();
         audience = row.getAudienceList();
         pledgedKw = row.getPledgedKw();
@@ -93,8 +101,9 @@ public final class RoundActor extends Actor {
         if (row.hasClosing()) {
             closing = new Closing(terms, pledges.toList(), row.getClosing());
         } else if (!row.hasOutcome()) {
-            for (int index = 0; index < pledges.size(); index++) {
-                indexPledge(index);
+            pledgeIndex = new PledgeIndex(this::getPledgeId);
+            for (HomePledge pledge : pledges.toList()) {
+                indexPledge(pledge, pledge.parseOffer());
             }
         }
     }
@@ -102,9 +111,9 @@ public final class RoundActor extends Actor {
     void applyEvent(RoundEvent event, long timeMillis) {
         switch (event.getKindCase()) {
             case OPENED -> {
-                terms = event.getOpened().getTerms();
+                setTerms(event.getOpened().getTerms());
                 openerSubject = event.getOpened().getOpener().getSubject();
-                audience = event.getOpened().getAudienceList();
+                audience = List.copyOf(event.getOpened().getAudienceList());
             }
             case OFFER_ANSWERED -> {
                 if (event.getOfferAnswered().hasNumber()) {
@@ -121,7 +130,7 @@ public final class RoundActor extends Actor {
             case ATTEMPT_STARTED -> {
                 if (closing == null) {
                     closing = new Closing(terms, pledges.toList(), ClosingRow.getDefaultInstance());
-                    indexById = Map.of();
+                    pledgeIndex = null;
                 }
                 closing.startAttempt(event.getAttemptStarted(), timeMillis);
             }
@@ -156,11 +165,7 @@ public final class RoundActor extends Actor {
             case EFFECT_REPORTED -> {
                 int index = event.getEffectReported().getNumber() - 1;
                 EffectResponse response = event.getEffectReported().getResponse();
-                pledges.set(
-                        index,
-                        pledges.get(index).toBuilder()
-                                .setEffectResponse(response)
-                                .build());
+                pledges.set(index, pledges.get(index).withEffectResponse(response));
             }
             case KIND_NOT_SET -> throw new InvariantViolation("event without a kind: roundId=" + getId());
         }
@@ -180,7 +185,7 @@ public final class RoundActor extends Actor {
             return evaluateAtMillis;
         }
         if (closing == null) {
-            return terms.getDeadlineMillis();
+            return deadlineMillis;
         }
         long expiryMillis = terms.getDecideByMillis() == 0 ? TimerQueue.NEVER : terms.getDecideByMillis();
         long graceEndMillis = isGraceRunning() ? closing.getGraceEndMillis() : TimerQueue.NEVER;
@@ -199,6 +204,10 @@ public final class RoundActor extends Actor {
         return terms;
     }
 
+    long getDeadlineMillis() {
+        return deadlineMillis;
+    }
+
     String getOpenerSubject() {
         return openerSubject;
     }
@@ -212,18 +221,17 @@ public final class RoundActor extends Actor {
         return pledges.size();
     }
 
-    AcceptedPledge getPledge(int index) {
+    HomePledge getPledge(int index) {
         return pledges.get(index);
     }
 
-    List<AcceptedPledge> copyPledges() {
+    List<HomePledge> copyPledges() {
         return pledges.toList();
     }
 
-    /** Returns the index of an accepted pledge, or null. Valid only before the deadline. */
-    @Nullable
-    Integer findPledgeIndex(String pledgeId) {
-        return indexById.get(pledgeId);
+    /** Returns the index of an accepted pledge, or {@link PledgeIndex#ABSENT}. Requires that closing has not started. */
+    int findPledgeIndex(String organizationId, String pledgeName) {
+        return Objects.requireNonNull(pledgeIndex).find(organizationId, pledgeName);
     }
 
     long getPledgedKw() {
@@ -298,67 +306,54 @@ public final class RoundActor extends Actor {
         pledges.captureChanges(sources);
     }
 
-    static String getPledgeId(AcceptedPledge pledge) {
-        return Identifiers.join(pledge.getOrganizationId(), pledge.getOffer().getName());
+    private void setTerms(RoundTerms opened) {
+        terms = opened;
+        deadlineMillis = opened.getDeadlineMillis();
+        product = opened.getProduct().intern();
     }
 
-    static long getCommittedKw(AcceptedPledge pledge) {
-        if (pledge.getDisposition() != DISPOSITION_COMMITTED) {
-            return 0;
-        }
-        long calledKw = pledge.getDetail().getCommittedKw();
-        return calledKw != 0 ? calledKw : pledge.getOffer().getTerms().getKw();
+    private String getPledgeId(int index) {
+        HomePledge pledge = pledges.get(index);
+        return Identifiers.join(pledge.organizationId(), pledge.parseOffer().getName());
     }
 
     private void addPledge(String organizationId, Offer offer) {
-        AcceptedPledge pledge = AcceptedPledge.newBuilder()
-                .setOrganizationId(organizationId)
-                .setOffer(offer)
-                .build();
+        HomePledge pledge = HomePledge.fromOffer(organizationId, offer, product);
         pledges.add(pledge);
-        indexPledge(pledges.size() - 1);
-        pledgedKw += getCountedKw(offer);
+        indexPledge(pledge, offer);
+        pledgedKw += pledge.getCountedKw();
         String replacedId = offer.getTerms().getReplaces();
         if (!replacedId.isEmpty()) {
-            withdrawPledge(Objects.requireNonNull(indexById.get(replacedId)), getPledgeId(pledge));
+            withdrawPledge(
+                    findPledgeIndex(organizationId, Identifiers.getName(replacedId)),
+                    Identifiers.join(organizationId, offer.getName()));
         }
     }
 
-    private void indexPledge(int index) {
-        AcceptedPledge pledge = pledges.get(index);
-        indexById.put(getPledgeId(pledge), index);
-        offerBytes += pledge.getOffer().getSerializedSize();
+    private void indexPledge(HomePledge pledge, Offer offer) {
+        Objects.requireNonNull(pledgeIndex).add(pledge.organizationId(), offer.getName());
+        offerBytes += pledge.offerBytes().length;
     }
 
     private void withdrawPledge(int index, String replacedBy) {
-        AcceptedPledge pledge = pledges.get(index);
-        pledges.set(
-                index,
-                pledge.toBuilder().setWithdrawn(true).setReplacedBy(replacedBy).build());
-        pledgedKw -= getCountedKw(pledge.getOffer());
-    }
-
-    private long getCountedKw(Offer offer) {
-        return offer.getProduct().equals(terms.getProduct()) ? offer.getTerms().getKw() : 0;
+        HomePledge pledge = pledges.get(index);
+        pledges.set(index, pledge.withWithdrawal(replacedBy));
+        pledgedKw -= pledge.getCountedKw();
     }
 
     private void applyDecision(RoundDecided decision) {
         outcome = decision.getSummary();
-        indexById = Map.of();
+        pledgeIndex = null;
         Dispositions dispositions = decision.getDispositions();
         Map<String, Integer> pledgeCounts = new LinkedHashMap<>();
         for (int index = 0; index < pledges.size(); index++) {
-            AcceptedPledge pledge = pledges.get(index);
-            pledges.set(
-                    index,
-                    pledge.toBuilder()
-                            .setDisposition(dispositions.getDispositions(index))
-                            .build());
-            pledgeCounts.merge(pledge.getOrganizationId(), 1, Integer::sum);
+            HomePledge pledge = pledges.get(index);
+            pledges.set(index, pledge.withDisposition(dispositions.getDispositions(index), null));
+            pledgeCounts.merge(pledge.organizationId(), 1, Integer::sum);
         }
         for (DispositionDetail detail : dispositions.getDetailsList()) {
             int index = detail.getNumber() - 1;
-            pledges.set(index, pledges.get(index).toBuilder().setDetail(detail).build());
+            pledges.set(index, pledges.get(index).withDisposition(dispositions.getDispositions(index), detail));
             deferred.set(index, detail.getDeferred());
         }
         pledgeCounts.forEach((organizationId, pledgeCount) -> participants.put(

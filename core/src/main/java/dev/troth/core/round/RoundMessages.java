@@ -1,6 +1,5 @@
 package dev.troth.core.round;
 
-import dev.troth.proto.AcceptedPledge;
 import dev.troth.proto.Activate;
 import dev.troth.proto.Announce;
 import dev.troth.proto.Dispositions;
@@ -115,7 +114,7 @@ final class RoundMessages {
         for (Integer number : numbers) {
             if (filter.test(number - 1)) {
                 numbersByOwner
-                        .computeIfAbsent(round.getPledge(number - 1).getOrganizationId(), _ -> new ArrayList<>())
+                        .computeIfAbsent(round.getPledge(number - 1).organizationId(), _ -> new ArrayList<>())
                         .add(number);
             }
         }
@@ -126,12 +125,12 @@ final class RoundMessages {
     private void sendOutcome(RoundDecided decision) {
         Map<String, Dispositions.Builder> dispositionsByOwner = new HashMap<>();
         for (int index = 0; index < round.getPledgeCount(); index++) {
-            AcceptedPledge pledge = round.getPledge(index);
+            HomePledge pledge = round.getPledge(index);
             Dispositions.Builder dispositions =
-                    dispositionsByOwner.computeIfAbsent(pledge.getOrganizationId(), _ -> Dispositions.newBuilder());
-            dispositions.addNumbers(index + 1).addDispositions(pledge.getDisposition());
-            if (pledge.hasDetail()) {
-                dispositions.addDetails(pledge.getDetail());
+                    dispositionsByOwner.computeIfAbsent(pledge.organizationId(), _ -> Dispositions.newBuilder());
+            dispositions.addNumbers(index + 1).addDispositions(pledge.disposition());
+            if (pledge.detail() != null) {
+                dispositions.addDetails(pledge.detail());
             }
         }
         for (String receiver : round.getAudience()) {

@@ -5,12 +5,15 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 
 import dev.troth.core.clearing.Solver;
-import dev.troth.proto.AcceptedPledge;
+import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.Offer;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
+import dev.troth.protocol.Identifiers;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -30,7 +33,7 @@ public final class RoundViews {
         } else if (round.hasClosing()) {
             Set<String> waitingFor = new TreeSet<>();
             round.getClosing().getOutstanding().stream()
-                    .forEach(index -> waitingFor.add(round.getPledge(index).getOrganizationId()));
+                    .forEach(index -> waitingFor.add(round.getPledge(index).organizationId()));
             view.setStatus(ROUND_STATUS_CLOSING).addAllWaitingFor(waitingFor);
         }
     }
@@ -39,19 +42,22 @@ public final class RoundViews {
     public static void listPledges(RoundActor round, int firstIndex, int limit, Round.Builder view) {
         int index = firstIndex;
         for (; index < round.getPledgeCount() && view.getPledgesCount() < limit; index++) {
-            AcceptedPledge pledge = round.getPledge(index);
+            HomePledge pledge = round.getPledge(index);
+            Offer offer = pledge.parseOffer();
+            DispositionDetail detail =
+                    Objects.requireNonNullElse(pledge.detail(), DispositionDetail.getDefaultInstance());
             view.addPledges(Pledge.newBuilder()
-                    .setId(RoundActor.getPledgeId(pledge))
+                    .setId(Identifiers.join(pledge.organizationId(), offer.getName()))
                     .setRoundId(round.getId())
-                    .setStatus(pledge.getWithdrawn() ? PLEDGE_STATUS_WITHDRAWN : PLEDGE_STATUS_ACCEPTED)
-                    .setTerms(pledge.getOffer().getTerms())
-                    .setReplacedBy(pledge.getReplacedBy())
-                    .setDisposition(pledge.getDisposition())
-                    .setCommittedKw(RoundActor.getCommittedKw(pledge))
+                    .setStatus(pledge.withdrawn() ? PLEDGE_STATUS_WITHDRAWN : PLEDGE_STATUS_ACCEPTED)
+                    .setTerms(offer.getTerms())
+                    .setReplacedBy(pledge.replacedBy())
+                    .setDisposition(pledge.disposition())
+                    .setCommittedKw(pledge.getCommittedKw())
                     .setDeferred(round.getDeferred().get(index))
-                    .addAllTakenBy(pledge.getDetail().getTakenByList())
-                    .setReason(pledge.getDetail().getReason())
-                    .setEffectResponse(pledge.getEffectResponse()));
+                    .addAllTakenBy(detail.getTakenByList())
+                    .setReason(detail.getReason())
+                    .setEffectResponse(pledge.effectResponse()));
         }
         if (index < round.getPledgeCount()) {
             view.setNextCursor(Integer.toString(index));
@@ -70,10 +76,10 @@ public final class RoundViews {
                     view.toBuilder().setHoldingKw(solver.getTotalKw(possible)).build();
         }
         RoundTerms terms = round.getTerms();
-        List<AcceptedPledge> pledges = round.copyPledges();
+        List<HomePledge> pledges = round.copyPledges();
         return view -> {
             Solver solver = Closing.compileSolver(terms, pledges);
-            BitSet holding = solver.solve(PledgeSets.select(pledges, pledge -> !pledge.getWithdrawn()));
+            BitSet holding = solver.solve(PledgeSets.select(pledges, pledge -> !pledge.withdrawn()));
             return view.toBuilder().setHoldingKw(solver.getTotalKw(holding)).build();
         };
     }

@@ -1,0 +1,96 @@
+package dev.troth.core.round;
+
+import dev.troth.protocol.Identifiers;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a round's pledges by organization and name. It is an open-addressing table of hashes and indexes, with no object
+ * per pledge. A peer can choose names that collide, so the probe count is bounded, and the rest go to a {@link HashMap},
+ * whose cost is logarithmic at worst.
+ */
+final class PledgeIndex {
+    static final int ABSENT = -1;
+
+    private static final int MAX_PROBE_COUNT = 16;
+    private static final int INITIAL_SLOT_COUNT = 32;
+    private static final int GOLDEN_RATIO = 0x9E3779B9;
+    private static final long EMPTY = 0;
+
+    private final IntFunction<String> idByIndex;
+
+    /** Each holds a hash in its upper half and the index plus 1 in its lower half. At most half are used. */
+    private long[] slots = new long[INITIAL_SLOT_COUNT];
+
+    private @Nullable Map<String, Integer> overflow;
+    private int size;
+
+    /** @param idByIndex returns the id of an added pledge; it is called only for equal hashes and for the overflow */
+    PledgeIndex(IntFunction<String> idByIndex) {
+        this.idByIndex = idByIndex;
+    }
+
+    /** Returns the pledge's index, or {@link #ABSENT}. */
+    int find(String organizationId, String name) {
+        int hash = computeHash(organizationId, name);
+        for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {
+            long slot = slots[getPosition(hash, probe)];
+            if (slot == EMPTY) {
+                break;
+            }
+            if (getHash(slot) == hash
+                    && idByIndex.apply(getIndex(slot)).equals(Identifiers.join(organizationId, name))) {
+                return getIndex(slot);
+            }
+        }
+        return overflow == null ? ABSENT : overflow.getOrDefault(Identifiers.join(organizationId, name), ABSENT);
+    }
+
+    /** Adds the pledge whose index is the number of earlier calls. Requires that its id is absent. */
+    void add(String organizationId, String name) {
+        if (2 * ++size > slots.length) {
+            long[] previous = slots;
+            slots = new long[2 * previous.length];
+            for (long slot : previous) {
+                if (slot != EMPTY) {
+                    insertSlot(slot);
+                }
+            }
+        }
+        insertSlot(((long) computeHash(organizationId, name) << Integer.SIZE) | size);
+    }
+
+    private void insertSlot(long slot) {
+        for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {
+            int position = getPosition(getHash(slot), probe);
+            if (slots[position] == EMPTY) {
+                slots[position] = slot;
+                return;
+            }
+        }
+        if (overflow == null) {
+            overflow = new HashMap<>();
+        }
+        overflow.put(idByIndex.apply(getIndex(slot)), getIndex(slot));
+    }
+
+    /** Uses the upper bits, which the multiplication mixes best. */
+    private int getPosition(int hash, int probe) {
+        int mask = slots.length - 1;
+        return ((hash >>> Integer.numberOfLeadingZeros(mask)) + probe) & mask;
+    }
+
+    private static int computeHash(String organizationId, String name) {
+        return (organizationId.hashCode() * GOLDEN_RATIO + name.hashCode()) * GOLDEN_RATIO;
+    }
+
+    private static int getHash(long slot) {
+        return (int) (slot >>> Integer.SIZE);
+    }
+
+    private static int getIndex(long slot) {
+        return (int) slot - 1;
+    }
+}
