@@ -25,10 +25,13 @@ import org.jspecify.annotations.Nullable;
 /** Routes the messages, commands and timers of one block to the actors. */
 final class Dispatcher {
     /**
-     * The timer work of one block, counted in pledges. Due timers beyond it wait for the next block, so thousands of
+     * The timer work of an empty block, counted in pledges. Due timers beyond it wait for the next block, so thousands of
      * simultaneous deadlines do not starve new pledges. A round's evaluation is never split.
      */
-    static final long TIMER_WORK_LIMIT = 20_000;
+    private static final long BASE_TIMER_WORK = 2_000;
+
+    /** A round is evaluated a few times, so with less than this, large blocks would add timer work faster than they do it. */
+    private static final long TIMER_WORK_PER_INPUT = 4;
 
     private final Actors actors;
     private final PreparedInput input;
@@ -75,7 +78,7 @@ final class Dispatcher {
     /** Fires timers in waves, so that a resource sees all the requests of a wave before it grants any. */
     void fireTimers(long discontinuityMillis) {
         exchangeLocalMessages();
-        long remainingWork = TIMER_WORK_LIMIT;
+        long remainingWork = BASE_TIMER_WORK + TIMER_WORK_PER_INPUT * input.countInputs();
         while (remainingWork > 0 && actors.getNextTimerMillis() <= actors.log.getTimeMillis()) {
             remainingWork -= actors.escrow.fireTimers(remainingWork);
             remainingWork -= actors.rounds.fireTimers(remainingWork, discontinuityMillis);

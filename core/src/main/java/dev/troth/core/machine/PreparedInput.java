@@ -51,4 +51,12 @@ public final class PreparedInput {
         this.storedNames = storedNames;
         this.retiredRoundIds = retiredRoundIds;
     }
+
+    /** Returns the number of messages and commands. */
+    long countInputs() {
+        return deliveries.stream()
+                        .mapToLong(delivery -> delivery.messages().size())
+                        .sum()
+                + batches.stream().mapToLong(batch -> batch.commands().size()).sum();
+    }
 }

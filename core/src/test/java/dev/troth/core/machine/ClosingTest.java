@@ -32,7 +32,10 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
+import dev.troth.proto.Command;
+import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Effect;
 import dev.troth.proto.Event;
 import dev.troth.proto.Pledge;
@@ -316,7 +319,28 @@ class ClosingTest extends Scenario {
                 .filter(event -> event.getRound().hasDecided())
                 .toList();
         assertThat(decisions).hasSize(roundCount);
-        assertThat(decisions.stream().map(Event::getHeight).distinct()).hasSize(3);
+        assertThat(decisions.stream().map(Event::getHeight).distinct()).hasSize(25);
+    }
+
+    @Test
+    void firesMoreTimersInABlockWithMoreInputs() {
+        List<Command> opens = IntStream.range(0, 1_000)
+                .mapToObj(index ->
+                        createOpen("home:r" + index, createRoundTerms(1).addAudience("home")))
+                .toList();
+        federation.executeCommands("home", OPERATOR, opens);
+        CommandBatch retries = CommandBatch.newBuilder()
+                .setCaller(OPERATOR)
+                .addAllCommands(opens)
+                .build();
+
+        BlockOutput output =
+                federation.getOrganization("home").executeBlock(DEADLINE, List.of(), List.of(retries), false);
+
+        // The limit is 2,000 plus 4 for each of 1,000 commands, and an empty round costs 10.
+        assertThat(output.events())
+                .filteredOn(logged -> logged.event().getRound().hasDecided())
+                .hasSize(600);
     }
 
     private void openRoundWithSilentSharedPledge() {
