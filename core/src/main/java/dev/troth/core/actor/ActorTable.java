@@ -34,6 +34,11 @@ public final class ActorTable<T extends Actor> {
         return resident.containsKey(id);
     }
 
+    /** For prefetching only: whether a retired actor is resident differs between replicas. */
+    public @Nullable T findResident(String id) {
+        return resident.get(id);
+    }
+
     /** Returns the actor, which stays in memory at least until the end of this block. */
     public @Nullable T find(String id) {
         T actor = resident.get(id);

@@ -1,6 +1,7 @@
 package dev.troth.core.actor;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.view.LoggedEvent;
 import dev.troth.ledger.hash.EventHasher;
 import dev.troth.proto.Event;
@@ -21,6 +22,7 @@ public final class EventBatch {
     private final long timeMillis;
     private final ByteString saltSeed;
     private final List<Entry> entries;
+    private final Prefetcher prefetcher = new Prefetcher();
 
     EventBatch(long height, long timeMillis, ByteString saltSeed, List<Entry> entries) {
         this.height = height;
@@ -34,6 +36,7 @@ public final class EventBatch {
         EventHasher hasher = new EventHasher(saltSeed);
         List<LoggedEvent> events = new ArrayList<>(entries.size());
         for (Entry entry : entries) {
+            prefetchEntries(Prefetcher.getGroupAt(entries, events.size()));
             Event.Builder builder = Event.newBuilder()
                     .setActorId(entry.actorId())
                     .setSequence(entry.sequence())
@@ -49,5 +52,15 @@ public final class EventBatch {
             events.add(new LoggedEvent(event, bytes, leafHash));
         }
         return events;
+    }
+
+    private void prefetchEntries(List<Entry> group) {
+        for (int index = 0; index < group.size(); index++) {
+            prefetcher.touch(group.get(index).actorId());
+            group.get(index).previousHash().prefetch(prefetcher);
+        }
+        for (int index = 0; index < group.size(); index++) {
+            group.get(index).body().prefetch(prefetcher);
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.troth.core.actor;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.ledger.InvariantViolation;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,10 @@ final class EventHash {
         EventHash hash = new EventHash();
         hash.set(value);
         return hash;
+    }
+
+    void prefetch(Prefetcher prefetcher) {
+        prefetcher.touch(value == null || value.isEmpty() ? 0 : value.byteAt(0));
     }
 
     void set(ByteString leafHash) {

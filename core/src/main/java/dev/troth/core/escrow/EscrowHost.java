@@ -5,6 +5,7 @@ import dev.troth.core.actor.EventBody;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.state.WriteOnceIndex;
 import dev.troth.core.store.RowSource;
@@ -17,6 +18,7 @@ import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.PledgeRecord;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourceRow;
+import dev.troth.proto.SubmitPledgeRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -130,6 +132,17 @@ public final class EscrowHost {
         names.evictStored(storedHeight);
     }
 
+    /** Prefetches the resource and the name's binding, which deciding {@code request} reads. */
+    public void prefetchSubmission(SubmitPledgeRequest request, Prefetcher prefetcher) {
+        names.prefetch(request.getName(), prefetcher);
+        ResourceActor resource = findResource(request.getTerms().getResource());
+        if (resource != null) {
+            prefetcher.touch(resource.getTerms().getProduct());
+            prefetcher.touch(resource.getLockQueue().getRequestCount());
+            prefetcher.touchReference(resource.getHoldings().getCapacity());
+        }
+    }
+
     /** May read the store. */
     public @Nullable PledgeView peekPledge(String name) {
         NameBinding binding = names.find(name);
@@ -203,7 +216,7 @@ public final class EscrowHost {
     }
 
     OwnPledge recordNewPledge(ResourceActor resource, Participation round, String name, PledgeEvent.Recorded event) {
-        long sequence = appendEvent(resource, event.toBody(round.getId(), name));
+        long sequence = appendEvent(resource, new PledgeEvent.Body(round.getId(), name, event));
         OwnPledge pledge = resource.applyRecorded(round, name, event, sequence);
         requestLockPass(resource);
         rounds.markChanged(round);
@@ -216,7 +229,7 @@ public final class EscrowHost {
     void recordEvent(OwnPledge pledge, PledgeEvent event) {
         ResourceActor resource = getResource(pledge);
         LockState previousState = pledge.getLockState();
-        appendEvent(resource, event.toBody(pledge.getRound().getId(), pledge.getName()));
+        appendEvent(resource, new PledgeEvent.Body(pledge.getRound().getId(), pledge.getName(), event));
         // Also before the event, which may remove the last request: the resource's timer must then be cancelled.
         requestLockPass(resource);
         resource.applyEvent(pledge, event, log.getHeight());

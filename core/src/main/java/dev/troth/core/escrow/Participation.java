@@ -2,6 +2,7 @@ package dev.troth.core.escrow;
 
 import dev.troth.core.actor.Actor;
 import dev.troth.core.state.ChunkedList;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -131,6 +132,26 @@ public final class Participation extends Actor {
         pledgedKw += after.countedKw() - before.countedKw();
         if (before.pending() && !after.pending()) {
             indexAnswer(pledge);
+        }
+    }
+
+    /** Prefetches what recording a pledge and applying its answer read. */
+    public void prefetchPledges(Prefetcher prefetcher) {
+        pledges.prefetchEnd(prefetcher);
+        prefetcher.touch(window.getStartMillis());
+        if (acceptedCount < accepted.length) {
+            prefetcher.touch(acceptedNumbers[acceptedCount]);
+            prefetcher.touchReference(accepted[acceptedCount]);
+        }
+    }
+
+    /** Prefetches what checking and applying the home's next answer reads. */
+    public void prefetchAnswer(Prefetcher prefetcher) {
+        if (outcome == null && answeredCount < pledges.size()) {
+            prefetchPledges(prefetcher);
+            OwnPledge pledge = pledges.get(answeredCount);
+            prefetcher.touch(pledge.getName());
+            prefetcher.touch(pledge.getTerms().getResource());
         }
     }
 

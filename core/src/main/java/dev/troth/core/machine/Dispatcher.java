@@ -9,6 +9,7 @@ import dev.troth.core.escrow.HomeMessages;
 import dev.troth.core.escrow.PledgeCommands;
 import dev.troth.core.escrow.ResourceCommands;
 import dev.troth.core.organization.OrganizationHost;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.ApiError;
@@ -37,10 +38,12 @@ final class Dispatcher {
     private final PreparedInput input;
     private final HomeMessages homeMessages;
     private final PledgeCommands pledgeCommands;
+    private final InputPrefetcher prefetcher;
 
     Dispatcher(Actors actors, PreparedInput input) {
         this.actors = actors;
         this.input = input;
+        prefetcher = new InputPrefetcher(actors);
         homeMessages = new HomeMessages(actors.escrow, actors.participations);
         pledgeCommands = new PledgeCommands(actors.escrow, actors.participations.getTable());
     }
@@ -49,7 +52,9 @@ final class Dispatcher {
         for (PreparedInput.Messages delivery : input.deliveries) {
             actors.streams.recordReceived(
                     delivery.delivery(), delivery.needsAcknowledgement(), actors.log.getTimeMillis());
-            for (PreparedInput.Message message : delivery.messages()) {
+            for (int index = 0; index < delivery.messages().size(); index++) {
+                prefetcher.prefetchMessages(Prefetcher.getGroupAt(delivery.messages(), index));
+                PreparedInput.Message message = delivery.messages().get(index);
                 if (message.defect() == null) {
                     deliverMessage(message.inbound());
                 } else {
@@ -64,6 +69,7 @@ final class Dispatcher {
         for (PreparedInput.Commands batch : input.batches) {
             List<CommandResult> batchResults = new ArrayList<>(batch.commands().size());
             for (PreparedInput.CheckedCommand checked : batch.commands()) {
+                prefetcher.prefetchCommands(Prefetcher.getGroupAt(batch.commands(), batchResults.size()));
                 ApiError defect = checked.defect();
                 batchResults.add(
                         defect == null

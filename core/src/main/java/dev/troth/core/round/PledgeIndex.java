@@ -1,5 +1,6 @@
 package dev.troth.core.round;
 
+import dev.troth.core.state.Prefetcher;
 import dev.troth.protocol.Identifiers;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,6 +61,10 @@ final class PledgeIndex {
             }
         }
         insertSlot(((long) computeHash(organizationId, name) << Integer.SIZE) | size);
+    }
+
+    void prefetch(String organizationId, String name, Prefetcher prefetcher) {
+        prefetcher.touch(slots[getPosition(computeHash(organizationId, name), 0)]);
     }
 
     private void insertSlot(long slot) {

@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import dev.troth.core.actor.Actor;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.state.ChunkedList;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -171,6 +172,15 @@ public final class RoundActor extends Actor {
         }
         if (outcome != null && deferred.isEmpty()) {
             closing = null;
+        }
+    }
+
+    /** Prefetches what deciding and applying an offer reads. */
+    public void prefetchOffer(String sender, String pledgeName, Prefetcher prefetcher) {
+        if (pledgeIndex != null) {
+            pledgeIndex.prefetch(sender, pledgeName, prefetcher);
+            pledges.prefetchEnd(prefetcher);
+            prefetcher.touch(audience.getFirst());
         }
     }
 

@@ -210,7 +210,7 @@ public final class RoundHost {
     }
 
     private void recordEvent(RoundActor round, RoundEvent event) {
-        log.append(round, envelope -> envelope.setRound(event));
+        log.append(round, new RoundEventBody(event));
         runningGraceCount -= round.isGraceRunning() ? 1 : 0;
         round.applyEvent(event, log.getTimeMillis());
         runningGraceCount += round.isGraceRunning() ? 1 : 0;

@@ -68,6 +68,14 @@ public final class ChunkedList<T> {
         set(size++, element);
     }
 
+    /** Prefetches what {@link #add} writes. */
+    public void prefetchEnd(Prefetcher prefetcher) {
+        Object[] chunk = size == 0 ? null : chunks[(size - 1) / CHUNK_SIZE];
+        if (chunk != null) {
+            prefetcher.touchReference(chunk[(size - 1) % CHUNK_SIZE]);
+        }
+    }
+
     /** Call it after changing a mutable element. */
     public void markChanged(int index) {
         if (lastChangedChunk != index / CHUNK_SIZE) {

@@ -59,6 +59,10 @@ public final class WriteOnceIndex<V, R extends MessageLite> {
         return value != null ? value : decodeRow(prefetched.get(key));
     }
 
+    public void prefetch(String key, Prefetcher prefetcher) {
+        prefetcher.touchReference(findInMemory(key));
+    }
+
     public void captureChanges(long height, List<RowSource> sources) {
         Map<String, V> entries = current;
         if (entries.isEmpty()) {
