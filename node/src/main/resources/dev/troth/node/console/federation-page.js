@@ -68,6 +68,7 @@ export class FederationPage {
         peers.length > 0
           ? renderTable(PEER_COLUMNS, peers)
           : renderEmptyState('This replica knows no other organization.'),
+        html.footer('A lag of 1 is normal on an idle link: an acknowledgement is not acknowledged in turn.'),
       ),
     ];
   }

@@ -7,12 +7,12 @@ import { describePledge } from './pledge-state.js';
 import { formatPower } from './quantities.js';
 import { renderButton, renderEmptyState, renderPanel, renderProperties } from './widgets.js';
 
-const NODE_WIDTH = 196;
+const NODE_WIDTH = 190;
 const NODE_HEIGHT = 48;
-const COLUMN_GAP = 60;
+const COLUMN_GAP = 52;
 const ROW_GAP = 22;
 const MARGIN = 20;
-const MAX_LABEL_LENGTH = 25;
+const MAX_LABEL_LENGTH = 24;
 
 /** `selection.selectedPledgeId` is read, and changed by a click. */
 export function renderGraphPanel(index, selection) {
@@ -20,7 +20,7 @@ export function renderGraphPanel(index, selection) {
   const subgraph = index.graph.getSubgraph(selection.selectedPledgeId);
   const selectPledge = (pledgeId) => (selection.selectedPledgeId = pledgeId);
   const controls = [
-    subgraph.isTruncated && `Showing ${subgraph.nodes.length} pledges. Select one to see its neighbors.`,
+    subgraph.isTruncated && 'This is part of the graph. Select a pledge to see its neighbors.',
     selected && renderButton('Clear selection', () => selectPledge(undefined)),
   ];
   return renderPanel(
@@ -99,7 +99,7 @@ function renderPledgeNode(pledge, origin, isSelected, selectPledge) {
     'aria-current': isSelected && 'true',
     onclick: () => selectPledge(pledge.id),
   };
-  return renderNode(origin, attributes, pledge.id, `${formatPower(pledge.kw)} · ${label}`);
+  return renderNode(origin, attributes, pledge.id, `${formatPower(pledge.committed_kw ?? pledge.kw)} · ${label}`);
 }
 
 function renderNode({ x, y }, attributes, id, description) {

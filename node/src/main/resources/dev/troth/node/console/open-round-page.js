@@ -2,7 +2,7 @@ import { encodeUrl } from './api.js';
 import { html } from './dom.js';
 import { formatInteger, formatPower } from './quantities.js';
 import { createDraft, parseDraft } from './round-draft.js';
-import { formatCountdown, formatTime, formatWindow, getDisplayTimeZone } from './time.js';
+import { formatCountdown, formatTime, getDisplayTimeZone } from './time.js';
 import { renderButton, renderNotice, renderPageHeader, renderPanel, renderProperties } from './widgets.js';
 
 const { button, div, fieldset, footer, form, input, label, legend, p } = html;
@@ -84,9 +84,9 @@ export class OpenRoundPage {
   #renderReview() {
     const { name, timeZone, terms } = this.#parsed;
     const formatExactPower = (kw) => `${formatPower(kw)} (${formatInteger(kw)} kW)`;
-    const formatInBothZones = (format, value) => [
-      format(value, timeZone),
-      timeZone !== 'UTC' && div({ class: 'note' }, format(value, 'UTC')),
+    const formatInBothZones = (instant) => [
+      formatTime(instant, timeZone),
+      timeZone !== 'UTC' && div({ class: 'note' }, formatTime(instant, 'UTC')),
     ];
     return renderPanel(
       { id: 'review', title: `${this.#session.status.organization_id}:${name}` },
@@ -94,10 +94,11 @@ export class OpenRoundPage {
         ['Target', formatExactPower(terms.target_kw)],
         ['Cap', terms.cap_kw ? formatExactPower(terms.cap_kw) : 'None: every pledge that holds takes effect'],
         ['Time zone', timeZone],
-        ['Pledge deadline', formatInBothZones(formatTime, terms.deadline)],
+        ['Pledge deadline', formatInBothZones(terms.deadline)],
+        ['Delivery starts', formatInBothZones(terms.window.start)],
+        ['Delivery ends', formatInBothZones(terms.window.end)],
         ['Closes in', formatCountdown(Math.max(0, terms.deadline - this.#session.getClockMillis()))],
-        ['Delivery', formatInBothZones(formatWindow, terms.window)],
-        ['Abort if undecided at', terms.decide_by && formatInBothZones(formatTime, terms.decide_by)],
+        ['Abort if undecided at', terms.decide_by && formatInBothZones(terms.decide_by)],
         ['Organizations', terms.audience?.join(', ') ?? 'All'],
         ['Product', terms.product ?? 'shed'],
       ]),

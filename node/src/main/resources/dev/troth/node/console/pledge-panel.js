@@ -28,7 +28,7 @@ export class PledgePanel {
       {
         id: 'pledges',
         title,
-        controls: [this.#renderSearchField(), round.status === 'FINALIZED' && this.#renderFilters(index)],
+        controls: [this.#renderSearchField(), isDecided(round) && this.#renderFilters(round, index)],
       },
       matches.length > 0
         ? this.#table.render(this.#listColumns(session, round), matches)
@@ -46,8 +46,11 @@ export class PledgePanel {
     });
   }
 
-  #renderFilters(index) {
-    return Object.entries(index.pledgesByFilter).map(([name, pledges]) =>
+  #renderFilters(round, index) {
+    const filters = Object.entries(index.pledgesByFilter).filter(
+      ([, pledges]) => round.status === 'FINALIZED' || pledges.length > 0,
+    );
+    return filters.map(([name, pledges]) =>
       renderButton(`${name} ${formatInteger(pledges.length)}`, () => this.#setQuery(name, this.#searchText), {
         class: 'tab',
         'aria-pressed': String(name === this.#filterName),

@@ -31,8 +31,14 @@ export function isCommitted(pledge) {
   return pledge.disposition === 'COMMITTED';
 }
 
+/** Returns whether the pledge was left out for a cause of its own, and not only because its round aborted. */
 export function isExcluded(pledge) {
-  return pledge.disposition !== undefined && !isCommitted(pledge);
+  return ![undefined, 'COMMITTED', 'ROUND_ABORTED'].includes(getDisposition(pledge));
+}
+
+/** In an aborted round, a `reason` marks the pledges whose condition was false as well. */
+function getDisposition(pledge) {
+  return pledge.disposition === 'ROUND_ABORTED' && pledge.reason ? 'CONDITION_UNMET' : pledge.disposition;
 }
 
 /** Returns `{tone, label, reason}`; `reason` may be absent. */
@@ -42,7 +48,7 @@ export function describePledge(pledge) {
       ? { tone: 'neutral', label: 'Replaced', reason: `Replaced by ${pledge.replaced_by}` }
       : { tone: 'neutral', label: 'Withdrawn', reason: 'Withdrawn by its agent' };
   }
-  const description = DESCRIPTION_BY_DISPOSITION[pledge.disposition];
+  const description = DESCRIPTION_BY_DISPOSITION[getDisposition(pledge)];
   return description
     ? { ...description, reason: findDetail(pledge) ?? description.reason }
     : { tone: 'active', label: 'Accepted' };

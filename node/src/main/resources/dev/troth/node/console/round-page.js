@@ -10,6 +10,7 @@ import { renderRoundSummary } from './round-summary.js';
 import { renderButton, renderLoaded, renderNotice, renderPageHeader } from './widgets.js';
 
 const SUMMARY_INTERVAL_MILLIS = 1000;
+const SETTLED_INTERVAL_MILLIS = 30_000;
 const PLEDGES_PER_REQUEST = 5000;
 const PLEDGE_LIMIT_STEP = 50_000;
 
@@ -31,11 +32,12 @@ export class RoundPage {
     // Each read of an open round runs the solver at the home, so both intervals grow with the round.
     this.#summaryPoller = session.startPoller(
       () => this.#readSummary(),
-      (round) => Math.max(SUMMARY_INTERVAL_MILLIS, round.pledge_count / 50),
+      (round) => (round.settled ? SETTLED_INTERVAL_MILLIS : Math.max(SUMMARY_INTERVAL_MILLIS, round.pledge_count / 50)),
     );
     this.#pledgePoller = session.startPoller(
       () => this.#readPledges(),
-      (index) => SUMMARY_INTERVAL_MILLIS + index.pledges.length,
+      (index) =>
+        isOutcomeMissing(this.#summaryPoller.value, index) ? 0 : SUMMARY_INTERVAL_MILLIS + index.pledges.length,
     );
   }
 
@@ -103,7 +105,7 @@ export class RoundPage {
 
   async #readSummary() {
     const round = await this.#readRound(1, '');
-    if (isDecided(round) && this.#pledgePoller.value?.hasOutcome === false && !this.#pledgePoller.isLoading) {
+    if (isOutcomeMissing(round, this.#pledgePoller.value) && !this.#pledgePoller.isLoading) {
       this.#pledgePoller.refresh();
     }
     return round;
@@ -127,6 +129,11 @@ export class RoundPage {
   #readRound(limit, cursor) {
     return this.#session.sendRequest(encodeUrl`/v1/rounds/${this.#roundId}?limit=${limit}&after=${cursor}`);
   }
+}
+
+/** Returns whether the pledges were read before a decision that the totals already show. Either may be unread. */
+function isOutcomeMissing(round, index) {
+  return round !== undefined && isDecided(round) && index?.hasOutcome === false;
 }
 
 function renderDeclineNotice(declined) {

@@ -101,6 +101,10 @@ function renderMeter(round) {
     renderBar('track', scaleKw),
     renderBar('pledged', round.pledged_kw),
     isDecided(round) ? renderBar('committed', round.committed_kw) : renderBar('holding', round.holding_kw),
+    round.shortfall_kw && [
+      renderBar('shortfall', round.target_kw),
+      renderBar('holding', round.target_kw - round.shortfall_kw),
+    ],
     renderMarker('Target', round.target_kw, 11),
     round.cap_kw && renderMarker('Cap', round.cap_kw, 57),
   );

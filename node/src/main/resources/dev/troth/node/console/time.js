@@ -52,23 +52,23 @@ export function formatTime(instant, timeZone) {
   return `${date} ${formatClockTime(time)} ${offset}`;
 }
 
-export function formatWindow(window, timeZone) {
-  const start = toLocalTime(window.start, timeZone);
-  const end = toLocalTime(window.end, timeZone);
+export function formatWindow(window) {
+  const start = toLocalTime(window.start);
+  const end = toLocalTime(window.end);
   return start.date === end.date && start.offset === end.offset
     ? `${start.date} ${formatClockTime(start.time)}–${formatClockTime(end.time)} ${end.offset}`
-    : `${formatTime(window.start, timeZone)} – ${formatTime(window.end, timeZone)}`;
+    : `${formatTime(window.start)} – ${formatTime(window.end)}`;
 }
 
-/** Returns `4:07`, `2:04:07` or `3 d 2 h`. */
+/** Returns `4m 07s`, `2h 04m` or `3d 02h`. The units keep it from being read as a time of day. */
 export function formatCountdown(millis) {
   const seconds = Math.ceil(millis / 1000);
-  const [minutes, hours] = [Math.floor(seconds / 60), Math.floor(seconds / 3600)];
-  const formatSixtieths = (count) => String(count % 60).padStart(2, '0');
-  if (hours >= 24) {
-    return `${Math.floor(hours / 24)} d ${hours % 24} h`;
+  const [minutes, hours, days] = [60, 3600, 86_400].map((unitSeconds) => Math.floor(seconds / unitSeconds));
+  const padCount = (count) => String(count).padStart(2, '0');
+  if (days > 0) {
+    return `${days}d ${padCount(hours % 24)}h`;
   }
-  return `${hours > 0 ? `${hours}:${formatSixtieths(minutes)}` : minutes}:${formatSixtieths(seconds)}`;
+  return hours > 0 ? `${hours}h ${padCount(minutes % 60)}m` : `${minutes}m ${padCount(seconds % 60)}s`;
 }
 
 /** Returns the zone's canonical name, or throws a RangeError. */

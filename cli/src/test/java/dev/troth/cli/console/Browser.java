@@ -1,0 +1,147 @@
+package dev.troth.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.openqa.selenium.By;
+import org.openqa.selenium.ElementNotInteractableException;
+import org.openqa.selenium.NoSuchElementException;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** Headless Chromium. Each action and assertion retries until the page allows it. */
+final class Browser implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+
+    private final ChromeDriver driver;
+
+    private Browser(ChromeDriver driver) {
+        this.driver = driver;
+    }
+
+    /** Skips the calling test if Chromium or its driver is not on PATH. Selenium would otherwise download them. */
+    static Browser start() {
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(findExecutable("chromium"))
+                .addArguments(
+                        "--headless",
+                        "--window-size=1440,1600",
+                        "--disable-gpu",
+                        "--disable-dev-shm-usage",
+                        "--disable-background-networking",
+                        "--disable-component-update");
+        options.setAcceptInsecureCerts(true);
+        if (new UnixSystem().getUid() == 0) {
+            // Chromium's sandbox does not start as root.
+            options.addArguments("--no-sandbox");
+        }
+        ChromeDriverService service = new ChromeDriverService.Builder()
+                .usingDriverExecutable(findExecutable("chromedriver"))
+                .build();
+        return new Browser(new ChromeDriver(service, options));
+    }
+
+    /** Loads {@code url} as a new document, even if only its fragment differs from the current one. */
+    void loadPage(String url) {
+        driver.get("about:blank");
+        driver.get(url);
+    }
+
+    void setFragment(String fragment) {
+        runScript("location.hash = args[0]", fragment);
+    }
+
+    void fillField(String selector, String text) {
+        retryUntilPassing(() -> {
+            WebElement field = driver.findElement(By.cssSelector(selector));
+            field.clear();
+            field.sendKeys(text);
+        });
+    }
+
+    /** Clicks the link or button with this text. */
+    void clickControl(String text) {
+        By control = By.xpath("(//a | //button)[normalize-space() = '" + text + "']");
+        retryUntilPassing(() -> driver.findElement(control).click());
+    }
+
+    /** Compares the element's visible text, with each run of white space as one space. */
+    void waitForText(String selector, String... expectedParts) {
+        retryUntilPassing(() -> assertThat(
+                        driver.findElement(By.cssSelector(selector)).getText().replaceAll("\\s+", " "))
+                .as("the text of %s", selector)
+                .contains(expectedParts));
+    }
+
+    void waitForElementCount(String selector, int expectedCount) {
+        retryUntilPassing(() -> assertThat(driver.findElements(By.cssSelector(selector)))
+                .as("the elements of %s", selector)
+                .hasSize(expectedCount));
+    }
+
+    /** Runs {@code body} as an async function of the array {@code args}, and returns its result. */
+    Object runScript(String body, Object... arguments) {
+        return driver.executeScript("return (async (args) => {" + body + "})([...arguments])", arguments);
+    }
+
+    /** Returns the exceptions and policy violations logged since the last call. Failed requests are omitted. */
+    List<String> drainErrors() {
+        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+                .map(LogEntry::getMessage)
+                .filter(message -> !message.contains("Failed to load resource"))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+
+    private static void retryUntilPassing(Runnable attempt) {
+        Instant deadline = Instant.now().plus(TIMEOUT);
+        while (true) {
+            try {
+                attempt.run();
+                return;
+            } catch (AssertionError
+                    | ElementNotInteractableException
+                    | NoSuchElementException
+                    | StaleElementReferenceException e) {
+                if (Instant.now().isAfter(deadline)) {
+                    throw e;
+                }
+                LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+            }
+        }
+    }
+
+    private static File findExecutable(String name) {
+        return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+                .map(directory -> Path.of(directory, name))
+                .filter(Files::isExecutable)
+                .map(Path::toFile)
+                .findFirst()
+                .orElseGet(() -> {
+                    String message = "Skipping the console's browser tests: " + name
+                            + " is not on PATH. On Debian: apt-get install chromium chromium-driver";
+                    // Maven reports how many tests were skipped, but not why.
+                    System.err.println(message);
+                    return abort(message);
+                });
+    }
+}
