@@ -110,6 +110,7 @@ class Pledge(PledgeTerms, total=False):
     round_id: Required[str]
     status: Required[Literal["PENDING", "ACCEPTED", "REFUSED", "WITHDRAWN"]]
     refusal: Refusal
+    withdrawal_refusal: Refusal
     change_pending: bool
     replaced_by: str
     disposition: Literal[

@@ -23,7 +23,7 @@ class ArchitectureTest {
             .importPackages("dev.troth");
 
     private static final List<String> MODULES =
-            List.of("protocol", "ledger", "core", "audit", "node", "client", "testkit", "cli");
+            List.of("protocol", "ledger", "core", "audit", "node", "client", "openadr", "testkit", "cli");
 
     private static final Pattern NONDETERMINISTIC_MEMBER = Pattern.compile(String.join(
             "|",
@@ -55,6 +55,11 @@ class ArchitectureTest {
     @Test
     void clientNeedsNoServerCode() {
         forbidImports("client", List.of("core", "audit", "node")).check(CLASSES);
+    }
+
+    @Test
+    void openAdrAdapterNeedsNoServerCode() {
+        forbidImports("openadr", List.of("core", "audit", "node")).check(CLASSES);
     }
 
     @Test

@@ -14,6 +14,7 @@ import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
 import dev.troth.cli.common.Text;
 import dev.troth.cli.demo.DemoCommand;
+import dev.troth.cli.openadr.OpenAdrCommand;
 import dev.troth.cli.resource.ResourceCommand;
 import dev.troth.cli.round.CancelCommand;
 import dev.troth.cli.round.EffectsCommand;
@@ -60,6 +61,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RoundsCommand.class,
             EffectsCommand.class,
             RespondCommand.class,
+            OpenAdrCommand.class,
             TokenCommand.class,
             AuditCommand.class,
             BenchCommand.class,

@@ -1,0 +1,2 @@
+/** The command that runs the OpenADR adapter. */
+package dev.troth.cli.openadr;

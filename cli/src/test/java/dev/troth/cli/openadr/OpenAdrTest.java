@@ -1,0 +1,376 @@
+package dev.troth.cli.openadr;
+
+import static dev.troth.client.TrothClient.await;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
+import static java.time.temporal.ChronoUnit.HOURS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.cli.Main;
+import dev.troth.cli.openadr.TestVen.Response;
+import dev.troth.client.TrothClient;
+import dev.troth.client.TrothClientBuilder;
+import dev.troth.node.deployment.Cluster;
+import dev.troth.node.deployment.ClusterOrganization;
+import dev.troth.node.deployment.ClusterSpec;
+import dev.troth.node.deployment.PortRange;
+import dev.troth.node.deployment.TemporaryCluster;
+import dev.troth.openadr.VtnServer;
+import dev.troth.openadr.xml.Payloads;
+import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.Role;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Window;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The adapter between a VEN and real replicas. The effects are cleared once; each test uses its own resource's. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class OpenAdrTest {
+    private static final String ORGANIZATION = "org-01";
+    private static final List<String> RESOURCES = List.of("factory", "pump", "fleet", "idle");
+    /** More than one page of the feed. */
+    private static final int FLEET_EFFECT_COUNT = 1001;
+
+    private final Instant windowStart = Instant.now().plus(2, HOURS).truncatedTo(HOURS);
+    private Path directory;
+    private TemporaryCluster temporaryCluster;
+    private Cluster cluster;
+    private PortRange ports;
+    private TrothClient admin;
+    private String agentToken;
+    private X509Bundle authority;
+    private X509Bundle venIdentity;
+    private TestVen ven;
+    private VtnServer server;
+
+    @BeforeAll
+    void clearRounds(@TempDir Path temporaryDirectory) throws Exception {
+        directory = temporaryDirectory;
+        ports = PortRange.reserve(1);
+        temporaryCluster = TemporaryCluster.create(new ClusterSpec(1, List.of(3)));
+        cluster = temporaryCluster.getCluster();
+        cluster.start();
+        admin = createClientBuilder().build();
+        agentToken = await(admin.createToken(CreateTokenRequest.newBuilder()
+                        .setName("vtn")
+                        .setRole(Role.ROLE_AGENT)
+                        .build()))
+                .getSecret();
+        RESOURCES.forEach(name -> putResource(name, "shed"));
+        putResource("heater", "absorb");
+
+        long deadlineMillis = System.currentTimeMillis() + 10_000;
+        openRound("first", deadlineMillis, 0, 1);
+        openRound("overlapping", deadlineMillis + 500, 1800, 1);
+        openRound("evening", deadlineMillis, 10_000, 1);
+        openRound("aborting", deadlineMillis, 20_000, 1_000_000);
+        await(admin.submitPledge(createPledge("first", "f1", "factory", 40_000)));
+        await(admin.submitPledge(createPledge("overlapping", "f2", "factory", 10_000)));
+        await(admin.submitPledge(createPledge("evening", "f3", "factory", 5_000)));
+        await(admin.submitPledge(createPledge("aborting", "f4", "factory", 1_000)));
+        await(admin.submitPledge(createPledge("first", "p1", "pump", 300)));
+        await(admin.submitPledge(createPledge("evening", "p2", "pump", 200)));
+        IntStream.range(0, FLEET_EFFECT_COUNT)
+                .mapToObj(index -> admin.submitPledge(createPledge("first", "v" + index, "fleet", 1)))
+                .toList()
+                .forEach(TrothClient::await);
+        List.of("first", "overlapping", "evening", "aborting").forEach(name -> await(admin.awaitOutcome(toId(name))));
+
+        authority = new CertificateBuilder()
+                .subject("CN=authority")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        X509Bundle serverIdentity = new CertificateBuilder()
+                .subject("CN=vtn")
+                .addSanIpAddress("127.0.0.1")
+                .buildIssuedBy(authority);
+        venIdentity = new CertificateBuilder().subject("CN=ven").buildIssuedBy(authority);
+        Files.writeString(directory.resolve("vtn.pem"), serverIdentity.getCertificatePEM());
+        Files.writeString(directory.resolve("vtn.key"), serverIdentity.getPrivateKeyPEM());
+        Files.writeString(directory.resolve("ven.pem"), venIdentity.getCertificatePEM());
+    }
+
+    @BeforeEach
+    void createVen() throws Exception {
+        ven = new TestVen(venIdentity, authority, ports.getBasePort());
+    }
+
+    @AfterEach
+    void stopServer() {
+        ven.close();
+        if (server != null) {
+            server.close();
+            server = null;
+        }
+    }
+
+    @AfterAll
+    void stopCluster() {
+        admin.close();
+        temporaryCluster.close();
+        ports.close();
+    }
+
+    @Test
+    void dispatchesSummedEffectsAndLogsAnswers() throws Exception {
+        startServer("factory", "");
+        assertThat(ven.register("2.0b", true).listTexts("venID")).containsExactly("factory");
+
+        Response distribution = ven.poll("factory");
+        assertThat(distribution.listTexts("eventID")).containsExactly(toId("f1"), toId("f3"));
+        assertThat(distribution.listTexts("modificationNumber")).containsExactly("1", "0");
+        assertThat(distribution.listTexts("date-time").getFirst()).isEqualTo(windowStart.toString());
+        assertThat(distribution.listTexts("value")).containsExactly("-40000.0", "-50000.0", "-10000.0", "-5000.0");
+        assertThat(ven.poll("factory").getMessageName()).isEqualTo("oadrResponse");
+
+        ven.answerEvent("factory", toId("f1"), 1, "optOut", 460);
+        assertThat(ven.answerEvent("factory", toId("p1"), 0, "optOut", 200).getCode())
+                .isEqualTo(452);
+        assertThat(getResponse("first", "f1")).isEqualTo(EFFECT_RESPONSE_UNSPECIFIED);
+
+        assertThat(ven.answerEvent("factory", toId("f1"), 1, "optIn", 200).getCode())
+                .isEqualTo(200);
+        ven.answerEvent("factory", toId("f3"), 0, "optOut", 200);
+        assertThat(getResponse("first", "f1")).isEqualTo(EFFECT_RESPONSE_ACKNOWLEDGED);
+        assertThat(getResponse("overlapping", "f2")).isEqualTo(EFFECT_RESPONSE_ACKNOWLEDGED);
+        assertThat(getResponse("evening", "f3")).isEqualTo(EFFECT_RESPONSE_DECLINED);
+
+        startServer("factory", "");
+        assertThat(ven.poll("factory").listTexts("eventDescriptor"))
+                .containsExactly(distribution.listTexts("eventDescriptor").getFirst());
+    }
+
+    @Test
+    void cancelsEventThatIsDeclinedThroughApiOrOptService() throws Exception {
+        startServer("pump", ", \"sign\": \"POSITIVE\", \"simple_level\": 2");
+        Response distribution = ven.requestEvents("pump");
+        assertThat(distribution.listTexts("signalName")).startsWith("LOAD_DISPATCH", "SIMPLE");
+        assertThat(distribution.listTexts("value")).containsExactly("300.0", "2.0", "0.0", "200.0", "2.0", "0.0");
+
+        await(admin.respondToEffect(RespondToEffectRequest.newBuilder()
+                .setEffectId(toId("p1"))
+                .setResponse(EFFECT_RESPONSE_DECLINED)
+                .build()));
+        assertThat(ven.poll("pump").listTexts("eventStatus")).containsExactly("cancelled", "far");
+
+        assertThat(ven.optOut("pump", "").getCode()).isEqualTo(451);
+        ven.optOut("pump", """
+                <ei:qualifiedEventID><ei:eventID>org-01:p2</ei:eventID>
+                <ei:modificationNumber>0</ei:modificationNumber></ei:qualifiedEventID>
+                """);
+        assertThat(getResponse("evening", "p2")).isEqualTo(EFFECT_RESPONSE_DECLINED);
+    }
+
+    @Test
+    void readsWholeFeedBeforeFirstDistribution() throws Exception {
+        startServer("fleet", "");
+
+        assertThat(ven.poll("fleet").listTexts("value")).containsExactly("-" + FLEET_EFFECT_COUNT + ".0");
+    }
+
+    @Test
+    void distributesNothingWithoutQuorum() throws Exception {
+        try (TrothClient client =
+                createClientBuilder().setTimeout(Duration.ofSeconds(3)).build()) {
+            server = VtnServer.start(writeConfig(describeVen("idle", "")), client);
+            assertThat(ven.poll("idle").getMessageName()).isEqualTo("oadrDistributeEvent");
+            cluster.stop(cluster.getReplicas().subList(1, 3));
+            try {
+                String poll = TestVen.createPayload("oadrPoll", "<ei:venID>idle</ei:venID>");
+                assertThat(ven.post("OadrPoll", poll).statusCode()).isEqualTo(503);
+            } finally {
+                cluster.start();
+            }
+        }
+    }
+
+    @Test
+    void answersRegistrationAndReportMessages() throws Exception {
+        startServer("idle", "");
+        String requestId = "<pyld:requestID>&lt;r&gt;</pyld:requestID>";
+
+        Response query = ven.sendMessage("EiRegisterParty", "oadrQueryRegistration", requestId);
+        assertThat(query.listTexts("requestID")).containsExactly("<r>");
+        assertThat(query.listTexts("registrationID")).isEmpty();
+        assertThat(ven.register("2.0a", true).getCode()).isEqualTo(454);
+        assertThat(ven.register("2.0b", false).getCode()).isEqualTo(454);
+        assertThat(List.of(
+                        ven.sendMessage("EiReport", "oadrRegisterReport", requestId),
+                        ven.sendMessage("EiReport", "oadrUpdateReport", requestId),
+                        ven.sendMessage(
+                                "EiRegisterParty",
+                                "oadrCancelPartyRegistration",
+                                requestId + "<ei:registrationID>idle</ei:registrationID>")))
+                .allMatch(response -> response.getCode() == 200)
+                .extracting(Response::getMessageName)
+                .containsExactly("oadrRegisteredReport", "oadrUpdatedReport", "oadrCanceledPartyRegistration");
+        assertThat(ven.sendMessage("EiOpt", "oadrCancelOpt", requestId + "<ei:optID/><ei:venID>idle</ei:venID>")
+                        .getCode())
+                .isEqualTo(451);
+    }
+
+    @Test
+    void servesOnlyConfiguredCertificateUnderItsOwnVenId() throws Exception {
+        X509Bundle expired = new CertificateBuilder()
+                .subject("CN=ven")
+                .notBefore(Instant.now().minus(2, HOURS))
+                .notAfter(Instant.now().minus(1, HOURS))
+                .buildIssuedBy(authority);
+        Files.writeString(directory.resolve("expired.pem"), expired.getCertificatePEM());
+        server = VtnServer.start(
+                writeConfig(describeVen("idle", "") + ", "
+                        + describeVen("factory", "").replace("ven.pem", "expired.pem")),
+                admin);
+        X509Bundle sameSubject = new CertificateBuilder().subject("CN=ven").buildIssuedBy(authority);
+
+        for (X509Bundle identity : new X509Bundle[] {null, sameSubject, expired}) {
+            try (TestVen refused = new TestVen(identity, authority, ports.getBasePort())) {
+                assertThatThrownBy(() -> refused.poll("factory")).isInstanceOf(IOException.class);
+            }
+        }
+        assertThat(ven.poll("factory").getCode()).isEqualTo(452);
+        assertThat(ven.requestEvents("factory").listTexts("eventID")).isEmpty();
+    }
+
+    @Test
+    void refusesInvalidBodiesAndKeepsServing() throws Exception {
+        startServer("idle", "");
+
+        assertThat(ven.post("OadrPoll", "").statusCode()).isEqualTo(406);
+        assertThat(ven.post("EiEvent", TestVen.createPayload("oadrCreatedEvent", ""))
+                        .body())
+                .contains("has no eiCreatedEvent");
+        assertThat(ven.post("EiReport", " ".repeat(Payloads.MAX_BYTES + 1)).statusCode())
+                .isEqualTo(413);
+        assertThat(ven.post("EiQuote", "").statusCode()).isEqualTo(404);
+        assertThat(ven.requestEvents("idle").getCode()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"resource": "org-01:typo", "certificate_files": ["ven.pem"]}     | vens[1].resource: resource
+            {"resource": "org-02:pump", "certificate_files": ["ven.pem"]}     | must be a resource of org-01
+            {"resource": "org-01:idle", "certificate_files": ["vtn.pem"]}     | have the same resource
+            {"resource": "org-01:pump", "certificate_files": ["ven.pem"]}     | have the same certificate
+            {"resource": "org-01:pump", "certificate_files": ["vtn.key"]}     | cannot read a certificate
+            {"resource": "org-01:pump", "simple_level": 4}                    | vens[1].simple_level must be from 1 to 3
+            {"resource": "org-01:heater", "certificate_files": ["vtn.pem"]}   | vens[1].sign is required
+            """)
+    void namesInvalidConfigurationField(String secondVen, String expectedMessage) throws Exception {
+        Path configFile = writeConfig(describeVen("idle", "") + ", " + secondVen);
+        StringWriter errors = new StringWriter();
+
+        int exitStatus = Main.createCommandLine()
+                .setErr(new PrintWriter(errors, true))
+                .execute(
+                        "openadr",
+                        "--dir=" + cluster.getDirectory(),
+                        "--organization=" + ORGANIZATION,
+                        "--config=" + configFile);
+
+        assertThat(exitStatus).isEqualTo(1);
+        assertThat(errors.toString()).contains(expectedMessage);
+    }
+
+    /** Replaces a running server, as a restart does. */
+    private void startServer(String resourceName, String moreFields) throws Exception {
+        stopServer();
+        createVen();
+        server = VtnServer.start(writeConfig(describeVen(resourceName, moreFields)), admin.withToken(agentToken));
+    }
+
+    private static String describeVen(String resourceName, String moreFields) {
+        return """
+                {"resource": "%s", "certificate_files": ["ven.pem"]%s}
+                """.formatted(toId(resourceName), moreFields);
+    }
+
+    private Path writeConfig(String vens) throws IOException {
+        return Files.writeString(directory.resolve("vtn.json"), """
+                {"listen_address": "127.0.0.1:%d", "tls_certificate_file": "vtn.pem", "tls_key_file": "vtn.key",
+                 "vens": [%s]}
+                """.formatted(ports.getBasePort(), vens));
+    }
+
+    private TrothClientBuilder createClientBuilder() {
+        ClusterOrganization organization = cluster.getOrganization(ORGANIZATION);
+        return TrothClient.newBuilder()
+                .setUrls(organization.getUrls())
+                .setCaFile(cluster.getCaFile())
+                .setToken(organization.adminToken())
+                .setFederation(cluster.getFederation());
+    }
+
+    private void putResource(String name, String product) {
+        await(admin.putResource(PutResourceRequest.newBuilder()
+                .setName(name)
+                .setTerms(ResourceTerms.newBuilder()
+                        .setCapacityKw(100_000)
+                        .setProduct(product)
+                        .addAgents("vtn"))
+                .build()));
+    }
+
+    /** The window lasts one hour, and its bounds have a fraction of a second, which OpenADR cannot express. */
+    private void openRound(String name, long deadlineMillis, long offsetSeconds, long targetKw) {
+        long startMillis = windowStart.plusSeconds(offsetSeconds).toEpochMilli() + 250;
+        await(admin.openRound(OpenRoundRequest.newBuilder()
+                .setName(name)
+                .setTerms(RoundTerms.newBuilder()
+                        .setTargetKw(targetKw)
+                        .setDeadlineMillis(deadlineMillis)
+                        .setWindow(
+                                Window.newBuilder().setStartMillis(startMillis).setEndMillis(startMillis + 3_600_000)))
+                .build()));
+    }
+
+    private static SubmitPledgeRequest createPledge(String roundName, String name, String resourceName, long kw) {
+        return SubmitPledgeRequest.newBuilder()
+                .setRoundId(toId(roundName))
+                .setName(name)
+                .setTerms(
+                        PledgeTerms.newBuilder().setResource(toId(resourceName)).setKw(kw))
+                .build();
+    }
+
+    private EffectResponse getResponse(String roundName, String pledgeName) {
+        return await(admin.getPledge(GetPledgeRequest.newBuilder()
+                        .setRoundId(toId(roundName))
+                        .setName(pledgeName)
+                        .build()))
+                .getEffectResponse();
+    }
+
+    private static String toId(String name) {
+        return ORGANIZATION + ":" + name;
+    }
+}

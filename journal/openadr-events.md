@@ -1,0 +1,48 @@
+# Mapping effects to OpenADR events
+
+## Problem
+
+An effect is immutable, and two can overlap on one resource. An OpenADR 2.0b VEN may obey only one event at a time, detects
+change only by `eventID` and `modificationNumber`, and treats an event that a distribution omits as cancelled. So a wrong
+id, a reused number or an incomplete list each makes a plant deliver the wrong power without any error.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| One event per effect | A VEN that obeys one of two overlapping events under-delivers |
+| One event per span of constant power | One effect becomes several events, but a decline applies to a whole effect. A cancelled span returns under its old id when a new effect covers it. |
+| Immutable events, named by a hash of their effects | Each new overlap cancels a running event |
+| Merged events, with ids and numbers in a file | The file needs fsync, a lock and a backup, and a restored copy lowers modification numbers |
+| Merged events derived from the log | Chosen |
+
+The first rule that I drafted numbered an event by its effects plus its declines. It fails in two ways. When every effect
+of an event is declined and a new one overlaps them, the cancelled id returns. And a chain of overlapping rounds never ends,
+so its history grows without bound. In the final rule, an event only gains effects under one id, and any loss, to a decline
+or to expiry, gives a new id. A property test checks exact sums, increasing numbers and that no cancelled id returns, over
+500 random histories of 60 changes.
+
+## Freshness
+
+A background reader of the feed needs a rule for when it is too old to serve, and any such rule has a window in which a
+restarted adapter cancels real events. Each poll instead reads the resource's feed to its end, linearizably, and fails with
+503 if it cannot. The price is one read per poll, plus one per current effect, because declines are not in the feed. By
+arithmetic, 1,000 VENs with two effects each cost 300 reads a second at the default interval. This was not load-tested.
+
+## What the schemas and the real client showed
+
+OpenLEADR 0.5.34 ran against the adapter over mutual TLS, on a cluster of two organizations. It validates every response
+against the 2.0b schemas.
+
+- Its source shows that when a `cancelled` event arrives a second time with the same number, a lookup fails and it answers
+  `optOut` to every event in the distribution. A decline is final in Troth, so repeating a cancellation until it is
+  answered, which was my plan, could have declined healthy effects. A cancellation is sent once.
+- It ignores omissions. In the run, an effect joined two events while the adapter was down, and the client was never told
+  explicitly that the absorbed event had gone. A restarted adapter cannot know whether it already sent that cancellation,
+  and sending it twice is the worse failure. This remains a limit.
+- It can answer `optIn` together with error 460, and `optOut` together with 452 when it dislikes the `vtnID`. An answer with
+  an error code is therefore not logged.
+- Durations have no fraction, and a duration of zero means no end. Windows have milliseconds, so both bounds are rounded
+  down, which keeps adjacent windows adjacent, and a window that rounds to nothing is not sent.

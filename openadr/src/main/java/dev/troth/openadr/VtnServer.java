@@ -1,0 +1,187 @@
+package dev.troth.openadr;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.troth.client.TrothClient;
+import dev.troth.openadr.dispatch.VenSession;
+import dev.troth.openadr.xml.InvalidPayloadException;
+import dev.troth.openadr.xml.Payloads;
+import dev.troth.openadr.xml.XmlElement;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.json.InputErrors;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.ClientAuth;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.TrustOptions;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.BodyHandler;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the OpenADR 2.0b HTTP pull transport over mutual TLS. */
+public final class VtnServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(VtnServer.class);
+    private static final String SERVICE_PATH_PATTERN =
+            "/OpenADR2/Simple/2\\.0b/(?:EiRegisterParty|EiEvent|EiOpt|EiReport|OadrPoll)";
+    private static final int MAX_REQUESTS_PER_VEN = 4;
+    private static final int IDLE_TIMEOUT_SECONDS = 120;
+
+    /** OpenADR 2.0b requires the ECDSA suite with CBC. Its other suite lacks forward secrecy, and the JDK disables it. */
+    private static final List<String> CIPHER_SUITES = List.of(
+            "TLS_AES_128_GCM_SHA256",
+            "TLS_AES_256_GCM_SHA384",
+            "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+            "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
+            "TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA256",
+            "TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA256");
+
+    /** One VEN's requests run one at a time. {@code permits} bounds those that wait. */
+    private record VenQueue(String venId, VenEndpoint endpoint, Semaphore permits) {}
+
+    private record HttpResult(int status, String contentType, Buffer body) {
+        static HttpResult createError(int status, String message) {
+            return new HttpResult(status, "text/plain; charset=utf-8", Buffer.buffer((message + "\n").getBytes(UTF_8)));
+        }
+    }
+
+    private final Vertx vertx;
+    private final VenCertificates certificates;
+    private final Map<String, VenQueue> queuesByVenId = new HashMap<>();
+
+    private VtnServer(VtnSettings settings, TrothClient client) {
+        certificates = new VenCertificates(settings.vens());
+        for (VenProfile ven : settings.vens()) {
+            VenEndpoint endpoint = new VenEndpoint(settings, ven, new VenSession(client, ven.resourceId()));
+            queuesByVenId.put(ven.venId(), new VenQueue(ven.venId(), endpoint, new Semaphore(MAX_REQUESTS_PER_VEN)));
+        }
+        vertx = Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(1)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    }
+
+    /**
+     * Returns once the port is bound. Throws {@link ApiException} if the configuration is invalid.
+     *
+     * @param client should have a federation, so that it verifies the outcome behind each effect
+     */
+    public static VtnServer start(Path configFile, TrothClient client) {
+        VtnSettings settings = VtnSettings.load(configFile, client);
+        VtnServer server = new VtnServer(settings, client);
+        try {
+            server.listen(settings);
+        } catch (CompletionException e) {
+            server.close();
+            throw InputErrors.create(configFile + ": cannot serve listen_address with tls_certificate_file and"
+                    + " tls_key_file: " + e.getCause());
+        }
+        LOGGER.info(
+                "Started: port={} ven_count={}",
+                settings.listenAddress().port(),
+                settings.vens().size());
+        return server;
+    }
+
+    @Override
+    public void close() {
+        vertx.close().await();
+    }
+
+    private void listen(VtnSettings settings) {
+        HttpServerOptions options = new HttpServerOptions()
+                .setSsl(true)
+                .setKeyCertOptions(new PemKeyCertOptions()
+                        .setCertPath(settings.tlsCertificateFile().toString())
+                        .setKeyPath(settings.tlsKeyFile().toString()))
+                .setClientAuth(ClientAuth.REQUIRED)
+                .setTrustOptions(TrustOptions.wrap(certificates))
+                .setHandle100ContinueAutomatically(true)
+                .setIdleTimeout(IDLE_TIMEOUT_SECONDS);
+        CIPHER_SUITES.forEach(options::addEnabledCipherSuite);
+        Router router = Router.router(vertx);
+        router.postWithRegex(SERVICE_PATH_PATTERN)
+                .handler(BodyHandler.create(false).setBodyLimit(Payloads.MAX_BYTES))
+                .handler(this::acceptRequest);
+        router.errorHandler(
+                413,
+                context -> sendResult(
+                        context, HttpResult.createError(413, "the body exceeds " + Payloads.MAX_BYTES + " bytes")));
+        vertx.createHttpServer(options)
+                .requestHandler(router)
+                .listen(
+                        settings.listenAddress().port(),
+                        settings.listenAddress().host())
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+    }
+
+    private void acceptRequest(RoutingContext context) {
+        VenProfile ven;
+        try {
+            // A connection or a resumed session can outlast its certificate, so each request checks it again.
+            ven = certificates.identifyVen((X509Certificate)
+                    context.request().connection().peerCertificates().getFirst());
+        } catch (CertificateException | SSLPeerUnverifiedException e) {
+            sendResult(context, HttpResult.createError(403, e.toString()));
+            return;
+        }
+        VenQueue queue = requireNonNull(queuesByVenId.get(ven.venId()));
+        if (!queue.permits().tryAcquire()) {
+            sendResult(
+                    context, HttpResult.createError(503, MAX_REQUESTS_PER_VEN + " requests are already in progress"));
+            return;
+        }
+        byte[] body =
+                context.body().isEmpty() ? new byte[0] : context.body().buffer().getBytes();
+        Thread.startVirtualThread(() -> {
+            HttpResult result = processRequest(queue, body);
+            queue.permits().release();
+            sendResult(context, result);
+        });
+    }
+
+    private static HttpResult processRequest(VenQueue queue, byte[] body) {
+        try {
+            XmlElement message = Payloads.parseMessage(body);
+            XmlElement response;
+            synchronized (queue) {
+                response = queue.endpoint().handleMessage(message, Instant.now());
+            }
+            return new HttpResult(200, "application/xml", Buffer.buffer(Payloads.serializeMessage(response)));
+        } catch (InvalidPayloadException e) {
+            LOGGER.warn("Refused a payload: ven_id={} {}", queue.venId(), e.getMessage());
+            return HttpResult.createError(406, String.valueOf(e.getMessage()));
+        } catch (ApiException e) {
+            // An HTTP error makes the VEN keep its events and retry; a partial list would cancel the missing ones.
+            LOGGER.warn("Cannot use the organization's log: ven_id={} {}", queue.venId(), e.getMessage());
+            return HttpResult.createError(503, "the organization's log is unavailable");
+        } catch (RuntimeException e) {
+            LOGGER.error("A request failed: ven_id={}", queue.venId(), e);
+            return HttpResult.createError(500, "internal error");
+        }
+    }
+
+    private static void sendResult(RoutingContext context, HttpResult result) {
+        context.response()
+                .setStatusCode(result.status())
+                .putHeader(HttpHeaders.CONTENT_TYPE, result.contentType())
+                .end(result.body());
+    }
+}

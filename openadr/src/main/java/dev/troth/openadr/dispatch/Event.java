@@ -1,0 +1,51 @@
+package dev.troth.openadr.dispatch;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * An OpenADR event.
+ *
+ * @param effects in feed order; their windows cover one period without a gap
+ */
+public record Event(String id, long modificationNumber, boolean cancelled, List<CertifiedEffect> effects) {
+    public record Interval(Duration duration, long kw) {}
+
+    public Instant getStart() {
+        return Collections.min(effects.stream().map(CertifiedEffect::start).toList());
+    }
+
+    public Instant getEnd() {
+        return Collections.max(effects.stream().map(CertifiedEffect::end).toList());
+    }
+
+    /** Returns the sum of the effects, as consecutive intervals from {@link #getStart}. */
+    public List<Interval> computeIntervals() {
+        NavigableMap<Instant, Long> kwChanges = new TreeMap<>();
+        for (CertifiedEffect effect : effects) {
+            kwChanges.merge(effect.start(), effect.kw(), Long::sum);
+            kwChanges.merge(effect.end(), -effect.kw(), Long::sum);
+        }
+        List<Interval> intervals = new ArrayList<>();
+        Instant intervalStart = kwChanges.firstKey();
+        long kw = 0;
+        for (Map.Entry<Instant, Long> change : kwChanges.entrySet()) {
+            if (change.getKey().isAfter(intervalStart)) {
+                intervals.add(new Interval(Duration.between(intervalStart, change.getKey()), kw));
+            }
+            intervalStart = change.getKey();
+            kw += change.getValue();
+        }
+        return intervals;
+    }
+
+    Event toCancelled() {
+        return new Event(id, modificationNumber + 1, true, effects);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.troth.openadr.dispatch;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.hash.Hashes;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Maps effects to events. A VEN may obey only one event at a time, so overlapping effects become one event.
+ *
+ * <p>The mapping depends only on the log, so a restart changes no event. Under one id, an event only ever gains
+ * effects, and its modification number counts them. An event that loses an effect, to a decline or to expiry, gets a
+ * new id. So an id and a modification number always denote the same content, and a cancelled id never returns.
+ */
+final class EventSchedule {
+    private static final int ID_SUFFIX_BYTES = 8;
+
+    private EventSchedule() {}
+
+    /** Returns the events that have not ended, ordered by start. */
+    static List<Event> computeEvents(EffectSnapshot snapshot, Instant now) {
+        List<CertifiedEffect> effectsByStart = snapshot.effects().stream()
+                .filter(effect -> !snapshot.declinedIds().contains(effect.id()))
+                // In OpenADR, a duration of zero means that the event never ends.
+                .filter(effect -> effect.start().isBefore(effect.end()))
+                .sorted(Comparator.comparing(CertifiedEffect::start))
+                .toList();
+        List<Event> events = new ArrayList<>();
+        int index = 0;
+        while (index < effectsByStart.size()) {
+            Instant start = effectsByStart.get(index).start();
+            Instant end = effectsByStart.get(index).end();
+            while (++index < effectsByStart.size()
+                    && effectsByStart.get(index).start().isBefore(end)) {
+                Instant effectEnd = effectsByStart.get(index).end();
+                end = effectEnd.isAfter(end) ? effectEnd : end;
+            }
+            if (end.isAfter(now)) {
+                events.add(createEvent(snapshot, start, end));
+            }
+        }
+        return events;
+    }
+
+    private static Event createEvent(EffectSnapshot snapshot, Instant start, Instant end) {
+        List<CertifiedEffect> members = new ArrayList<>();
+        List<String> losses = new ArrayList<>();
+        for (CertifiedEffect effect : snapshot.effects()) {
+            if (effect.start().isBefore(effect.end()) && effect.overlaps(start, end)) {
+                if (snapshot.declinedIds().contains(effect.id())) {
+                    losses.add(effect.id());
+                } else {
+                    members.add(effect);
+                }
+            }
+        }
+        if (start.isBefore(snapshot.lastExpiredEnd())) {
+            losses.add(snapshot.lastExpiredEnd().toString());
+        }
+        String id = members.getFirst().id() + (losses.isEmpty() ? "" : "~" + computeIdSuffix(losses));
+        return new Event(id, members.size() - 1, false, List.copyOf(members));
+    }
+
+    private static String computeIdSuffix(List<String> losses) {
+        return Hashes.toHex(
+                Hashes.sha256(ByteString.copyFromUtf8(String.join(" ", losses))).substring(0, ID_SUFFIX_BYTES));
+    }
+}

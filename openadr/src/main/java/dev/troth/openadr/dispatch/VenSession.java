@@ -1,0 +1,123 @@
+package dev.troth.openadr.dispatch;
+
+import dev.troth.client.TrothClient;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.json.InputErrors;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What one VEN has been sent. Not thread-safe. Nothing here is durable: after a restart the VEN receives the same
+ * events again. A method throws {@link ApiException} if it cannot read or write the organization's log.
+ */
+public final class VenSession {
+    /** HTTP does not tell a server whether its response arrived, so an unchanged distribution is repeated. */
+    static final Duration RESEND_INTERVAL = Duration.ofSeconds(15);
+
+    private final EffectLog log;
+    private List<Event> lastDistribution = List.of();
+    private Instant lastDistributionTime = Instant.EPOCH;
+
+    public VenSession(TrothClient client, String resourceId) {
+        this(new ClientEffectLog(client, resourceId));
+    }
+
+    VenSession(EffectLog log) {
+        this.log = log;
+    }
+
+    /** Returns all current events. The VEN treats one that is omitted as cancelled. */
+    public List<Event> distributeEvents(Instant now) {
+        return createDistribution(readCurrentEvents(now), now);
+    }
+
+    /** As {@link #distributeEvents}, or empty if the VEN has recently been sent the same events. */
+    public Optional<List<Event>> pollEvents(Instant now) {
+        List<Event> currentEvents = readCurrentEvents(now);
+        boolean isRecent = Duration.between(lastDistributionTime, now).abs().compareTo(RESEND_INTERVAL) < 0;
+        return isRecent && currentEvents.equals(listSentEvents(now))
+                ? Optional.empty()
+                : Optional.of(createDistribution(currentEvents, now));
+    }
+
+    /** Makes the next poll return all events, for a VEN that may have lost them. */
+    public void scheduleResend() {
+        lastDistributionTime = Instant.EPOCH;
+    }
+
+    /** Logs the answer for each effect that has not ended, among those in this version of the event. */
+    public Reply recordOpt(String eventId, long modificationNumber, boolean optIn, Instant now) {
+        Optional<Event> answered = findEvent(lastDistribution, eventId)
+                .filter(event -> event.modificationNumber() == modificationNumber)
+                .or(() -> findEvent(readCurrentEvents(now), eventId));
+        if (answered.isEmpty()) {
+            return new Reply(ResponseCode.INVALID_ID, "eventID=" + InputErrors.quote(eventId) + " is not current");
+        }
+        Event event = answered.get();
+        if (event.modificationNumber() != modificationNumber) {
+            scheduleResend();
+            return new Reply(
+                    ResponseCode.OUT_OF_SEQUENCE,
+                    "modificationNumber=" + modificationNumber + ", but " + eventId + " is at "
+                            + event.modificationNumber());
+        }
+        return event.cancelled() ? Reply.OK : recordResponses(event, optIn, now);
+    }
+
+    private Reply recordResponses(Event event, boolean optIn, Instant now) {
+        EffectResponse response =
+                optIn ? EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED : EffectResponse.EFFECT_RESPONSE_DECLINED;
+        String reason = "OpenADR " + (optIn ? "optIn" : "optOut") + " to eventID=" + event.id() + " modificationNumber="
+                + event.modificationNumber();
+        Reply reply = Reply.OK;
+        for (CertifiedEffect effect : event.effects()) {
+            try {
+                if (effect.end().isAfter(now)) {
+                    log.recordResponse(effect.id(), response, reason);
+                }
+            } catch (ApiException e) {
+                if (e.getError().getCode() != ErrorCode.ERROR_CODE_INVALID_STATE) {
+                    throw e;
+                }
+                reply = new Reply(ResponseCode.NOT_ALLOWED, e.getError().getMessage());
+            }
+        }
+        return reply;
+    }
+
+    private List<Event> readCurrentEvents(Instant now) {
+        return EventSchedule.computeEvents(log.readSnapshot(now), now);
+    }
+
+    /**
+     * Lists a cancellation explicitly, because some VENs ignore an omission, and only once, because OpenLEADR answers
+     * a repeated one by opting out of every event in the distribution.
+     */
+    private List<Event> createDistribution(List<Event> currentEvents, Instant now) {
+        List<Event> distribution = new ArrayList<>();
+        for (Event sent : listSentEvents(now)) {
+            if (findEvent(currentEvents, sent.id()).isEmpty()) {
+                distribution.add(sent.toCancelled());
+            }
+        }
+        distribution.addAll(currentEvents);
+        lastDistribution = List.copyOf(distribution);
+        lastDistributionTime = now;
+        return lastDistribution;
+    }
+
+    private List<Event> listSentEvents(Instant now) {
+        return lastDistribution.stream()
+                .filter(event -> !event.cancelled() && event.getEnd().isAfter(now))
+                .toList();
+    }
+
+    private static Optional<Event> findEvent(List<Event> events, String eventId) {
+        return events.stream().filter(event -> event.id().equals(eventId)).findFirst();
+    }
+}

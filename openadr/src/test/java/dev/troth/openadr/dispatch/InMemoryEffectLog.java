@@ -1,0 +1,62 @@
+package dev.troth.openadr.dispatch;
+
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiErrors;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** An effect log whose times are minutes since the epoch. */
+final class InMemoryEffectLog implements EffectLog {
+    final List<CertifiedEffect> effects = new ArrayList<>();
+    final Map<String, EffectResponse> responses = new HashMap<>();
+    private Instant lastExpiredEnd = Instant.EPOCH;
+
+    static Instant toInstant(long minute) {
+        return Instant.ofEpochSecond(60 * minute);
+    }
+
+    void addEffect(String id, long kw, long startMinute, long endMinute) {
+        effects.add(new CertifiedEffect(
+                id, "home:round", kw, toInstant(startMinute), toInstant(endMinute), Instant.EPOCH, "00"));
+    }
+
+    void declineEffect(String id) {
+        responses.put(id, EFFECT_RESPONSE_DECLINED);
+    }
+
+    void expireEffects(long thresholdMinute) {
+        for (CertifiedEffect effect : List.copyOf(effects)) {
+            if (effect.end().isBefore(toInstant(thresholdMinute))) {
+                effects.remove(effect);
+                lastExpiredEnd = effect.end().isAfter(lastExpiredEnd) ? effect.end() : lastExpiredEnd;
+            }
+        }
+    }
+
+    boolean isDeclined(String id) {
+        return responses.get(id) == EFFECT_RESPONSE_DECLINED;
+    }
+
+    @Override
+    public EffectSnapshot readSnapshot(Instant now) {
+        return new EffectSnapshot(
+                List.copyOf(effects),
+                responses.keySet().stream().filter(this::isDeclined).collect(Collectors.toSet()),
+                lastExpiredEnd);
+    }
+
+    @Override
+    public void recordResponse(String effectId, EffectResponse response, String reason) {
+        if (isDeclined(effectId) && response != EFFECT_RESPONSE_DECLINED) {
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_INVALID_STATE, effectId + " was declined");
+        }
+        responses.put(effectId, response);
+    }
+}
