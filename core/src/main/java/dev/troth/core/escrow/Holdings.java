@@ -8,18 +8,14 @@ import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Holdings {
     private final NavigableMap<Window, Reservation> reservations = new TreeMap<>(Windows.BY_END);
     private final List<Reservation> changedCommitments = new ArrayList<>();
-    private final Map<Participation, SharedClaim> claimByRound = new HashMap<>();
-    private final NavigableSet<SharedClaim> claims = new TreeSet<>(SharedClaim.LARGEST_FIRST);
+    private final SharedClaims claims = new SharedClaims();
     private Capacity capacity = new Capacity(ResourceTerms.getDefaultInstance());
     /** An upper bound that only shortens searches. */
     private long longestWindowMillis;
@@ -51,7 +46,7 @@ final class Holdings {
             long committedKw = reservation.committedKw - (withDeclined ? 0 : reservation.declinedKw);
             result.add(reservation.window, committedKw + reservation.firmKw, 0);
         }
-        claims.forEach(claim -> result.add(claim.round.getWindow(), 0, claim.lockedKw));
+        getClaims().forEach(claim -> result.add(claim.round.getWindow(), 0, claim.lockedKw));
         return result;
     }
 
@@ -73,7 +68,7 @@ final class Holdings {
             if (committedKw != 0) {
                 addCommitment(getReservation(pledge.getWindow()), pledge, committedKw);
             }
-            updateClaim(pledge, after.live(), heldKw, lockedKw);
+            claims.updatePledge(pledge, after.live(), heldKw, lockedKw);
             capacity.add(pledge.getWindow(), committedKw, lockedKw);
         } else {
             Reservation reservation =
@@ -156,12 +151,12 @@ final class Holdings {
 
     /** Returns the claims, largest first. */
     Collection<SharedClaim> getClaims() {
-        return claims;
+        return claims.listLargestFirst();
     }
 
     @Nullable
     SharedClaim findClaim(Participation round) {
-        return claimByRound.get(round);
+        return claims.find(round);
     }
 
     /** Returns the ids of a few rounds that have committed or firm capacity in {@code span}. */
@@ -187,7 +182,7 @@ final class Holdings {
 
     /** Returns the ids of a few rounds that have a matching claim, committed capacity or firm capacity in {@code span}. */
     List<String> listHolderIds(Window span, Predicate<SharedClaim> claimFilter) {
-        Stream<String> claiming = claims.stream()
+        Stream<String> claiming = getClaims().stream()
                 .filter(claim -> claimFilter.test(claim) && Windows.overlap(claim.round.getWindow(), span))
                 .map(claim -> claim.round.getId());
         return Stream.concat(listReservingRoundIds(span).stream(), claiming)
@@ -204,7 +199,7 @@ final class Holdings {
                 spans.add(capacity.getConflictSpan(reservation.window));
             }
         }
-        claims.forEach(claim -> spans.add(capacity.getConflictSpan(claim.round.getWindow())));
+        getClaims().forEach(claim -> spans.add(capacity.getConflictSpan(claim.round.getWindow())));
         return spans;
     }
 
@@ -218,27 +213,6 @@ final class Holdings {
         reservation.setMembership(pledge, isLive);
         if (!reservation.hasPledges() && reservation.committedKw == 0) {
             reservations.remove(reservation.window);
-        }
-    }
-
-    private void updateClaim(OwnPledge pledge, boolean isLive, long heldKw, long lockedKw) {
-        SharedClaim claim = pledge.list instanceof SharedClaim current
-                ? current
-                : claimByRound.computeIfAbsent(pledge.getRound(), SharedClaim::new);
-        claim.lockedKw += lockedKw;
-        if (heldKw == 0 && lockedKw != 0) {
-            // Only the lock changed, which does not affect the claim's position.
-            return;
-        }
-        if (claim.hasPledges()) {
-            claims.remove(claim);
-        }
-        claim.sharedKw += heldKw;
-        claim.setMembership(pledge, isLive);
-        if (claim.hasPledges()) {
-            claims.add(claim);
-        } else {
-            claimByRound.remove(pledge.getRound());
         }
     }
 

@@ -13,10 +13,15 @@ final class SharedClaim extends PledgeList {
         return order != 0 ? order : first.round.getId().compareTo(second.round.getId());
     };
 
+    static final int SORTED = -1;
+
     final Participation round;
 
     long sharedKw;
     long lockedKw;
+
+    /** Maintained by {@link SharedClaims}: the position among its unsorted claims, or {@link #SORTED}. */
+    int unsortedIndex;
 
     /** The language specification fixes {@link String#hashCode}, so this is the same on every replica. */
     private final int roundIdHash;
