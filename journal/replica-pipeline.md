@@ -11,7 +11,8 @@ measurements that tested them are in the entries on performance.
 
 The executor is three deterministic stages, not one. Prepare owns the stream cursors and the peers' keys, the fold owns
 the actors, and seal owns the header chain and the outgoing stream heads. No stage reads another's state, so they overlap
-without locks, and replay runs the same three in a row.
+without locks, and replay runs the same three in a row. A fourth, which encodes events and messages, was later split
+from the fold ([fold-cost.md](fold-cost.md)).
 
 The cost is that a rule that two stages need must be derivable by both from the block alone. Admitting an organization
 is the one case: prepare must trust the new keys, but runs ahead of the fold that would check the command. That command

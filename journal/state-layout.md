@@ -21,7 +21,8 @@ Only the chosen layout was built. The comparison is reasoning.
 ## Choice
 
 - One write-once row per pledge maps its name to (round, index). The pledges are in chunks of 256 per round, and only
-  changed chunks are written. Pledge records are immutable, so a capture copies references.
+  changed chunks are written. A capture copies references at the home, where pledges are immutable, and copies an
+  organization's own pledges, which became mutable for speed ([fold-cost.md](fold-cost.md)).
 - Commitments are summed per (resource, window), and name the first 4 rounds.
 - Holds, locks, queues and timers are rebuilt on load. Pledges are restored in the order of their resource's log,
   because refusal messages name holders in that order and are themselves hashed events.
