@@ -46,3 +46,10 @@ way to break a promise. It found three statements in the manual that were too st
 - A replica that has "recovered" its Raft log may still have an empty archive. It is safe to lose the next disk only once
   it is ready.
 - `late` compares the window with block time, not with the time of delivery.
+
+## Corrupt disks, on one machine
+
+`corrupt_disk` was added after the first run, and tried on 2 organizations of 3 replicas. The second of three such runs
+failed, through a mistake in the check: `troth audit export --dir` reads a local archive if `troth cluster` has started no
+replica, and it rightly refused a block that the injector had damaged. The recorder now always exports through the API. The
+same seed then passed, with 42 faults.

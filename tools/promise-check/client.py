@@ -35,10 +35,9 @@ class Cluster:
     """The addresses and credentials in a cluster directory."""
 
     def __init__(self, directory):
-        self.directory = Path(directory)
-        self.federation_file = self.directory / "federation.json"
-        self.tls_context = ssl.create_default_context(cafile=self.directory / "ca.pem")
-        manifest = json.loads((self.directory / "cluster.json").read_text())
+        self.federation_file = directory / "federation.json"
+        self.tls_context = ssl.create_default_context(cafile=directory / "ca.pem")
+        manifest = json.loads((directory / "cluster.json").read_text())
         self.organizations = {
             entry["id"]: Organization(
                 entry["id"], entry["admin_token"], {replica["id"]: replica["url"] for replica in entry["replicas"]}

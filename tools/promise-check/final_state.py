@@ -1,5 +1,6 @@
 """After the faults have ended: reads everything back, and runs the audit commands."""
 
+import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -60,9 +61,10 @@ def read_final_state(workload):
 def run_audits(cluster, recorder, troth, output_directory, round_ids):
     """Verifies a bundle of each of `round_ids`, and replays and cross-checks a backup of each organization."""
 
-    def run_command(*arguments):
+    def run_command(*arguments, token=""):
         command = [str(each) for each in arguments]
-        result = subprocess.run([troth, *command], capture_output=True, text=True, check=False)
+        environment = {**os.environ, "TROTH_FEDERATION": str(cluster.federation_file), "TROTH_TOKEN": token}
+        result = subprocess.run([troth, *command], env=environment, capture_output=True, text=True, check=False)
         output = result.stderr[-500:] + result.stdout[-1000:]
         recorder.append_entry(
             {"operation": "audit", "command": command, "exit_status": result.returncode, "output": output}
@@ -70,18 +72,20 @@ def run_audits(cluster, recorder, troth, output_directory, round_ids):
 
     def verify_bundle(round_id):
         bundle_file = output_directory / f"{round_id.replace(':', '-')}.bundle"
-        run_command("audit", "export", round_id, "--dir", cluster.directory, "--output", bundle_file)
-        run_command("audit", "verify", bundle_file, "--federation", cluster.federation_file)
+        home = cluster.organizations[get_organization_id(round_id)]
+        run_command("audit", "export", round_id, "--output", bundle_file, token=home.admin_token)
+        run_command("audit", "verify", bundle_file)
 
     def create_backup(organization_id):
         backup_directory = output_directory / organization_id
-        run_command("backup", "create", backup_directory, "--dir", cluster.directory, "--organization", organization_id)
+        token = cluster.organizations[organization_id].admin_token
+        run_command("backup", "create", backup_directory, "--organization", organization_id, token=token)
         return backup_directory / "archive"
 
     output_directory.mkdir()
     archives = run_in_parallel(create_backup, cluster.organizations)
     commands = [("audit", "cross-check", *(f"--archive={archive}" for archive in archives))]
     commands += [("audit", "replay", "--archive", archive) for archive in archives]
-    tasks = [partial(run_command, *command, "--federation", cluster.federation_file) for command in commands]
+    tasks = [partial(run_command, *command) for command in commands]
     tasks += [partial(verify_bundle, round_id) for round_id in round_ids]
     run_in_parallel(lambda task: task(), tasks, thread_count=len(commands))
