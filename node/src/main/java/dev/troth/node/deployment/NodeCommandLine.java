@@ -38,6 +38,10 @@ final class NodeCommandLine {
                 "-XX:+UseTransparentHugePages",
                 "-XX:MaxGCPauseMillis=15",
                 "-XX:MaxTenuringThreshold=1",
+                "-XX:ParallelGCThreads=" + Math.min(coreCount, PROCESSOR_OVERCOMMIT * processorCount),
+                // Inlining protobuf's generated code costs a new replica more compile time than it saves.
+                "-XX:FreqInlineSize=100",
+                "-XX:InlineSmallCode=1000",
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-Xmx" + (settings.getHeap().isEmpty() ? computeHeapMib(colocatedCount) + "m" : settings.getHeap())));
         command.addAll(settings.getJvmOptionsList());
