@@ -22,7 +22,8 @@ The first rule that I drafted numbered an event by its effects plus its declines
 of an event is declined and a new one overlaps them, the cancelled id returns. And a chain of overlapping rounds never ends,
 so its history grows without bound. In the final rule, an event only gains effects under one id, and any loss, to a decline
 or to expiry, gives a new id. A property test checks exact sums, increasing numbers and that no cancelled id returns, over
-500 random histories of 60 changes.
+500 random histories of 60 changes. It fails if a loss keeps the old id. Planting a stale feed read, a single feed page
+and a missing expiry check on certificates each failed one test on real replicas.
 
 ## Freshness
 

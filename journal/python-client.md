@@ -24,5 +24,5 @@ The page now has all four. A later comparison with the schema corrected two of m
 
 Each attempt opens a new TLS connection. By reasoning, not measurement: a kept connection to a paused replica accepts the
 request and stays silent, which looks like the 5 s for which the server may hold a pledge. Telling them apart needs the Java
-SDK's concurrent probe, and so threads and a pool. A handshake is that probe for free, and an attempt that fails in it
+SDK's concurrent probe, and so threads and a pool. The handshake serves as that probe, and an attempt that fails in it
 is known not to have been sent. The cost is a handshake per request, which suits an agent of a few resources.
