@@ -4,6 +4,7 @@ import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.api.server.ApiServer;
 import dev.troth.node.process.ProcessEnvironment;
+import dev.troth.node.process.RocksStateStore;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.node.tls.TlsIdentity;
@@ -12,11 +13,13 @@ import dev.troth.proto.NodeConfig;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -40,11 +43,14 @@ public final class Node {
 
     /** Starts the replica that {@code configFile} describes, and blocks until the process ends. */
     public static void run(Path configFile) throws IOException, InterruptedException {
+        // Each of the three native libraries takes 0.2 to 0.5 s to load, so they load in parallel.
+        CompletableFuture<?> storeLibrary = CompletableFuture.runAsync(Node::initializeStoreClass);
         NodeConfig config = Json.readFile(configFile, NodeConfig.newBuilder()).build();
         TlsIdentity identity = new TlsIdentity(
                 Files.readString(configFile.resolveSibling(config.getTlsCertificateFile())),
                 Files.readString(configFile.resolveSibling(config.getTlsKeyFile())));
         Path keyDirectory = configFile.resolveSibling(config.getSigningKeyDirectory());
+        CompletableFuture<?> signatureLibrary = CompletableFuture.runAsync(() -> readSigningKeys(keyDirectory));
         ReplicaConfig replicaConfig = new ReplicaConfig(
                 Json.readFile(configFile.resolveSibling(config.getFederationFile()), Federation.newBuilder())
                         .build(),
@@ -57,6 +63,7 @@ public final class Node {
                         : ReplicaConfig.DEFAULT_MIN_BLOCK_INTERVAL);
         ProcessEnvironment environment = new ProcessEnvironment(
                 configFile.resolveSibling(config.getDataDirectory()), identity, config.getPeerListenAddress());
+        CompletableFuture.allOf(storeLibrary, signatureLibrary).join();
         Replica replica = loadReplica(environment, replicaConfig);
         TrothService service = new TrothService(environment, replica);
         replica.start();
@@ -67,6 +74,14 @@ public final class Node {
                     config.getReplicaId(),
                     config.getApiListenAddress());
             new CountDownLatch(1).await();
+        }
+    }
+
+    private static void initializeStoreClass() {
+        try {
+            MethodHandles.lookup().ensureInitialized(RocksStateStore.class);
+        } catch (IllegalAccessException exception) {
+            throw new IllegalStateException(exception);
         }
     }
 

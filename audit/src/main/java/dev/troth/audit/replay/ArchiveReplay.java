@@ -41,13 +41,37 @@ public final class ArchiveReplay {
 
     private record Outcome(SealedBlock block, @Nullable VerificationException failure) {}
 
+    /** A serial stage keeps one thread, and so its state stays in one core's cache (journal/recovery-time.md). */
+    private record Threads(
+            ExecutorService prepare,
+            ExecutorService execute,
+            ExecutorService encode,
+            ExecutorService seal,
+            ExecutorService shared)
+            implements AutoCloseable {
+        static Threads create() {
+            return new Threads(
+                    Executors.newSingleThreadExecutor(),
+                    Executors.newSingleThreadExecutor(),
+                    Executors.newSingleThreadExecutor(),
+                    Executors.newSingleThreadExecutor(),
+                    Executors.newFixedThreadPool(SHARED_THREAD_COUNT));
+        }
+
+        @Override
+        public void close() {
+            List.of(prepare, execute, encode, seal, shared).forEach(ExecutorService::close);
+        }
+    }
+
+    private static final int SHARED_THREAD_COUNT = 6;
     private static final int MAX_PENDING_BLOCKS = 64;
 
     private final Federation federation;
     private final LongFunction<ArchivedBlock> readBlock;
     private final StateStore store;
     private final BlockExecutor executor;
-    private final ExecutorService threads;
+    private final Threads threads;
 
     // The latest task of each stage. Each task depends on its predecessor, which makes the stage serial.
     private CompletableFuture<?> lastPrepare = CompletableFuture.completedFuture(true);
@@ -59,7 +83,7 @@ public final class ArchiveReplay {
     private volatile long storedHeight;
 
     private ArchiveReplay(
-            Federation federation, LongFunction<ArchivedBlock> readBlock, StateStore store, ExecutorService threads) {
+            Federation federation, LongFunction<ArchivedBlock> readBlock, StateStore store, Threads threads) {
         this.federation = federation;
         this.readBlock = readBlock;
         this.store = store;
@@ -81,8 +105,7 @@ public final class ArchiveReplay {
             StateStore store,
             Consumer<SealedBlock> listener)
             throws VerificationException {
-        try (ExecutorService threads =
-                Executors.newFixedThreadPool(Math.min(8, Runtime.getRuntime().availableProcessors()))) {
+        try (Threads threads = Threads.create()) {
             return new ArchiveReplay(federation, readBlock, store, threads).replayThrough(lastHeight, listener);
         }
     }
@@ -115,17 +138,17 @@ public final class ArchiveReplay {
     }
 
     private CompletableFuture<Outcome> submitBlock(long height) {
-        var archived = CompletableFuture.supplyAsync(() -> readBlock.apply(height), threads);
+        var archived = CompletableFuture.supplyAsync(() -> readBlock.apply(height), threads.shared());
         var prepared = archived.thenCombineAsync(
-                lastPrepare, (block, _) -> executor.prepare(height, block.getBlock(), storedHeight), threads);
-        var executed = prepared.thenCombineAsync(lastExecute, (block, _) -> executor.execute(block), threads);
-        var encoded = executed.thenCombineAsync(lastEncode, (block, _) -> executor.encode(block), threads);
-        var sealed = encoded.thenCombineAsync(lastSeal, (block, _) -> executor.seal(block), threads);
+                lastPrepare, (block, _) -> executor.prepare(height, block.getBlock(), storedHeight), threads.prepare());
+        var executed = prepared.thenCombineAsync(lastExecute, (block, _) -> executor.execute(block), threads.execute());
+        var encoded = executed.thenCombineAsync(lastEncode, (block, _) -> executor.encode(block), threads.encode());
+        var sealed = encoded.thenCombineAsync(lastSeal, (block, _) -> executor.seal(block), threads.seal());
         lastPrepare = prepared;
         lastExecute = executed;
         lastEncode = encoded;
         lastSeal = sealed;
-        return sealed.thenCombineAsync(archived, this::checkBlock, threads);
+        return sealed.thenCombineAsync(archived, this::checkBlock, threads.shared());
     }
 
     private Outcome checkBlock(SealedBlock sealed, ArchivedBlock archived) {
@@ -168,7 +191,7 @@ public final class ArchiveReplay {
                         store.write(checkpoint.getRows());
                         storedHeight = checkpoint.getHeight();
                     },
-                    threads);
+                    threads.shared());
         }
     }
 

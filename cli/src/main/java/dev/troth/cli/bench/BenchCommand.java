@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             StampedeCommand.class,
             AlignedCommand.class,
             GridlockCommand.class,
-            FailoverCommand.class
+            FailoverCommand.class,
+            RecoveryCommand.class
         })
 public final class BenchCommand {}

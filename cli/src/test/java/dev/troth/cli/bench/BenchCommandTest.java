@@ -60,6 +60,20 @@ class BenchCommandTest {
     }
 
     @Test
+    void aReplicaWithAnEmptyDiskServesAWriteAgain() {
+        JsonObject report = runBenchmark("recovery empty_disk --runs 1");
+
+        assertThat(report.getDouble("first_write_ms")).isGreaterThan(report.getDouble("listening_ms"));
+    }
+
+    @Test
+    void aPausedOrganizationReceivesAndAcknowledgesItsBacklog() {
+        JsonObject report = runBenchmark("recovery backlog --messages 200 --runs 1");
+
+        assertThat(report.getInteger("messages")).isGreaterThanOrEqualTo(200);
+    }
+
+    @Test
     void refusesOptionsThatAreOutOfRangeOrContradictory() {
         assertThat(execute("steady --rate 0")).isEqualTo(ExitStatus.FAILURE);
         assertThat(execute("steady --organizations 8")).isEqualTo(ExitStatus.FAILURE);
