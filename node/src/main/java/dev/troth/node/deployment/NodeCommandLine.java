@@ -42,6 +42,8 @@ final class NodeCommandLine {
                 // Inlining protobuf's generated code costs a new replica more compile time than it saves.
                 "-XX:FreqInlineSize=100",
                 "-XX:InlineSmallCode=1000",
+                // The default starts a marking cycle that shrinks the heap just before the checkpoint is loaded.
+                "-XX:MetaspaceSize=128m",
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-Xmx" + (settings.getHeap().isEmpty() ? computeHeapMib(colocatedCount) + "m" : settings.getHeap())));
         command.addAll(settings.getJvmOptionsList());
