@@ -55,7 +55,7 @@ index still grows by one number for each checkpoint, which is too little to see 
 
 ## A side result
 
-The overload scenario in `BugReportTest` offers 20 MB/s of commands to a group whose syncs all take 100 ms. Its first
+The scenario in `OverloadTest` offers 20 MB/s of commands to a group whose syncs all take 100 ms. Its first
 draft expected a round to close within 4 s of its deadline, and failed. The group went through five elections in 6 s,
-and the decision came about 6.5 s after the deadline. The simulation's log segments are far smaller than these blocks,
-which may multiply the syncs; I did not confirm that. The test now floods for 12 s, and asserts progress and not latency.
+and the decision came about 6.5 s after the deadline. The cause was the simulation's small log segments, which multiplied the
+syncs ([simulation.md](simulation.md#review-of-the-changed-tests)).

@@ -60,3 +60,41 @@ thread could stop for hundreds of milliseconds while the others ran.
    the third was partitioned and had never received the block. The organization stopped, and gave no wrong answer. Two of three
    disks are outside the fault model, so a damaged archive now counts as a lost disk until every replica has the blocks. This
    narrows the schedule, and is a real limit of a group of three.
+
+## Review of the changed tests
+
+Five tests were changed after they failed. A model that wrote none of them checked each change. The first four verdicts come from
+reading the changes against the product's code; the failing seeds were not run again.
+
+| Change | Was the test wrong? | Was the replacement as strict? |
+| --- | --- | --- |
+| The operator waits on `voter_ids` (1) | No. The system was wrong, and was fixed | No. The simulated operator waited for every remaining replica, while `troth replica remove` waits for a ready majority. It now uses the command's condition, so the old replica can stop while a minority still lists it |
+| A stream with retryable refusals is unanswered (3) | Yes. A retryable refusal reveals no state, and unary calls were never checked for one | No. One such refusal also exempted the accepted pledges of the same stream from the check. A stream in which any pledge has a status is checked again |
+| A new replica's disk may be declared intact (4) | Yes. That disk holds everything that its replica ever acknowledged | Yes. The declaration is still made only while a member is dead, after 10 s, and never for a replica that has lost data. The manual forbade it for any empty disk, and is corrected |
+| A damaged archive counts as a lost disk (5) | Yes. No copy of the block remained | Yes. The next loss is allowed as soon as every replica has the block, even before the repair. But the documented fault model ended a loss when the replica was ready, and a replica with unnoticed damage is ready. The guarantees now say "until repaired" |
+| The flood in the overload test lasts 12 s instead of 6 s | Yes, but not in its duration | No. It accepted a group that kept losing its leader. It is back at 6 s, and now also asserts that the term does not change |
+
+Seeds 1 to 1,500 pass with the two stricter rules.
+
+### Why the flood caused elections
+
+With syncs of 100 ms and 20 MB/s of commands, the group held an election about every second. Without the flood it held none.
+
+My first guess was that a simulated task takes no time, so a replica measures its syncs as zero and never lengthens its timeouts.
+That is true, and is now listed as a limit of the simulation, but adding a task's syncs to its clock did not stop the elections.
+A trace of the Raft thread then showed single tasks that spent 200 to 650 ms in syncs. The simulation's log segments have 8 or
+32 KiB, so every block of 200 to 400 KB started a new one. That syncs the old segment and the directory before the entry itself.
+Three syncs for each block, on the thread that sends heartbeats, exceed the timeout of 400 ms. A production segment has 8 MiB.
+
+Seeds 1 to 10, with 9 s of flood:
+
+| Log sizes | The clock includes syncs | Terms begun during the flood | Deadline to effect |
+| --- | --- | --- | --- |
+| Small | No (seed 1 only) | 4 | 5.3 s |
+| Small | Yes | 1 to 4 | 2.6 to 5.2 s |
+| Production | No | 0 | 0.7 to 1.3 s |
+| Production | Yes | 0 | 0.7 to 1.3 s |
+
+So the system is unchanged, and `OverloadTest` uses the production sizes. With the small ones it fails. By reasoning, a real
+group can still lose its leader at the start of a segment if its syncs are slow enough, because the two extra syncs are not part
+of the measurement that lengthens the timeouts.

@@ -127,7 +127,7 @@ record DiskFaults(
                         .allMatch(status -> status.getReady() && status.getCertifiedHeight() >= height));
     }
 
-    private static void deleteFiles(SimulatedStorage storage, String directoryName) {
+    static void deleteFiles(SimulatedStorage storage, String directoryName) {
         Disk disk = storage.openDisk(directoryName);
         disk.listFiles().forEach(disk::delete);
         disk.syncDirectory();

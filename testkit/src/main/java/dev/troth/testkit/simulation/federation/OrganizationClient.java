@@ -31,6 +31,7 @@ import dev.troth.testkit.history.History;
 import dev.troth.testkit.history.Observation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -125,9 +126,16 @@ final class OrganizationClient {
         });
     }
 
-    /** Submits {@code requests} as one batch of a streaming call, and resends it while any result is unknown. */
+    /** Submits {@code requests} as one batch of a streaming call, and resends it if any result is unknown. */
     void streamPledges(List<SubmitPledgeRequest> requests) {
-        send(service -> callStream(service, requests), _ -> {});
+        Function<TrothService, CompletableFuture<Boolean>> call = service -> callStream(service, requests);
+        send(
+                call,
+                reply -> reply.ifSuccess(complete -> {
+                    if (!complete) {
+                        send(call, _ -> {});
+                    }
+                }));
     }
 
     void withdrawPledge(String roundId, String name) {
@@ -210,14 +218,15 @@ final class OrganizationClient {
         readOrder.observeRank(pledge.getId(), ReadOrderChecker.getRank(pledge));
     }
 
+    /**
+     * Returns whether every result is known. The call fails only if some are unknown and no pledge has a status, so
+     * that each status is subject to the check that its replica has caught up.
+     */
     private CompletableFuture<Boolean> callStream(TrothService service, List<SubmitPledgeRequest> requests) {
-        List<ApiError> retryableErrors = new ArrayList<>();
-        var stream = new RecordingStream<PledgeResultBatch>(results -> {
-            recordResults(requests, results);
-            results.getResultsList().stream()
-                    .map(PledgeResult::getError)
-                    .filter(ApiError::getRetryable)
-                    .forEach(retryableErrors::add);
+        List<PledgeResult> results = new ArrayList<>();
+        var stream = new RecordingStream<PledgeResultBatch>(batch -> {
+            recordResults(requests, batch);
+            results.addAll(batch.getResultsList());
         });
         return stream.open(output -> {
                     PledgeIntake intake = service.streamPledges(AGENT, output);
@@ -225,9 +234,16 @@ final class OrganizationClient {
                             PledgeBatch.newBuilder().addAllPledges(requests).build());
                     intake.finish();
                 })
-                .thenCompose(ended -> retryableErrors.isEmpty()
-                        ? CompletableFuture.completedFuture(ended)
-                        : CompletableFuture.failedFuture(new ApiException(retryableErrors.getFirst())));
+                .thenApply(_ -> {
+                    Optional<ApiError> retryableError = results.stream()
+                            .map(PledgeResult::getError)
+                            .filter(ApiError::getRetryable)
+                            .findFirst();
+                    if (retryableError.isPresent() && results.stream().allMatch(PledgeResult::hasError)) {
+                        throw new ApiException(retryableError.get());
+                    }
+                    return retryableError.isEmpty();
+                });
     }
 
     private void recordResults(List<SubmitPledgeRequest> requests, PledgeResultBatch results) {

@@ -5,6 +5,7 @@ import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.ReplicaRole;
+import dev.troth.proto.ReplicaStatus;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,8 +144,21 @@ final class Reconfigurations {
                 organization,
                 next,
                 () -> context.scheduleWhen(
-                        () -> hasLeftGroup(organization, retired),
+                        () -> mayStopRetiredReplica(organization, retired),
                         () -> context.schedule(choices.drawDuration(1, 3_000), finish)));
+    }
+
+    /** The condition on which {@code troth replica remove} returns. A minority may still list the replica as a voter. */
+    private static boolean mayStopRetiredReplica(SimulatedOrganization organization, SimulatedReplica retired) {
+        KeySet keySet = organization.getKeySet();
+        List<ReplicaStatus> readyStatuses = organization.getReplicas().stream()
+                .filter(replica -> !replica.equals(retired))
+                .map(SimulatedReplica::getStatus)
+                .filter(status -> status.getReady() && status.getKeySet().getEpoch() == keySet.getEpoch())
+                .toList();
+        return readyStatuses.size() >= KeySets.getQuorum(keySet)
+                && readyStatuses.stream()
+                        .noneMatch(status -> status.getVoterIdsList().contains(retired.getId()));
     }
 
     private static boolean hasLeftGroup(SimulatedOrganization organization, SimulatedReplica retired) {

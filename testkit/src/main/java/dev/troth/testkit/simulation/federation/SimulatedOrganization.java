@@ -36,7 +36,7 @@ final class SimulatedOrganization {
             .build();
 
     /** Small enough that a few hundred blocks exercise snapshots, segment reuse and reads from the disk. */
-    private static final List<LogOptions> LOG_OPTIONS =
+    static final List<LogOptions> SMALL_LOG_OPTIONS =
             List.of(new LogOptions(16, 8 << 10, 2 << 10, 2 << 10), new LogOptions(64, 32 << 10, 64 << 10, 16 << 10));
 
     private final RunContext context;
@@ -51,10 +51,20 @@ final class SimulatedOrganization {
     private int smallestMemberCount;
 
     SimulatedOrganization(RunContext context, String id, int replicaCount, BlockMonitor monitor) {
+        this(context, id, replicaCount, monitor, SMALL_LOG_OPTIONS);
+    }
+
+    /** Draws the options of the Raft log from {@code logOptionCandidates}. */
+    SimulatedOrganization(
+            RunContext context,
+            String id,
+            int replicaCount,
+            BlockMonitor monitor,
+            List<LogOptions> logOptionCandidates) {
         this.context = context;
         this.choices = context.createChoices();
         this.monitor = monitor;
-        this.logOptions = choices.drawElement(LOG_OPTIONS);
+        this.logOptions = choices.drawElement(logOptionCandidates);
         this.minBlockInterval = choices.drawDuration(2, 60);
         KeySet.Builder members = KeySet.newBuilder();
         for (int number = 1; number <= replicaCount; number++) {

@@ -114,6 +114,28 @@ class ApiScenarioTest extends TwoOrganizationScenario {
     }
 
     @Test
+    void waitingForALeaderDoesNotConsumeTheAnnouncementTimeout() {
+        SimulatedReplica leader = participant.findLeader();
+        simulation.getNetwork().isolate(participant.getMachines());
+        openRound(Duration.ofHours(1));
+        List<SimulatedMachine> followers = participant.getMachines().stream()
+                .filter(machine -> !machine.equals(leader.getMachine()))
+                .toList();
+        followers.forEach(SimulatedMachine::pause);
+
+        // The outage is longer than the announcement timeout of 1.5 s, and shorter than the command timeout of 3 s.
+        var pledge = send(leader, submit("early"));
+        simulation.runFor(Duration.ofSeconds(2));
+        followers.forEach(SimulatedMachine::resume);
+        call(leader, putResource("after-outage"));
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(pledge).isNotDone();
+        simulation.getNetwork().heal();
+
+        assertThat(await(pledge).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+    }
+
+    @Test
     void metricsShowAHoldThatOutlivesItsDeadlineAndTheLateEffect() {
         openRound(Duration.ofSeconds(5));
         call(getReplica(0), submit("held"));

@@ -8,22 +8,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.node.api.TrothService;
-import dev.troth.proto.CapacityStep;
-import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetResourceRequest;
-import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.KeySet;
-import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.Member;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
-import dev.troth.proto.Round;
-import dev.troth.proto.RoundStatus;
-import dev.troth.proto.Window;
-import dev.troth.protocol.ApiException;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
 import java.time.Duration;
@@ -256,32 +248,6 @@ class BugReportTest extends TwoOrganizationScenario {
         assertThat(frameSizes.getMax()).isLessThan(9 << 20);
     }
 
-    /** https://github.com/tendermint/tendermint/issues/1661: sustained submissions stopped block production. */
-    @Test
-    void sustainedOverloadIsRefusedAndARoundStillClosesMeanwhile() {
-        openRound(ofSeconds(2));
-        call(getReplica(0), submit("timely"));
-        home.getMachines().forEach(machine -> machine.getStorage().setSyncLatency(ofMillis(100)));
-        var largePut = putResource("large", createLargeTerms().toBuilder());
-        List<CompletableFuture<Resource>> replies = new ArrayList<>();
-
-        for (int index = 0; index < 1_200; index++) {
-            replies.add(send(home.findLeader(), largePut));
-            simulation.runFor(ofMillis(10));
-        }
-
-        assertThat(listEffectIds()).containsExactly("org-2:timely");
-        assertThat(replies)
-                .filteredOn(CompletableFuture::isCompletedExceptionally)
-                .extracting(reply -> ((ApiException) reply.exceptionNow()).getError())
-                .allMatch(error -> error.getRetryable())
-                .anyMatch(error -> error.getCode() == ErrorCode.ERROR_CODE_OVERLOADED);
-        home.getMachines().forEach(machine -> machine.getStorage().setSyncLatency(ofMillis(1)));
-        simulation.runFor(ofSeconds(15));
-        assertThat(replies).allMatch(CompletableFuture::isDone);
-        assertThat(readRound().getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_FINALIZED);
-    }
-
     /** The first block after a pause is a checkpoint. */
     private void storeCheckpoint(String resourceName) {
         simulation.runFor(CHECKPOINT_DELAY);
@@ -305,36 +271,11 @@ class BugReportTest extends TwoOrganizationScenario {
         organization.setKeySet(call(organization.findLeader(), service -> service.changeKeySet(ADMIN, next.build())));
     }
 
-    private Round readRound() {
-        var request = GetRoundRequest.newBuilder().setRoundId(ROUND_ID).build();
-        return call(home.findLeader(), service -> service.getRound(ADMIN, request));
-    }
-
-    private List<String> listEffectIds() {
-        return call(getReplica(0), service -> service.listEffects(ADMIN, ListEffectsRequest.getDefaultInstance()))
-                .getEffectsList()
-                .stream()
-                .map(Effect::getId)
-                .toList();
-    }
-
     private List<String> listResourceIds(SimulatedReplica replica) {
         return call(replica, service -> service.listResources(ADMIN, ListResourcesRequest.getDefaultInstance()))
                 .getResourcesList()
                 .stream()
                 .map(Resource::getId)
                 .toList();
-    }
-
-    /** Returns terms of about 200 KB. */
-    private ResourceTerms createLargeTerms() {
-        ResourceTerms.Builder terms = ResourceTerms.newBuilder().setCapacityKw(1);
-        for (int index = 0; index < 10_000; index++) {
-            long startMillis = simulation.getWallMillis() + index * 1_000L;
-            terms.addSchedule(CapacityStep.newBuilder()
-                    .setWindow(Window.newBuilder().setStartMillis(startMillis).setEndMillis(startMillis + 1_000))
-                    .setCapacityKw(1));
-        }
-        return terms.build();
     }
 }

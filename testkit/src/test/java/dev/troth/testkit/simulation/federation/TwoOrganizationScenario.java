@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.node.api.TrothService;
+import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.ApiError;
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
+import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeTerms;
@@ -33,8 +38,17 @@ abstract class TwoOrganizationScenario {
     final RunContext context = new RunContext(1, _ -> {});
     final Simulation simulation = context.getSimulation();
     final BlockMonitor monitor = new BlockMonitor(context);
-    final SimulatedOrganization home = new SimulatedOrganization(context, "org-1", 3, monitor);
-    final SimulatedOrganization participant = new SimulatedOrganization(context, "org-2", 3, monitor);
+    final SimulatedOrganization home;
+    final SimulatedOrganization participant;
+
+    TwoOrganizationScenario() {
+        this(SimulatedOrganization.SMALL_LOG_OPTIONS);
+    }
+
+    TwoOrganizationScenario(List<LogOptions> logOptionCandidates) {
+        home = new SimulatedOrganization(context, "org-1", 3, monitor, logOptionCandidates);
+        participant = new SimulatedOrganization(context, "org-2", 3, monitor, logOptionCandidates);
+    }
 
     @BeforeEach
     void startFederation() {
@@ -116,6 +130,31 @@ abstract class TwoOrganizationScenario {
                 .setTerms(PledgeTerms.newBuilder().setResource(resourceId).setKw(1))
                 .build();
         return service -> service.submitPledge(ADMIN, request);
+    }
+
+    Round readRound() {
+        var request = GetRoundRequest.newBuilder().setRoundId(ROUND_ID).build();
+        return call(home.findLeader(), service -> service.getRound(ADMIN, request));
+    }
+
+    List<String> listEffectIds() {
+        return call(getReplica(0), service -> service.listEffects(ADMIN, ListEffectsRequest.getDefaultInstance()))
+                .getEffectsList()
+                .stream()
+                .map(Effect::getId)
+                .toList();
+    }
+
+    /** Returns terms of about 200 KB. */
+    ResourceTerms createLargeTerms() {
+        ResourceTerms.Builder terms = ResourceTerms.newBuilder().setCapacityKw(1);
+        for (int index = 0; index < 10_000; index++) {
+            long startMillis = simulation.getWallMillis() + index * 1_000L;
+            terms.addSchedule(CapacityStep.newBuilder()
+                    .setWindow(Window.newBuilder().setStartMillis(startMillis).setEndMillis(startMillis + 1_000))
+                    .setCapacityKw(1));
+        }
+        return terms.build();
     }
 
     <T> void assertRefused(

@@ -1,0 +1,37 @@
+package dev.troth.testkit.simulation.federation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.ledger.InvariantViolation;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import dev.troth.testkit.simulation.SimulatedStorage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A loss outside the fault model, after which an organization must halt instead of starting a second history. */
+class LostLogTest extends TwoOrganizationScenario {
+    @Test
+    void leaderHaltsWhenItsRaftLogEndsBeforeAnArchiveThatItHasNotExecuted() {
+        simulation.runFor(ofSeconds(3));
+        long archivedHeight = participant.getCertifiedHeight();
+        List<Runnable> restarts = participant.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList();
+        for (SimulatedMachine machine : participant.getMachines()) {
+            SimulatedStorage storage = machine.getStorage();
+            DiskFaults.deleteFiles(storage, "raft");
+            storage.eraseStateStore();
+        }
+
+        restarts.forEach(Runnable::run);
+        // The executed height stays 0, so only the archive's height shows the loss.
+        participant.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, ofSeconds(20)));
+
+        assertThatThrownBy(() -> simulation.runFor(ofSeconds(10)))
+                .rootCause()
+                .isInstanceOf(InvariantViolation.class)
+                .hasMessageContaining("The Raft log ends at height=0")
+                .hasMessageContaining("archived height=" + archivedHeight + ":");
+    }
+}
