@@ -1,0 +1,109 @@
+# Recovery time
+
+The targets: with 10 million events of history, a restart serves a write within 5 s; a backlog of 600,000 messages drains
+within 5 s; a replay runs at 500,000 events/s; a 300-pledge round is exported and verified within 1 s.
+
+All runs used one shared 32-core machine, and "load" is its load average. The cluster had 2 organizations of 3 replicas, with
+the history that [testing.md](../docs/testing.md#recovery-time) creates: 10,566,431 events in org-01, and more as the runs went on.
+
+## Restart
+
+`troth bench recovery replica` and `organization`, seconds from process start to a certified write. "Open rounds" adds
+`troth bench steady --open-rounds 50000`, and "traffic" runs `troth bench steady --rate 5560` during the restarts.
+
+| Build | State | Replica | Organization | Load |
+| --- | --- | --- | --- | --- |
+| 56474a3 | Idle, an earlier history of 11.9 million events | 3.67, 3.34, 3.24 | 5.41, 4.02, 4.17 | 26-28 |
+| 59ebd72 | Idle | 3.46, 3.19, 3.70 | 3.67, 3.38, 4.05 | 16-28 |
+| Parallel library loading, alternating with the row above | Idle | 2.73, 2.87, 3.24 | 3.04, 3.22, 4.47 | 15-24 |
+| The same | Open rounds, traffic | 7.50, 6.78, 5.07 | 6.60, 5.44, 4.90 | 21-23 |
+| d4d4fde, with `MetaspaceSize` | Open rounds, idle | 4.37, 4.62, 4.16 | 4.07, 4.53, 4.35 | 10-11 |
+| d4d4fde | Open rounds, traffic | 4.88, 5.66, 4.00 | 5.14, 5.75, 3.26 | 13-20 |
+
+The last restarts of a row with traffic came near or after the end of that traffic, so the first two runs are the
+representative ones. **An idle restart meets the target, and one under traffic with 50,000 open rounds misses it by up to
+0.8 s.** The history checker passed both runs with traffic.
+
+A wall-clock profile shows no cost for history itself. Of 3.8 s on the main thread, 2.0 s load live state (1.3 s of it escrow,
+mostly commitments for future windows), 0.5 s set up TLS and 0.4 s start the API. Class loading is 0.6 s across these.
+
+Each option below alternated with its baseline, on an idle replica with open rounds:
+
+| Option | With | Without | Load | Decision |
+| --- | --- | --- | --- | --- |
+| `-Xms2g -XX:NewSize=1g` | 6.07, 5.99, 6.30 | 5.60, 4.87, 5.71 | 14-19 | Slower. I expected a gain; first-touch page faults are an untested explanation |
+| `-XX:MetaspaceSize=128m` | 4.16, 3.91, 3.32 | 4.59, 4.49, 3.85 | 10-11 | Default. The GC log showed class loading starting a marking cycle, which shrank the heap from 2 GB to 68 MB just before the state was loaded |
+| An AOT cache, on top of that | 2.62, 2.54, 2.47 | 4.36, 4.42, 4.61 | 10-11 | The largest gain, but not a default |
+
+The cache (70 MB) came from one replica started with `-XX:AOTCacheOutput=FILE` and stopped with SIGTERM, and was used with
+`-XX:AOTCache=FILE -XX:AOTMode=on`. It needs a training run for each build, and JDK 25.0.3 silently runs a cache's old classes
+after the jars change, which in a replica could mean old rules. A default needs the build to create the cache and name it
+after a hash of the jars. That is the next step, followed by parsing the checkpoint's rows in parallel.
+
+## Backlog
+
+`troth bench recovery backlog`: 600,000 announcements and outcomes for a paused organization. A stopped one was not
+measured; it adds a restart and a cold JVM.
+
+| Build | Drained, s | Acknowledged at the sender, s | Load |
+| --- | --- | --- | --- |
+| 56474a3 | 3.96 | 6.03 | 27 |
+| d4d4fde | 3.17, 5.14, 3.19 | 3.24, 5.48, 3.30 | 32, 33, 25 |
+
+One run of three missed by 0.14 s. It was not profiled.
+
+## An empty disk
+
+`troth bench recovery empty_disk` took 38.7, 40.4 and 38.8 s (d4d4fde, load 25-36, beside a replay). The replica re-executes
+every block, so this time is linear in history, at about the speed of a replay. No checkpoint is transferred.
+
+## Replay
+
+`troth audit replay --archive`. The variants in a group ran at the same time, once each, so only differences within a group count.
+
+| Group | Variant | Events/s |
+| --- | --- | --- |
+| Load 27 | 1993553, profiled, on the earlier history | 188,000 |
+| Load 50 | 59ebd72: all stages share a pool of 8 threads | 190,000 |
+| | One thread for each serial stage (kept) | 202,000 |
+| | The same, huge pages and `MaxTenuringThreshold=1` (kept), profiled | 215,000 |
+| | The same, huge pages and the parallel collector | 216,000 |
+| Load 31 | Parallel collector, 4 GB young generation | 267,000 |
+| | G1, 16 blocks in flight instead of 64 | 267,000 |
+| | G1, 256 blocks in flight | 264,000 |
+| | ZGC | 190,000 |
+| Load 23-37 | d4d4fde, three runs in turn | 335,000, 333,000, 355,000 |
+
+**The target is missed.** In the profiled run of 49 s, the fold thread used 25 s of CPU and the collector 33 s; G1's pauses in
+the next group totalled 5 to 8 s. I guessed that the window of 64 blocks stalled the fold at checkpoints, and the window made
+no difference. At that fold cost the ceiling is 415,000 events/s, so the remainder is in the fold and its allocation.
+
+The earlier history could not be replayed by 59ebd72, which reported other roots at height 1,396. The limit on timer work per
+block had changed in between, which is the likely cause, and `RULES_VERSION` had not. After a release, such a change needs a
+new version.
+
+## Export and verification
+
+The round had 262 pledges, the closest to 300 in a sample of 801, and its bundle has 308 KB (d4d4fde, load 2).
+
+| Command | Seconds |
+| --- | --- |
+| `troth audit export ROUND --dir D --output FILE` | 4.30, 4.02, 3.96 |
+| `troth audit verify FILE --federation FILE` | 2.06, 2.36, 2.01 |
+| `curl` of `GET /v1/rounds/ROUND/bundle` | 0.62, 0.34, 0.39 |
+
+**The two commands miss the target of 1 s.** The server exports the same bundle in about 0.4 s, so the rest is probably the
+start of two cold JVMs. That was not profiled, and nothing was tried.
+
+## Gridlock
+
+`troth bench gridlock --dir D --no-replay` on 3 organizations, one of them paused for 8 s (d4d4fde, load 5-6). Every run was
+valid, so no round aborted avoidably. There was no run without the pause to compare the untouched rounds with.
+
+| Rounds | Measure | Three runs, ms | Target |
+| --- | --- | --- | --- |
+| Can finalize without the blocked capacity; all 240 did | Deadline to outcome, maximum | 3,017, 3,033, 3,013 | `grace` + 1 s = 4,000 |
+| The same | Deadline to effect, maximum, which includes the paused organization | 8,237, 8,007, 7,961 | |
+| Untouched | Deadline to effect, p99 | 87, 55, 57 | Unchanged |
+| Contended, without the paused organization | Deadline to effect, p99 | 117, 93, 47 | |
+| Need the paused organization | Deadline to effect, maximum | 8,289, 8,204, 8,200 | |
