@@ -50,9 +50,15 @@ final class BlockContext {
         return instructions.contains(new Instruction(pledge.roundId, kind, pledge.number));
     }
 
-    private void addInstructions(String sender, MessageBatch batch) throws InvalidProtocolBufferException {
+    private void addInstructions(String sender, MessageBatch batch) {
         for (ByteString bytes : batch.getMessagesList()) {
-            StreamMessage message = StreamMessage.parseFrom(bytes);
+            StreamMessage message;
+            try {
+                message = StreamMessage.parseFrom(bytes);
+            } catch (InvalidProtocolBufferException _) {
+                // It instructs nothing. Its InvalidMessage event is a violation unless the sender is a faulty one.
+                continue;
+            }
             List<Integer> numbers = message.hasActivate()
                     ? message.getActivate().getNumbersList()
                     : message.getReleaseLocks().getNumbersList();
