@@ -53,3 +53,13 @@ way to break a promise. It found three statements in the manual that were too st
 failed, through a mistake in the check: `troth audit export --dir` reads a local archive if `troth cluster` has started no
 replica, and it rightly refused a block that the injector had damaged. The recorder now always exports through the API. The
 same seed then passed, with 42 faults.
+
+## Second run: passed
+
+At commit `d4d4fde`, "Keep the heap from shrinking during start-up", which has the three fixes and the rewrite of the escrow
+state for speed. It used a new seed, corrupt disks as well, and a fault every 7 s in each organization instead of every 8 s.
+It ran once. [The manual](../docs/promise-check.md#result) has the figures. The replicas repaired 50 damaged archive blocks
+and 8 corrupt Raft logs from their peers.
+
+A host counts its own faults. The hypervisor's 43 are counted from their schedule. A disk fault that finds its group not
+ready becomes a pause, which is why pauses are the most frequent kind.
