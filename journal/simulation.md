@@ -98,3 +98,13 @@ Seeds 1 to 10, with 9 s of flood:
 So the system is unchanged, and `OverloadTest` uses the production sizes. With the small ones it fails. By reasoning, a real
 group can still lose its leader at the start of a segment if its syncs are slow enough, because the two extra syncs are not part
 of the measurement that lengthens the timeouts.
+
+## Seed 8588: a fault in the checker
+
+The first run of 10,000 seeds, at `d4d4fde`, had one failure, with 79 violations that read like a lost log. The telling one
+was "block 23 of org-1: invalid wire type". That block held a lock release and also a faulty peer's well-signed garbage. To
+justify the release, the checker parsed every message of the block, threw, and never read the rest of that log. The replica had
+logged the message as invalid and carried on, as it should. The checker now skips a peer's unparsable message, and the same
+seed passes at the same commit. A second reader agreed, and found that the first fix also skipped an organization's messages to
+itself, for which no `InvalidMessage` event exists. Those fail the check again. One gap remains: a faulty home's `ReleaseLocks`
+that parses but is rejected still counts as an instruction.

@@ -50,12 +50,15 @@ final class BlockContext {
         return instructions.contains(new Instruction(pledge.roundId, kind, pledge.number));
     }
 
-    private void addInstructions(String sender, MessageBatch batch) {
+    private void addInstructions(String sender, MessageBatch batch) throws InvalidProtocolBufferException {
         for (ByteString bytes : batch.getMessagesList()) {
             StreamMessage message;
             try {
                 message = StreamMessage.parseFrom(bytes);
-            } catch (InvalidProtocolBufferException _) {
+            } catch (InvalidProtocolBufferException exception) {
+                if (sender.equals(header.getOrganizationId())) {
+                    throw exception;
+                }
                 // It instructs nothing. Its InvalidMessage event is a violation unless the sender is a faulty one.
                 continue;
             }
