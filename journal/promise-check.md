@@ -52,7 +52,8 @@ way to break a promise. It found three statements in the manual that were too st
 `corrupt_disk` was added after the first run, and tried on 2 organizations of 3 replicas. The second of three such runs
 failed, through a mistake in the check: `troth audit export --dir` reads a local archive if `troth cluster` has started no
 replica, and it rightly refused a block that the injector had damaged. The recorder now always exports through the API. The
-same seed then passed, with 42 faults.
+same seed then passed, with 42 faults. A second reader found the change as strict: refusing a damaged file is the offline
+command's job, and every bundle is still exported and verified.
 
 ## Second run: passed
 
