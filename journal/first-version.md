@@ -1,6 +1,6 @@
 # The first working version, and the baseline
 
-**The first working version is commit `9e99681`.** It clears rounds end to end on real processes, and nothing in it was
+**The first working version is commit `d9ccdd4`.** It clears rounds end to end on real processes, and nothing in it was
 tuned. Later versions are measured against it.
 
 ## T3 and T4

@@ -46,15 +46,15 @@ servers: 8 calls timed out in mid-message with either kind of window, which sett
 
 ## First results
 
-Commit `2e5a948` unless another is named, on a shared 32-core host. The load average is given because it dominates the latencies.
+Commit `df8dd7b` unless another is named, on a shared 32-core host. The load average is given because it dominates the latencies.
 
 | Run | Load | Result |
 | --- | --- | --- |
 | `stampede --late-pledges 100` | 31 | 2,943 of 3,000 acknowledged and counted. 57 arrived late, and were refused with the 100 that were sent late. No conflict or resend. |
 | `gridlock` | up to 200 | Each of 8 contended resources was committed exactly once. All 240 rounds that could finalize without the shared capacity did, the slowest 3,081 ms after its deadline, with a grace of 3 s. |
 | 12 organizations of 3 to 5 replicas, grid data, 50,000 open rounds, 556 pledges/s for 5 minutes, 15 leaders killed | 110 to 210 | No violation. 99.86% of timely pledges were acknowledged, just under the 99.9% that makes a run valid. Service resumed in 724 to 1,630 ms. Acknowledgement p99 was 677 ms. |
-| `aligned --aligned-rounds 2000 --seconds 6`, commit `d0a8778` | 35 | Deadline-to-effect p99 1,854 ms. The closings held up new pledges for up to 1,632 ms, so only 99.4% were in time. |
-| `steady --rate 20000 --seconds 30`, commit `d0a8778` | 38 | Acknowledgement p99 152 ms, deadline-to-effect p99 202 ms. For each pledge: 783 µs of server CPU, 80 µs of driver CPU and 764 stored bytes. |
+| `aligned --aligned-rounds 2000 --seconds 6`, commit `8bdf078` | 35 | Deadline-to-effect p99 1,854 ms. The closings held up new pledges for up to 1,632 ms, so only 99.4% were in time. |
+| `steady --rate 20000 --seconds 30`, commit `8bdf078` | 38 | Acknowledgement p99 152 ms, deadline-to-effect p99 202 ms. For each pledge: 783 µs of server CPU, 80 µs of driver CPU and 764 stored bytes. |
 
 The 12-organization run cost 36 ms of server CPU and 3.9 KB of storage for each pledge. It produced more blocks than pledges, so at
 the real peak rate the cost of a block matters and the cost of a pledge does not.

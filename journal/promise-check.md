@@ -57,7 +57,7 @@ command's job, and every bundle is still exported and verified.
 
 ## Second run: passed
 
-At commit `d4d4fde`, "Keep the heap from shrinking during start-up", which has the three fixes and the rewrite of the escrow
+At commit `7f4b34a`, "Keep the heap from shrinking during start-up", which has the three fixes and the rewrite of the escrow
 state for speed. It used a new seed, corrupt disks as well, and a fault every 7 s in each organization instead of every 8 s.
 It ran once. [The manual](../docs/promise-check.md#result) has the figures. The replicas repaired 50 damaged archive blocks
 and 8 corrupt Raft logs from their peers.

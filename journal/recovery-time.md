@@ -13,12 +13,12 @@ the history that [testing.md](../docs/testing.md#recovery-time) creates: 10,566,
 
 | Build | State | Replica | Organization | Load |
 | --- | --- | --- | --- | --- |
-| 56474a3 | Idle, an earlier history of 11.9 million events | 3.67, 3.34, 3.24 | 5.41, 4.02, 4.17 | 26-28 |
-| 59ebd72 | Idle | 3.46, 3.19, 3.70 | 3.67, 3.38, 4.05 | 16-28 |
+| a132431 | Idle, an earlier history of 11.9 million events | 3.67, 3.34, 3.24 | 5.41, 4.02, 4.17 | 26-28 |
+| b8777a4 | Idle | 3.46, 3.19, 3.70 | 3.67, 3.38, 4.05 | 16-28 |
 | Parallel library loading, alternating with the row above | Idle | 2.73, 2.87, 3.24 | 3.04, 3.22, 4.47 | 15-24 |
 | The same | Open rounds, traffic | 7.50, 6.78, 5.07 | 6.60, 5.44, 4.90 | 21-23 |
-| d4d4fde, with `MetaspaceSize` | Open rounds, idle | 4.37, 4.62, 4.16 | 4.07, 4.53, 4.35 | 10-11 |
-| d4d4fde | Open rounds, traffic | 4.88, 5.66, 4.00 | 5.14, 5.75, 3.26 | 13-20 |
+| 7f4b34a, with `MetaspaceSize` | Open rounds, idle | 4.37, 4.62, 4.16 | 4.07, 4.53, 4.35 | 10-11 |
+| 7f4b34a | Open rounds, traffic | 4.88, 5.66, 4.00 | 5.14, 5.75, 3.26 | 13-20 |
 
 The last restarts of a row with traffic came near or after the end of that traffic, so the first two runs are the
 representative ones. **An idle restart meets the target, and one under traffic with 50,000 open rounds misses it by up to
@@ -47,14 +47,14 @@ measured; it adds a restart and a cold JVM.
 
 | Build | Drained, s | Acknowledged at the sender, s | Load |
 | --- | --- | --- | --- |
-| 56474a3 | 3.96 | 6.03 | 27 |
-| d4d4fde | 3.17, 5.14, 3.19 | 3.24, 5.48, 3.30 | 32, 33, 25 |
+| a132431 | 3.96 | 6.03 | 27 |
+| 7f4b34a | 3.17, 5.14, 3.19 | 3.24, 5.48, 3.30 | 32, 33, 25 |
 
 One run of three missed by 0.14 s. It was not profiled.
 
 ## An empty disk
 
-`troth bench recovery empty_disk` took 38.7, 40.4 and 38.8 s (d4d4fde, load 25-36, beside a replay). The replica re-executes
+`troth bench recovery empty_disk` took 38.7, 40.4 and 38.8 s (7f4b34a, load 25-36, beside a replay). The replica re-executes
 every block, so this time is linear in history, at about the speed of a replay. No checkpoint is transferred.
 
 ## Replay
@@ -63,8 +63,8 @@ every block, so this time is linear in history, at about the speed of a replay. 
 
 | Group | Variant | Events/s |
 | --- | --- | --- |
-| Load 27 | 1993553, profiled, on the earlier history | 188,000 |
-| Load 50 | 59ebd72: all stages share a pool of 8 threads | 190,000 |
+| Load 27 | a39286c, profiled, on the earlier history | 188,000 |
+| Load 50 | b8777a4: all stages share a pool of 8 threads | 190,000 |
 | | One thread for each serial stage (kept) | 202,000 |
 | | The same, huge pages and `MaxTenuringThreshold=1` (kept), profiled | 215,000 |
 | | The same, huge pages and the parallel collector | 216,000 |
@@ -72,19 +72,19 @@ every block, so this time is linear in history, at about the speed of a replay. 
 | | G1, 16 blocks in flight instead of 64 | 267,000 |
 | | G1, 256 blocks in flight | 264,000 |
 | | ZGC | 190,000 |
-| Load 23-37 | d4d4fde, three runs in turn | 335,000, 333,000, 355,000 |
+| Load 23-37 | 7f4b34a, three runs in turn | 335,000, 333,000, 355,000 |
 
 **The target is missed.** In the profiled run of 49 s, the fold thread used 25 s of CPU and the collector 33 s; G1's pauses in
 the next group totalled 5 to 8 s. I guessed that the window of 64 blocks stalled the fold at checkpoints, and the window made
 no difference. At that fold cost the ceiling is 415,000 events/s, so the remainder is in the fold and its allocation.
 
-The earlier history could not be replayed by 59ebd72, which reported other roots at height 1,396. The limit on timer work per
+The earlier history could not be replayed by b8777a4, which reported other roots at height 1,396. The limit on timer work per
 block had changed in between, which is the likely cause, and `RULES_VERSION` had not. After a release, such a change needs a
 new version.
 
 ## Export and verification
 
-The round had 262 pledges, the closest to 300 in a sample of 801, and its bundle has 308 KB (d4d4fde, load 2).
+The round had 262 pledges, the closest to 300 in a sample of 801, and its bundle has 308 KB (7f4b34a, load 2).
 
 | Command | Seconds |
 | --- | --- |
@@ -97,7 +97,7 @@ start of two cold JVMs. That was not profiled, and nothing was tried.
 
 ## Gridlock
 
-`troth bench gridlock --dir D --no-replay` on 3 organizations, one of them paused for 8 s (d4d4fde, load 5-6). Every run was
+`troth bench gridlock --dir D --no-replay` on 3 organizations, one of them paused for 8 s (7f4b34a, load 5-6). Every run was
 valid, so no round aborted avoidably. There was no run without the pause to compare the untouched rounds with.
 
 | Rounds | Measure | Three runs, ms | Target |

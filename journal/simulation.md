@@ -101,7 +101,7 @@ of the measurement that lengthens the timeouts.
 
 ## Seed 8588: a fault in the checker
 
-The first run of 10,000 seeds, at `d4d4fde`, had one failure, with 79 violations that read like a lost log. The telling one
+The first run of 10,000 seeds, at `7f4b34a`, had one failure, with 79 violations that read like a lost log. The telling one
 was "block 23 of org-1: invalid wire type". That block held a lock release and also a faulty peer's well-signed garbage. To
 justify the release, the checker parsed every message of the block, threw, and never read the rest of that log. The replica had
 logged the message as invalid and carried on, as it should. The checker now skips a peer's unparsable message, and the same

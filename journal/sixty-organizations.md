@@ -31,11 +31,11 @@ Every earlier figure came from one machine, with no network delay. The goals are
 
 Times are in milliseconds, as p50 / p99 / maximum. Run 2 was stopped during its set-up, because it overlapped run 1's check.
 
-Build A is 93f3d57 with the client fix of 5450cac and `min_block_interval` 10 ms. Build B is 59ebd72 with the default of 5 ms.
+Build A is 1932ca4 with the client fix of 48ca636 and `min_block_interval` 10 ms. Build B is b8777a4 with the default of 5 ms.
 
 | Run | Build | Options (`steady` unless named) | Acknowledgement | Deadline-to-effect | Skew p99 | Timely acknowledged | Checker |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | 15fb28a | `--rate 556 --ramp 15 --seconds 20` | lost | lost | | | could not read the logs |
+| 1 | 067fb4b | `--rate 556 --ramp 15 --seconds 20` | lost | lost | | | could not read the logs |
 | 3 | A | `--rate 556 --ramp 12 --seconds 15` | 89 / 134 / 209 | 140 / 227 / 278 | 81 | 100% | passed |
 | 4 | A | `--rate 5560 --ramp 25 --seconds 20` | 107 / 2,035 / 2,360 | 178 / 2,092 / 2,225 | 1,975 | **96.0%** | passed |
 | 5 | A | `--rate 5560 --ramp 12 --warmup 5 --seconds 20 --seed 2` | 95 / 156 / 332 | 149 / 240 / 347 | 106 | 100% | passed |
@@ -127,4 +127,4 @@ profiled during this run.
   small replica's heap to 150 MB.
 - Verifying a block's certificates in parallel, or in one Ed25519 batch.
 - Letting new pledges pass a backlog of closing messages in the same stream, which its order forbids today.
-- The JVM options of 9bd99a6 (less inlining, more collector threads), which came after build B.
+- The JVM options of d27733a (less inlining, more collector threads), which came after build B.

@@ -42,7 +42,7 @@ Each write is synced. That is one `fsync` every 2 s, and it bounds the replay af
 
 ## Ingesting table files: tried and reverted
 
-A checkpoint is one sorted, atomic run, so the write-ahead log and the memtable looked like waste. Commit `a750eea` wrote each
+A checkpoint is one sorted, atomic run, so the write-ahead log and the memtable looked like waste. Commit `9ef0d5a` wrote each
 checkpoint as a table file and ingested it. CPU per pledge in µs, on a busy machine:
 
 | Test | Store | Write | Lookup | Whole process |
