@@ -108,3 +108,5 @@ logged the message as invalid and carried on, as it should. The checker now skip
 seed passes at the same commit. A second reader agreed, and found that the first fix also skipped an organization's messages to
 itself, for which no `InvalidMessage` event exists. Those fail the check again. One gap remains: a faulty home's `ReleaseLocks`
 that parses but is rejected still counts as an instruction.
+
+With that checker and the tightened harness, seeds 1 to 10,000 pass at `c2437d3`.
