@@ -58,3 +58,11 @@ Commit `df8dd7b` unless another is named, on a shared 32-core host. The load ave
 
 The 12-organization run cost 36 ms of server CPU and 3.9 KB of storage for each pledge. It produced more blocks than pledges, so at
 the real peak rate the cost of a block matters and the cost of a pledge does not.
+
+## Twelve organizations with leader kills, repeated
+
+At `c2437d3`, on one machine at a load average of 25 to 95:
+`troth bench steady --organizations 12 --replicas 3,4,5 --heap 1g --min-block-interval 15ms --grid --open-rounds 50000
+--seconds 300 --warmup 10 --fault kill --fault-interval 20s`. The checker and the replay passed on 172,713 pledges. Of the
+timely pledges 99.979% were acknowledged and none failed. Acknowledgement took 50 / 158 / 1,181 ms (p50 / p99 / maximum), and
+deadline-to-effect 76 / 516 / 1,223 ms. Service resumed 502 to 938 ms after each of the 15 kills.
