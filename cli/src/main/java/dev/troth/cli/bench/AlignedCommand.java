@@ -27,7 +27,7 @@ final class AlignedCommand extends RateCommand {
     DurationOption duration = new DurationOption();
 
     @Mixin
-    FaultOptions faults = new FaultOptions(FaultOptions.Action.NONE);
+    FaultOptions faults = new FaultOptions();
 
     @Override
     Workload createWorkload(Traffic traffic) {

@@ -20,7 +20,7 @@ final class FaultOptions {
             paramLabel = "ACTION",
             description = "none, kill or pause: what happens to the leader of each organization in turn."
                     + " Default: ${DEFAULT-VALUE}.")
-    Action action;
+    Action action = Action.NONE;
 
     @Option(
             names = "--fault-interval",
@@ -33,10 +33,6 @@ final class FaultOptions {
             paramLabel = "DURATION",
             description = "Until the replica is restarted or resumed. Default: 3s.")
     Duration duration = Duration.ofSeconds(3);
-
-    FaultOptions(Action defaultAction) {
-        this.action = defaultAction;
-    }
 
     Workload addFaults(Workload workload, String name, Traffic traffic) {
         if (action == Action.NONE) {

@@ -45,6 +45,14 @@ final class SenderOptions {
     int openRoundCount;
 
     @Option(
+            names = "--delivery-delay",
+            paramLabel = "DURATION",
+            description =
+                    "From the start of the set-up to the first delivery window. Committed capacity stays in memory"
+                            + " until its window ends, so a soak needs a short delay, such as 3m. Default: 24h.")
+    Duration deliveryDelay = Duration.ofDays(1);
+
+    @Option(
             names = "--setup-seconds",
             paramLabel = "S",
             description = "The time allowed for opening the workload's rounds. Default: estimated.")
@@ -75,6 +83,7 @@ final class SenderOptions {
                 Duration.ofMillis(requireInRange("--batch-interval-ms", batchIntervalMillis, 0, 1_000)),
                 grid,
                 requireInRange("--open-rounds", openRoundCount, 0, MAX_ROUND_COUNT),
+                deliveryDelay,
                 setupSeconds == null
                         ? null
                         : Duration.ofSeconds(requireInRange("--setup-seconds", setupSeconds, 1, MAX_SECONDS)),

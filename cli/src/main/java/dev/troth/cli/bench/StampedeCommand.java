@@ -27,7 +27,7 @@ final class StampedeCommand extends WorkloadCommand {
     int warmupPledgesPerSecond;
 
     @Mixin
-    FaultOptions faults = new FaultOptions(FaultOptions.Action.NONE);
+    FaultOptions faults = new FaultOptions();
 
     @Override
     int getPledgesPerSecond() {

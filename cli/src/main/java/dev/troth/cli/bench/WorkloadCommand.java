@@ -2,9 +2,9 @@ package dev.troth.cli.bench;
 
 import static dev.troth.cli.bench.Ranges.MAX_SECONDS;
 import static dev.troth.cli.bench.Ranges.requireInRange;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.troth.cli.cluster.LaunchOptions;
+import dev.troth.cli.cluster.SizeOptions;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterMonitor;
@@ -30,6 +30,7 @@ import picocli.CommandLine.Spec;
 
 /** Runs the workload of a subclass on a temporary or an existing cluster. */
 abstract class WorkloadCommand implements Callable<Integer> {
+    private static final int DEFAULT_ORGANIZATION_COUNT = 4;
     private static final List<String> NEW_CLUSTER_OPTIONS =
             List.of("--organizations", "--replicas", "--heap", "--jvm-option", "--min-block-interval");
 
@@ -44,16 +45,8 @@ abstract class WorkloadCommand implements Callable<Integer> {
     @Nullable
     Path directory;
 
-    @Option(names = "--organizations", paramLabel = "N", description = "Default: 4.")
-    int organizationCount = 4;
-
-    @Option(
-            names = "--replicas",
-            paramLabel = "R",
-            split = ",",
-            description = "Replicas per organization, 3 to 5. A list such as 3,4,5 repeats. Default: 3.")
-    @Nullable
-    List<Integer> replicaCounts;
+    @Mixin
+    SizeOptions size = new SizeOptions();
 
     @Mixin
     LaunchOptions launchOptions = new LaunchOptions();
@@ -98,7 +91,8 @@ abstract class WorkloadCommand implements Callable<Integer> {
             }
             return runOn(Cluster.open(directory), /* temporary= */ false);
         }
-        ClusterSpec shape = new ClusterSpec(organizationCount, requireNonNullElse(replicaCounts, List.of(3)));
+        ClusterSpec shape =
+                new ClusterSpec(size.getOrganizationCount(DEFAULT_ORGANIZATION_COUNT), size.getReplicaCounts());
         try (TemporaryCluster temporary = TemporaryCluster.create(shape)) {
             launchOptions.applyTo(temporary.getCluster());
             return runOn(temporary.getCluster(), /* temporary= */ true);

@@ -7,24 +7,15 @@ import dev.troth.node.deployment.DeploymentException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that shape a new cluster. For an existing cluster, those given must describe it. */
 final class ShapeOptions {
     private static final int DEFAULT_ORGANIZATION_COUNT = 3;
-    private static final List<Integer> DEFAULT_REPLICA_COUNTS = List.of(3);
 
-    @Option(names = "--organizations", paramLabel = "N", description = "Default: 3.")
-    @Nullable
-    Integer organizationCount;
-
-    @Option(
-            names = "--replicas",
-            paramLabel = "R",
-            split = ",",
-            description = "Replicas per organization, 3 to 5. A list such as 3,4,5 repeats. Default: 3.")
-    @Nullable
-    List<Integer> replicaCounts;
+    @Mixin
+    SizeOptions size = new SizeOptions();
 
     @Option(
             names = "--base-port",
@@ -43,15 +34,15 @@ final class ShapeOptions {
 
     ClusterSpec toSpec() {
         return new ClusterSpec(
-                Objects.requireNonNullElse(organizationCount, DEFAULT_ORGANIZATION_COUNT),
-                Objects.requireNonNullElse(replicaCounts, DEFAULT_REPLICA_COUNTS),
+                size.getOrganizationCount(DEFAULT_ORGANIZATION_COUNT),
+                size.getReplicaCounts(),
                 Objects.requireNonNullElse(basePort, ClusterSpec.DEFAULT_BASE_PORT),
                 Objects.requireNonNullElse(hosts, List.of(ClusterSpec.LOOPBACK_HOST)));
     }
 
     void requireMatch(Cluster cluster) {
         List<ClusterOrganization> organizations = cluster.getOrganizations();
-        requireEqual("--organizations", organizationCount, organizations.size());
+        requireEqual("--organizations", size.organizationCount, organizations.size());
         requireEqual(
                 "--base-port",
                 basePort,
@@ -62,7 +53,7 @@ final class ShapeOptions {
                     hosts.stream().limit(cluster.getReplicas().size()).toList(),
                     cluster.getHosts());
         }
-        for (int index = 0; replicaCounts != null && index < organizations.size(); index++) {
+        for (int index = 0; size.replicaCounts != null && index < organizations.size(); index++) {
             requireEqual(
                     "--replicas",
                     toSpec().getReplicaCount(index),

@@ -22,8 +22,6 @@ public final class Benchmark {
     /** A run that refuses its load is correct, but its latency means nothing. */
     private static final double MIN_ACKNOWLEDGED_PERCENT = 99.9;
 
-    private static final int MIB_SHIFT = 20;
-
     private final Cluster cluster;
     private final Workload workload;
     private final LoadOptions options;
@@ -41,7 +39,8 @@ public final class Benchmark {
         this.progress = progress;
         this.organizationIds =
                 cluster.getOrganizations().stream().map(ClusterOrganization::id).toList();
-        this.requests = new RequestFactory(workload, organizationIds, System.currentTimeMillis());
+        this.requests =
+                new RequestFactory(workload, organizationIds, System.currentTimeMillis(), options.deliveryDelay());
         this.usage = new UsageMonitor(cluster);
     }
 
@@ -61,18 +60,17 @@ public final class Benchmark {
                 requestInterval = provisioner.openLongLivedRounds(options.openRoundCount());
             }
             try (PledgeSender sender = createSender(clients, tokens)) {
-                return runLoad(clients, provisioner, sender, getSetupTime(requestInterval));
+                return runLoad(clients, provisioner, sender, getSetupTime(provisioner, requestInterval));
             }
         }
     }
 
     /** Deadlines are absolute, so the start must be fixed before the rounds are opened. */
-    private Duration getSetupTime(Duration requestInterval) {
+    private Duration getSetupTime(Provisioner provisioner, Duration requestInterval) {
         Duration setupTime = options.setupTime();
         return setupTime != null
                 ? setupTime
-                : SETUP_MARGIN.plus(
-                        requestInterval.multipliedBy(workload.rounds().size()));
+                : SETUP_MARGIN.plus(requestInterval.multipliedBy(provisioner.countInitialRounds()));
     }
 
     private PledgeSender createSender(ClusterClients clients, List<String> tokens) {
@@ -157,45 +155,18 @@ public final class Benchmark {
         rounds.writeSummary(json);
 
         List<UsageMonitor.Sample> samples = measurement.samples();
-        UsageMonitor.Sample first = samples.getFirst();
-        UsageMonitor.Sample last = samples.getLast();
-        int offeredCount = Math.max(1, pledges.getOfferedCount());
-        boolean local = usage.isLocal();
-        double serverCpu = getCpuPerThousand(last.serverCpuSeconds() - first.serverCpuSeconds(), offeredCount);
-        return json.put("server_cpu_s_per_1000", local ? serverCpu : null)
-                .put(
-                        "driver_cpu_s_per_1000",
-                        getCpuPerThousand(last.driverCpuSeconds() - first.driverCpuSeconds(), offeredCount))
-                .put("steal_s", Math.round(10 * (last.stealSeconds() - first.stealSeconds())) / 10.0)
-                .put("server_rss_total_mib", local ? last.totalResidentBytes() >> MIB_SHIFT : null)
-                .put("server_rss_max_mib", local ? last.maxResidentBytes() >> MIB_SHIFT : null)
+        return json.mergeIn(samples.getLast().describeSince(samples.getFirst(), pledges.getOfferedCount()))
                 .put(
                         "stored_bytes_per_pledge",
-                        local ? storedBytes / Math.max(1, workload.pledges().size()) : null)
+                        usage.isLocal()
+                                ? storedBytes / Math.max(1, workload.pledges().size())
+                                : null)
                 .put("dispatch_lag_max_ms", Latencies.toMillis(measurement.maxDispatchLagNanos()))
-                .put("setup_overrun_ms", Latencies.toMillis(Math.max(0, measurement.setupEndNanos())))
+                .put("setup_overrun_ms", Latencies.toMillis(measurement.setupOverrunNanos()))
                 .put("other_rounds", rounds.describeOtherGroups())
                 .put("faults", pledges.describeFaults())
                 .put("slowest_pledges", pledges.describeSlowest())
                 .put("slowest_rounds", rounds.describeSlowest())
-                .put("timeline", describeTimeline(samples, pledges));
-    }
-
-    private JsonObject describeTimeline(List<UsageMonitor.Sample> samples, PledgeReport pledges) {
-        JsonArray ackP99Millis = new JsonArray();
-        JsonArray residentMib = new JsonArray();
-        for (int index = 1; index < samples.size(); index++) {
-            UsageMonitor.Sample sample = samples.get(index);
-            ackP99Millis.add(pledges.getLatencies(samples.get(index - 1).nanos(), sample.nanos())
-                    .getPercentileMillis(0.99));
-            residentMib.add(sample.totalResidentBytes() >> MIB_SHIFT);
-        }
-        return new JsonObject()
-                .put("ack_p99_ms", ackP99Millis)
-                .put("server_rss_total_mib", usage.isLocal() ? residentMib : null);
-    }
-
-    private static double getCpuPerThousand(double cpuSeconds, int pledgeCount) {
-        return Math.round(1e7 * cpuSeconds / pledgeCount) / 1e4;
+                .put("timeline", TimelineReport.describe(samples, pledges, rounds));
     }
 }

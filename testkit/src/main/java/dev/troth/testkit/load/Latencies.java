@@ -19,6 +19,10 @@ final class Latencies {
         return Math.round(nanos / 1e5) / 10.0;
     }
 
+    int getCount() {
+        return sortedNanos.length;
+    }
+
     /** Returns null if there are no values. */
     @Nullable
     Double getPercentileMillis(double fraction) {

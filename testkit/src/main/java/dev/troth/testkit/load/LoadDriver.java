@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The timed part of a run: sends the pledges, injects the faults and samples resource usage, each on its own thread. */
@@ -36,20 +37,21 @@ final class LoadDriver {
         this.pledges = new PledgeLog(workload.pledges().size());
     }
 
-    /** {@code roundOpener} runs concurrently, and normally ends before the clock starts. */
+    /** {@code roundOpener} runs concurrently, and returns its overrun in nanoseconds. */
     Measurement run(
-            Cluster cluster, RequestFactory requests, PledgeSender sender, OutcomeLog outcomes, Runnable roundOpener) {
-        CompletableFuture<Long> setupEnd = startThread("round-opener", () -> {
-            roundOpener.run();
-            return clock.getNanos();
-        });
+            Cluster cluster,
+            RequestFactory requests,
+            PledgeSender sender,
+            OutcomeLog outcomes,
+            LongSupplier roundOpener) {
+        CompletableFuture<Long> setupOverrun = startThread("round-opener", roundOpener::getAsLong);
         CompletableFuture<List<Measurement.InjectedFault>> faults =
                 startThread("fault-injector", () -> injectFaults(cluster));
         CompletableFuture<List<UsageMonitor.Sample>> sampling = startThread("usage-sampler", this::sampleUsage);
 
         long maxDispatchLagNanos =
-                sendPledges(requests, sender, CompletableFuture.anyOf(onFailure(setupEnd), onFailure(faults)));
-        long setupEndNanos = setupEnd.join();
+                sendPledges(requests, sender, CompletableFuture.anyOf(onFailure(setupOverrun), onFailure(faults)));
+        long setupOverrunNanos = setupOverrun.join();
         List<Measurement.InjectedFault> injectedFaults = faults.join();
         List<UsageMonitor.Sample> samples = sampling.join();
         long timeoutNanos = Math.max(clock.getNanos(), workload.getLastDeadlineNanos())
@@ -65,7 +67,7 @@ final class LoadDriver {
                 outcomes,
                 clock.getNanos(),
                 drained,
-                setupEndNanos,
+                setupOverrunNanos,
                 maxDispatchLagNanos,
                 sender.getResendCount(),
                 injectedFaults,

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param batchInterval pledges are held until the next multiple of this, which counts toward their latency
  * @param agentTokens each resource has an agent with its own token, except on a stream, which has one token
  * @param openRoundCount further rounds that stay open throughout
+ * @param deliveryDelay from the start of the set-up to the first delivery window
  * @param setupTime allowed for opening the workload's rounds; null to estimate it
  * @param drainTimeout how long answers and outcomes may take after the last deadline and fault
  * @param replay the checker also re-executes every log
@@ -20,6 +21,7 @@ public record LoadOptions(
         Duration batchInterval,
         boolean agentTokens,
         int openRoundCount,
+        Duration deliveryDelay,
         @Nullable Duration setupTime,
         Duration drainTimeout,
         boolean replay) {

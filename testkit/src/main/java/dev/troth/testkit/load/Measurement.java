@@ -9,7 +9,7 @@ import java.util.OptionalLong;
  *
  * @param endNanos when it stopped waiting
  * @param drained whether every pledge had been answered and every outcome applied everywhere by then
- * @param setupEndNanos positive if rounds were still being opened when the run started
+ * @param setupOverrunNanos the most that a round's opening followed its first pledge
  * @param maxDispatchLagNanos the most that the driver itself delayed a measured pledge
  * @param samples taken at regular intervals over the measured time, from its start to its end
  */
@@ -18,7 +18,7 @@ record Measurement(
         OutcomeLog outcomes,
         long endNanos,
         boolean drained,
-        long setupEndNanos,
+        long setupOverrunNanos,
         long maxDispatchLagNanos,
         OptionalLong resendCount,
         List<InjectedFault> faults,

@@ -51,17 +51,11 @@ final class PledgeReport {
 
         long lateCount = countErrors(ErrorCode.ERROR_CODE_DEADLINE_PASSED);
         long capacityCount = countErrors(ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY);
-        long timelyCount = streamMeasured().filter(this::isTimely).count();
-        long timelyAcknowledgedCount = streamMeasured()
-                .filter(index -> isTimely(index) && log.isAccepted(index))
-                .count();
         json.put("refused_late", lateCount)
                 .put("refused_capacity", capacityCount)
                 .put("failed", getOfferedCount() - acknowledgedCount - lateCount - capacityCount)
                 .put("errors", describeOtherErrors())
-                .put(
-                        "timely_acknowledged_percent",
-                        Math.floor(1e5 * timelyAcknowledgedCount / Math.max(1, timelyCount)) / 1e3)
+                .put("timely_acknowledged_percent", getAcknowledgedPercent(startNanos, Long.MAX_VALUE))
                 .put(
                         "resends",
                         measurement.resendCount().isPresent()
@@ -71,6 +65,16 @@ final class PledgeReport {
 
     Latencies getLatencies(long fromNanos, long toNanos) {
         return new Latencies(streamSentIn(fromNanos, toNanos).mapToLong(this::getLatencyNanos));
+    }
+
+    /** Counts the timely pledges that were due to be sent in the interval. */
+    double getAcknowledgedPercent(long fromNanos, long toNanos) {
+        long timelyCount =
+                streamSentIn(fromNanos, toNanos).filter(this::isTimely).count();
+        long acknowledgedCount = streamSentIn(fromNanos, toNanos)
+                .filter(index -> isTimely(index) && log.isAccepted(index))
+                .count();
+        return Math.floor(1e5 * acknowledgedCount / Math.max(1, timelyCount)) / 1e3;
     }
 
     JsonArray describeSlowest() {

@@ -22,19 +22,23 @@ import java.util.stream.IntStream;
 
 /** Turns a workload into API requests. Every name has the run's prefix, so that runs can share a cluster. */
 final class RequestFactory {
-    private static final long WINDOW_MILLIS = Duration.ofMinutes(15).toMillis();
+    /** A workload advances by one window each second, so delivery keeps pace with it. */
+    private static final long WINDOW_MILLIS = 1_000;
+
     private static final long OPEN_ROUND_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
 
     private final Workload workload;
     private final String prefix;
     private final long firstWindowMillis;
+    private final long openRoundEndMillis;
     private final List<String> resourceIds;
     private final List<String> roundIds;
 
-    RequestFactory(Workload workload, List<String> organizationIds, long nowMillis) {
+    RequestFactory(Workload workload, List<String> organizationIds, long nowMillis, Duration deliveryDelay) {
         this.workload = workload;
         this.prefix = Long.toString(nowMillis, Character.MAX_RADIX) + "-";
-        this.firstWindowMillis = Math.ceilDiv(nowMillis + OPEN_ROUND_LIFETIME_MILLIS, WINDOW_MILLIS) * WINDOW_MILLIS;
+        this.firstWindowMillis = nowMillis + deliveryDelay.toMillis();
+        this.openRoundEndMillis = nowMillis + OPEN_ROUND_LIFETIME_MILLIS;
         this.resourceIds = workload.resources().stream()
                 .map(resource ->
                         Identifiers.join(organizationIds.get(resource.organizationIndex()), prefix + resource.name()))
@@ -62,7 +66,7 @@ final class RequestFactory {
                 .addAgents(getAgentName(resourceIndex));
         resource.capacityKwByWindow()
                 .forEach((windowIndex, kw) -> terms.addSchedule(CapacityStep.newBuilder()
-                        .setWindow(createWindow(windowIndex))
+                        .setWindow(createWindow(getStartMillis(windowIndex)))
                         .setCapacityKw(kw)));
         return PutResourceRequest.newBuilder()
                 .setName(Identifiers.getName(resourceIds.get(resourceIndex)))
@@ -76,12 +80,12 @@ final class RequestFactory {
                 Identifiers.getName(roundIds.get(roundIndex)),
                 round.targetKw(),
                 clock.toEpochMillis(round.deadlineNanos()),
-                round.windowIndex());
+                getStartMillis(round.windowIndex()));
     }
 
     /** Returns a round that stays open for a day. The deadlines differ, so that the rounds never close together. */
     OpenRoundRequest createLongLivedRoundRequest(int index) {
-        return createRoundRequest(prefix + "open" + index, 800_000, firstWindowMillis - 1 - index, 0);
+        return createRoundRequest(prefix + "open" + index, 800_000, openRoundEndMillis - 1 - index, openRoundEndMillis);
     }
 
     SubmitPledgeRequest createPledgeRequest(int pledgeIndex) {
@@ -105,18 +109,21 @@ final class RequestFactory {
                 .build();
     }
 
-    private OpenRoundRequest createRoundRequest(String name, long targetKw, long deadlineMillis, int windowIndex) {
+    private OpenRoundRequest createRoundRequest(String name, long targetKw, long deadlineMillis, long startMillis) {
         return OpenRoundRequest.newBuilder()
                 .setName(name)
                 .setTerms(RoundTerms.newBuilder()
                         .setTargetKw(targetKw)
                         .setDeadlineMillis(deadlineMillis)
-                        .setWindow(createWindow(windowIndex)))
+                        .setWindow(createWindow(startMillis)))
                 .build();
     }
 
-    private Window createWindow(int windowIndex) {
-        long startMillis = firstWindowMillis + windowIndex * WINDOW_MILLIS;
+    private long getStartMillis(int windowIndex) {
+        return firstWindowMillis + windowIndex * WINDOW_MILLIS;
+    }
+
+    private static Window createWindow(long startMillis) {
         return Window.newBuilder()
                 .setStartMillis(startMillis)
                 .setEndMillis(startMillis + WINDOW_MILLIS)

@@ -62,6 +62,14 @@ final class RoundReport {
         return groups;
     }
 
+    /** Returns deadline-to-effect for the rounds of all groups whose deadline is in the interval. */
+    Latencies getEffectLatencies(long fromNanos, long toNanos) {
+        return new Latencies(timings.stream()
+                .filter(timing -> timing.round().deadlineNanos() >= fromNanos
+                        && timing.round().deadlineNanos() < toNanos)
+                .mapToLong(Timing::lastEffectNanos));
+    }
+
     JsonArray describeSlowest() {
         return new JsonArray(selectGroup(workload.primaryGroup()).stream()
                 .sorted(Comparator.comparingLong(Timing::lastEffectNanos).reversed())

@@ -2,6 +2,7 @@ package dev.troth.testkit.load;
 
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterReplica;
+import io.vertx.core.json.JsonObject;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,16 +16,36 @@ import java.util.Map;
 /** Reads the CPU time, memory and disk usage of the replicas that run on this host. Thread-safe. */
 final class UsageMonitor {
     private static final double TICKS_PER_SECOND = 100;
+    private static final int MIB_SHIFT = 20;
     private static final int STEAL_COLUMN = 8;
 
-    /** CPU and steal times are cumulative. */
+    /** CPU and steal times are cumulative. The server figures cover every replica only if {@code local}. */
     record Sample(
             long nanos,
+            boolean local,
             double serverCpuSeconds,
             double driverCpuSeconds,
             double stealSeconds,
             long totalResidentBytes,
-            long maxResidentBytes) {}
+            long maxResidentBytes) {
+
+        /** Describes the memory now, and the CPU time of the {@code pledgeCount} pledges since {@code start}. */
+        JsonObject describeSince(Sample start, int pledgeCount) {
+            double serverCpu = getCpuPerThousand(serverCpuSeconds - start.serverCpuSeconds, pledgeCount);
+            return new JsonObject()
+                    .put("server_cpu_s_per_1000", local ? serverCpu : null)
+                    .put(
+                            "driver_cpu_s_per_1000",
+                            getCpuPerThousand(driverCpuSeconds - start.driverCpuSeconds, pledgeCount))
+                    .put("steal_s", Math.round(10 * (stealSeconds - start.stealSeconds)) / 10.0)
+                    .put("server_rss_total_mib", local ? totalResidentBytes >> MIB_SHIFT : null)
+                    .put("server_rss_max_mib", local ? maxResidentBytes >> MIB_SHIFT : null);
+        }
+
+        private static double getCpuPerThousand(double cpuSeconds, int pledgeCount) {
+            return Math.round(1e7 * cpuSeconds / Math.max(1, pledgeCount)) / 1e4;
+        }
+    }
 
     private final List<ClusterReplica> replicas;
     /** A killed process keeps its last reading. */
@@ -55,6 +76,7 @@ final class UsageMonitor {
         }
         return new Sample(
                 nowNanos,
+                local,
                 cpuSecondsByPid.values().stream()
                         .mapToDouble(Double::doubleValue)
                         .sum(),

@@ -49,14 +49,20 @@ final class WorkloadBuilder {
 
     /** Adds evenly spaced rounds whose pledges arrive at the steady rate throughout {@code active}. */
     void addSteadyRounds(Interval active) {
+        addRisingRounds(active, traffic.pledgesPerSecond());
+    }
+
+    /** As {@link #addSteadyRounds}, but after the warm-up the rate rises to {@code finalPledgesPerSecond}. */
+    void addRisingRounds(Interval active, int finalPledgesPerSecond) {
         for (long index = 0; ; index++) {
             long deadlineNanos = active.startNanos()
                     + LAST_SEND_LEAD_NANOS
-                    + index * traffic.meanRoundSize() * SECOND / traffic.pledgesPerSecond();
+                    + index * traffic.meanRoundSize() * SECOND / finalPledgesPerSecond;
             if (deadlineNanos >= active.endNanos() + FIRST_SEND_LEAD_NANOS) {
                 return;
             }
-            if (isSkippedByRamp(deadlineNanos - active.startNanos())) {
+            double keptRatio = getRate(active, deadlineNanos, finalPledgesPerSecond) / finalPledgesPerSecond;
+            if (keptRatio < 1 && random.nextDouble() > keptRatio) {
                 continue;
             }
             // The stride is coprime with the rank count, so large and small rounds interleave.
@@ -68,10 +74,18 @@ final class WorkloadBuilder {
         }
     }
 
-    /** The rate rises with the square of the time, so that it stays low while the replicas still interpret code. */
-    private boolean isSkippedByRamp(long elapsedNanos) {
+    /** In the ramp, the rate rises with the square of the time, so it stays low while the replicas interpret code. */
+    private double getRate(Interval active, long nanos, int finalPledgesPerSecond) {
+        double elapsedNanos = (double) (nanos - active.startNanos());
         long rampNanos = traffic.ramp().toNanos();
-        return elapsedNanos < rampNanos && random.nextDouble() > Math.pow((double) elapsedNanos / rampNanos, 2);
+        long warmupNanos = traffic.warmup().toNanos();
+        int initialRate = traffic.pledgesPerSecond();
+        if (elapsedNanos < rampNanos) {
+            return initialRate * Math.pow(elapsedNanos / rampNanos, 2);
+        }
+        long riseNanos = Math.max(1, active.endNanos() - active.startNanos() - warmupNanos);
+        return initialRate
+                + (finalPledgesPerSecond - initialRate) * Math.clamp((elapsedNanos - warmupNanos) / riseNanos, 0, 1);
     }
 
     /** A fifth of the rounds cannot reach their target. */

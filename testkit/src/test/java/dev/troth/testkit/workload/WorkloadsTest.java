@@ -63,6 +63,19 @@ class WorkloadsTest {
     }
 
     @Test
+    void risingTrafficGoesFromTheInitialRateToTheFinalOne() {
+        Workload workload = Workloads.createRising(createTraffic(5_000, false, 1), Duration.ofSeconds(40), 25_000);
+
+        long middleNanos = (workload.measureStartNanos() + workload.measureEndNanos()) / 2;
+        List<PlannedPledge> measured = selectMeasured(workload);
+        long firstHalfCount = measured.stream()
+                .filter(pledge -> pledge.sendNanos() < middleNanos)
+                .count();
+        assertThat(firstHalfCount).isCloseTo(20 * 10_000, withinPercentage(12));
+        assertThat(measured.size() - firstHalfCount).isCloseTo(20 * 20_000, withinPercentage(12));
+    }
+
+    @Test
     void faultsRotateOverTheOrganizationsAndNeverOverlap() {
         Workload workload = Workloads.createSteady(createTraffic(100, false, 1), DURATION);
         Duration interval = Duration.ofSeconds(2);
