@@ -1,0 +1,87 @@
+package dev.troth.testkit.load;
+
+import dev.troth.core.store.StateStore;
+import dev.troth.proto.Command;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Slice;
+import dev.troth.testkit.workload.PlannedPledge;
+import dev.troth.testkit.workload.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Runs a workload through a federation in virtual time. A slice arrives one block interval after it was sent. */
+final class TrafficRecorder {
+    /** The blocks of the first organization, which is the busiest. The workload's clock starts at {@code startMillis}. */
+    record Recording(List<RecordedOrganization.RecordedBlock> blocks, long startMillis) {}
+
+    private static final long SETTLING_MILLIS = 100;
+
+    private final Workload workload;
+    private final List<String> organizationIds;
+    private final List<RecordedOrganization> organizations = new ArrayList<>();
+    private final RunClock clock = new RunClock(Duration.ZERO);
+    private final RequestFactory requests;
+
+    private TrafficRecorder(Workload workload, List<String> organizationIds, List<? extends StateStore> stores) {
+        this.workload = workload;
+        this.organizationIds = organizationIds;
+        for (int index = 0; index < organizationIds.size(); index++) {
+            organizations.add(new RecordedOrganization(organizationIds.get(index), stores.get(index)));
+        }
+        requests = new RequestFactory(workload, organizationIds, clock.toEpochMillis(0), Duration.ofDays(1));
+    }
+
+    /** {@code stores} has an empty store for each organization. */
+    static Recording recordWorkload(
+            Workload workload,
+            List<String> organizationIds,
+            List<? extends StateStore> stores,
+            Duration blockInterval) {
+        TrafficRecorder recorder = new TrafficRecorder(workload, organizationIds, stores);
+        recorder.provision();
+        recorder.submitPledges(blockInterval.toNanos());
+        return new Recording(recorder.organizations.getFirst().getBlocks(), recorder.clock.toEpochMillis(0));
+    }
+
+    private void provision() {
+        Federation.Builder federation = Federation.newBuilder().setId("benchmark");
+        organizations.forEach(organization -> federation.addOrganizations(organization.toProto()));
+        organizations.forEach(organization -> organization.addGenesis(federation.build()));
+        for (int index = 0; index < workload.resources().size(); index++) {
+            organizations
+                    .get(workload.resources().get(index).organizationIndex())
+                    .addCommand(Command.newBuilder().setPutResource(requests.createResourceRequest(index)));
+        }
+        for (int index = 0; index < workload.rounds().size(); index++) {
+            organizations
+                    .get(workload.rounds().get(index).homeIndex())
+                    .addCommand(Command.newBuilder().setOpenRound(requests.createRoundRequest(index, clock)));
+        }
+        executeBlocks(clock.toEpochMillis(0) - 2, true);
+        executeBlocks(clock.toEpochMillis(0) - 1, true);
+    }
+
+    private void submitPledges(long intervalNanos) {
+        long endNanos = workload.measureEndNanos() + TimeUnit.MILLISECONDS.toNanos(SETTLING_MILLIS);
+        List<PlannedPledge> pledges = workload.pledges();
+        int index = 0;
+        for (long nowNanos = 0; nowNanos < endNanos; nowNanos += intervalNanos) {
+            for (; index < pledges.size() && pledges.get(index).sendNanos() <= nowNanos; index++) {
+                organizations
+                        .get(workload.getOrganizationIndex(pledges.get(index)))
+                        .addCommand(Command.newBuilder().setSubmitPledge(requests.createPledgeRequest(index)));
+            }
+            executeBlocks(clock.toEpochMillis(nowNanos), false);
+        }
+    }
+
+    private void executeBlocks(long timeMillis, boolean sendAllBatches) {
+        List<Slice> slices = organizations.parallelStream()
+                .flatMap(organization -> organization.executeBlock(timeMillis, sendAllBatches).stream())
+                .toList();
+        slices.forEach(slice ->
+                organizations.get(organizationIds.indexOf(slice.getReceiver())).addSlice(slice));
+    }
+}
