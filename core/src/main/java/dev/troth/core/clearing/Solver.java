@@ -46,9 +46,14 @@ public final class Solver {
     public long getTotalKw(BitSet members) {
         long totalKw = 0;
         for (int index = members.nextSetBit(0); index >= 0; index = members.nextSetBit(index + 1)) {
-            totalKw += graph.addsToTotal(index) ? graph.getPledgedKw(index) : 0;
+            totalKw += getCountedKw(index);
         }
         return totalKw;
+    }
+
+    /** Returns the pledged kW of one pledge, or 0 if its product is not the round's. */
+    public long getCountedKw(int index) {
+        return graph.addsToTotal(index) ? graph.getPledgedKw(index) : 0;
     }
 
     /** Takes linear time, so create one explainer for all the pledges that are missing from {@code members}. */

@@ -9,12 +9,12 @@ import dev.troth.proto.Offer;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.TakenVote;
 import dev.troth.proto.Votes;
+import dev.troth.proto.VotesRequested;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Closing {
     private final RoundTerms terms;
-    private final List<HomePledge> pledges;
+
     private final Solver solver;
     private final BitSet active;
     private final BitSet firm;
@@ -36,6 +36,9 @@ final class Closing {
     private final BitSet recalled;
 
     private final NavigableMap<Integer, TakenVote> takenByIndex = new TreeMap<>();
+    /** The total of {@link #ready}. */
+    private long readyKw;
+
     private int attempt;
     private long graceMillis;
     private long graceStartMillis;
@@ -45,12 +48,11 @@ final class Closing {
     /** Caches {@link #getPossible}, which only a TAKEN vote changes. */
     private @Nullable BitSet possible;
 
-    Closing(RoundTerms terms, List<HomePledge> pledges, ClosingRow row) {
+    Closing(RoundTerms terms, AcceptedPledges pledges, ClosingRow row) {
         this.terms = terms;
-        this.pledges = pledges;
         solver = compileSolver(terms, pledges);
-        active = PledgeSets.select(pledges, pledge -> !pledge.withdrawn());
-        firm = PledgeSets.intersect(active, PledgeSets.select(pledges, pledge -> !pledge.shared()));
+        active = PledgeSets.select(pledges.size(), index -> !pledges.isWithdrawn(index));
+        firm = PledgeSets.select(pledges.size(), index -> active.get(index) && !pledges.isShared(index));
         outstanding = PledgeSets.decode(row.getOutstanding());
         ready = PledgeSets.decode(row.getReady());
         recalled = PledgeSets.decode(row.getRecalled());
@@ -60,21 +62,20 @@ final class Closing {
         graceStartMillis = row.getGraceStartMillis();
         graceElapsed = row.getGraceElapsed();
         parked = row.getParked();
+        readyKw = solver.getTotalKw(ready);
     }
 
-    static Solver compileSolver(RoundTerms terms, List<HomePledge> pledges) {
-        if (terms.getCapKw() == 0 && pledges.stream().noneMatch(HomePledge::conditional)) {
+    static Solver compileSolver(RoundTerms terms, AcceptedPledges pledges) {
+        if (terms.getCapKw() == 0
+                && PledgeSets.select(pledges.size(), pledges::isConditional).isEmpty()) {
             return Solver.compileUnconditional(
-                    terms,
-                    pledges.size(),
-                    index -> pledges.get(index).kw(),
-                    index -> pledges.get(index).counted());
+                    terms, pledges.size(), pledges::getKw, index -> pledges.getCountedKw(index) > 0);
         }
         List<Candidate> candidates = new ArrayList<>(pledges.size());
-        for (HomePledge pledge : pledges) {
-            Offer offer = pledge.parseOffer();
+        for (int index = 0; index < pledges.size(); index++) {
+            Offer offer = pledges.parseOffer(index);
             candidates.add(new Candidate(
-                    Identifiers.join(pledge.organizationId(), offer.getName()),
+                    Identifiers.join(pledges.getOwnerId(index), offer.getName()),
                     offer.getTerms(),
                     offer.getProduct(),
                     offer.getZone()));
@@ -90,22 +91,34 @@ final class Closing {
         parked = false;
     }
 
-    void requestVotes(List<Integer> numbers) {
-        for (int number : numbers) {
-            (needsPrepare(number - 1) ? outstanding : ready).set(number - 1);
+    void requestVotes(VotesRequested event) {
+        for (int position = 0; position < event.getNumbersCount(); position++) {
+            int index = event.getNumbers(position) - 1;
+            if (needsPrepare(index)) {
+                outstanding.set(index);
+            } else {
+                markReady(index);
+            }
         }
     }
 
-    void addVotes(Votes votes) {
-        BitSet nowReady = PledgeSets.fromNumbers(votes.getReadyList());
-        ready.or(nowReady);
-        outstanding.andNot(nowReady);
-        outstanding.andNot(PledgeSets.fromNumbers(votes.getIdleList()));
+    /**
+     * Returns whether {@link RoundEvaluation} may now have an event. Each participant votes separately, and all READY votes
+     * but the last few change nothing, so they must not cost an evaluation each.
+     */
+    boolean addVotes(Votes votes) {
+        for (int position = 0; position < votes.getReadyCount(); position++) {
+            markReady(votes.getReady(position) - 1);
+        }
+        for (int position = 0; position < votes.getIdleCount(); position++) {
+            outstanding.clear(votes.getIdle(position) - 1);
+        }
         for (TakenVote vote : votes.getTakenList()) {
             outstanding.clear(vote.getNumber() - 1);
             takenByIndex.put(vote.getNumber() - 1, vote);
             possible = null;
         }
+        return parked || votes.getIdleCount() > 0 || votes.getTakenCount() > 0 || readyMeetsTarget();
     }
 
     /** A recall can cross the home's own release of the lock, and then has nothing left to recall. */
@@ -116,6 +129,7 @@ final class Closing {
     void releaseLocks(LocksReleased event) {
         BitSet released = PledgeSets.fromNumbers(event.getNumbersList());
         ready.andNot(released);
+        readyKw = solver.getTotalKw(ready);
         recalled.andNot(released);
         if (event.getRequeue()) {
             outstanding.or(released);
@@ -146,6 +160,11 @@ final class Closing {
         return solver.getTotalKw(members) >= terms.getTargetKw();
     }
 
+    /** Ignores conditions, so this is necessary for finalizing, but not sufficient. */
+    boolean readyMeetsTarget() {
+        return readyKw >= terms.getTargetKw();
+    }
+
     /** Returns the largest set that can still be committed. */
     BitSet getPossible() {
         if (possible == null) {
@@ -169,10 +188,6 @@ final class Closing {
     /** Returns the pledges whose conditions hold among the organizations that have answered in this attempt. */
     BitSet solveCarrying() {
         return solver.solve(ready);
-    }
-
-    BitSet selectPledgesOf(Set<String> organizationIds) {
-        return PledgeSets.select(pledges, pledge -> organizationIds.contains(pledge.organizationId()));
     }
 
     BitSet getFirm() {
@@ -232,5 +247,11 @@ final class Closing {
                 .setRecalled(PledgeSets.encode(recalled))
                 .addAllTaken(takenByIndex.values())
                 .build();
+    }
+
+    private void markReady(int index) {
+        outstanding.clear(index);
+        ready.set(index);
+        readyKw += solver.getCountedKw(index);
     }
 }

@@ -28,7 +28,7 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Computes a round's outcome: one disposition for each accepted pledge, and which effects are deferred. */
 final class Outcomes {
@@ -39,7 +39,7 @@ final class Outcomes {
     private final Dispositions.Builder dispositions = Dispositions.newBuilder();
     private int reasonCount;
     /** Creating an explainer takes linear time, so each set of pledges gets one. */
-    private final IdentityHashMap<BitSet, Explainer> explainers = new IdentityHashMap<>();
+    private final IdentityHashMap<BitSet, Explainer> explainers = new IdentityHashMap<>(2);
 
     private Outcomes(RoundActor round) {
         this.round = round;
@@ -51,7 +51,7 @@ final class Outcomes {
         BitSet members = selection.getMembers();
         BitSet deferred = findDeferred(round, selection);
         Outcomes outcome = new Outcomes(round);
-        for (int index = 0; index < round.getPledgeCount(); index++) {
+        for (int index = 0; index < round.getPledges().size(); index++) {
             if (members.get(index)) {
                 outcome.addCommitted(index, selection.getCalledKw(index), deferred.get(index));
             } else if (finalSet.get(index)) {
@@ -71,10 +71,10 @@ final class Outcomes {
 
     static RoundDecided abortRound(RoundActor round, AbortReason reason, long nowMillis) {
         Outcomes outcome = new Outcomes(round);
-        for (int index = 0; index < round.getPledgeCount(); index++) {
+        for (int index = 0; index < round.getPledges().size(); index++) {
             if (round.hasClosing()
                     ? round.getClosing().getPossible().get(index)
-                    : !round.getPledge(index).withdrawn()) {
+                    : !round.getPledges().isWithdrawn(index)) {
                 outcome.add(index, DISPOSITION_ROUND_ABORTED);
             } else {
                 outcome.addImpossible(index, DISPOSITION_ROUND_ABORTED);
@@ -100,14 +100,13 @@ final class Outcomes {
     /** Returns the deferred pledges whose conditions hold among the confirmed pledges and the applied ones. */
     static BitSet findActivated(RoundActor round) {
         Closing closing = round.getClosing();
-        Set<String> appliedIds = Set.copyOf(round.listParticipantIds(/* applied= */ true));
-        if (appliedIds.isEmpty()) {
-            return new BitSet();
+        BitSet applied = selectPledgesOf(round, round.getSettlement()::hasApplied);
+        if (applied.isEmpty()) {
+            return applied;
         }
         Selection selection = closing.getSolver().select(closing.solveFinal(), closing.solveCarrying());
-        BitSet supported =
-                solveWith(selection, solveConfirmed(closing, selection), closing.selectPledgesOf(appliedIds));
-        return PledgeSets.intersect(round.getDeferred(), supported);
+        BitSet supported = solveWith(selection, solveConfirmed(closing, selection), applied);
+        return PledgeSets.intersect(round.getSettlement().getDeferred(), supported);
     }
 
     /**
@@ -117,19 +116,25 @@ final class Outcomes {
     private static BitSet findDeferred(RoundActor round, Selection selection) {
         Closing closing = round.getClosing();
         BitSet confirmed = solveConfirmed(closing, selection);
-        Map<String, BitSet> conditionalByOrganization = new LinkedHashMap<>();
-        PledgeSets.subtract(selection.getMembers(), confirmed).stream().forEach(index -> {
-            HomePledge pledge = round.getPledge(index);
-            if (pledge.conditional()) {
-                conditionalByOrganization
-                        .computeIfAbsent(pledge.organizationId(), _ -> new BitSet())
+        AcceptedPledges pledges = round.getPledges();
+        Map<Integer, BitSet> conditionalByOwner = new LinkedHashMap<>();
+        BitSet unconfirmed = PledgeSets.subtract(selection.getMembers(), confirmed);
+        for (int index = unconfirmed.nextSetBit(0); index >= 0; index = unconfirmed.nextSetBit(index + 1)) {
+            if (pledges.isConditional(index)) {
+                conditionalByOwner
+                        .computeIfAbsent(pledges.getOwnerIndex(index), _ -> new BitSet())
                         .set(index);
             }
-        });
+        }
         BitSet deferred = new BitSet();
-        conditionalByOrganization.forEach((organizationId, conditional) -> deferred.or(PledgeSets.subtract(
-                conditional, solveWith(selection, confirmed, closing.selectPledgesOf(Set.of(organizationId))))));
+        conditionalByOwner.forEach((ownerIndex, conditional) -> deferred.or(PledgeSets.subtract(
+                conditional, solveWith(selection, confirmed, selectPledgesOf(round, owner -> owner == ownerIndex)))));
         return deferred;
+    }
+
+    private static BitSet selectPledgesOf(RoundActor round, IntPredicate isSelectedOwner) {
+        AcceptedPledges pledges = round.getPledges();
+        return PledgeSets.select(pledges.size(), index -> isSelectedOwner.test(pledges.getOwnerIndex(index)));
     }
 
     private static BitSet solveConfirmed(Closing closing, Selection selection) {
@@ -150,7 +155,7 @@ final class Outcomes {
     }
 
     private void addCommitted(int index, long calledKw, boolean deferred) {
-        boolean partial = calledKw != round.getPledge(index).kw();
+        boolean partial = calledKw != round.getPledges().getKw(index);
         if (partial || deferred) {
             add(
                     index,
@@ -165,7 +170,7 @@ final class Outcomes {
 
     /** Adds a pledge that no further vote could have committed. */
     private void addImpossible(int index, Disposition dispositionIfUnmet) {
-        if (round.getPledge(index).withdrawn()) {
+        if (round.getPledges().isWithdrawn(index)) {
             add(index, DISPOSITION_WITHDRAWN);
             return;
         }

@@ -16,7 +16,6 @@ import dev.troth.proto.Applied;
 import dev.troth.proto.EffectReport;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OfferAnswered;
-import dev.troth.proto.ParticipantRow;
 import dev.troth.proto.Recall;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.StreamMessage;
@@ -26,10 +25,7 @@ import dev.troth.proto.Withdraw;
 import dev.troth.proto.WithdrawAnswer;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.Identifiers;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the event for a message that a participant sent to a round. Each takes time proportional to the message. */
@@ -48,7 +44,8 @@ final class ParticipantMessages {
             throws InvalidMessageException {
         String sender = inbound.sender();
         StreamMessage message = inbound.message();
-        if (Collections.binarySearch(round.getAudience(), sender) < 0) {
+        int senderIndex = round.getAudience().findIndex(sender);
+        if (senderIndex == Audience.ABSENT) {
             throw new InvalidMessageException("sender is not in the audience of round " + round.getId());
         }
         if (round.getOutcome() != null && (message.hasVotes() || message.hasRecall())) {
@@ -57,11 +54,13 @@ final class ParticipantMessages {
         RoundEvent.Builder event = RoundEvent.newBuilder().setCause(inbound.getLocation());
         switch (message.getKindCase()) {
             case OFFER -> event.setOfferAnswered(answerOffer(round, sender, message.getOffer(), nowMillis));
-            case WITHDRAW -> event.setWithdrawAnswered(answerWithdraw(round, sender, message.getWithdraw(), nowMillis));
-            case VOTES -> event.setVotesReceived(checkVotes(round, sender, message.getVotes()));
-            case RECALL -> event.setRecallReceived(checkRecall(round, sender, message.getRecall()));
-            case APPLIED -> event.setApplied(checkApplied(round, sender, message.getApplied()));
-            case EFFECT_REPORT -> event.setEffectReported(checkEffectReport(round, sender, message.getEffectReport()));
+            case WITHDRAW ->
+                event.setWithdrawAnswered(answerWithdraw(round, senderIndex, message.getWithdraw(), nowMillis));
+            case VOTES -> event.setVotesReceived(checkVotes(round, senderIndex, message.getVotes()));
+            case RECALL -> event.setRecallReceived(checkRecall(round, senderIndex, message.getRecall()));
+            case APPLIED -> event.setApplied(checkApplied(round, senderIndex, message.getApplied()));
+            case EFFECT_REPORT ->
+                event.setEffectReported(checkEffectReport(round, senderIndex, message.getEffectReport()));
             default ->
                 throw new InvalidMessageException("kind=" + message.getKindCase() + " is not a message to a home");
         }
@@ -74,7 +73,7 @@ final class ParticipantMessages {
         if (refusal == null) {
             refusal = checkOffer(round, sender, offer);
         }
-        return (refusal == null ? answer.setNumber(round.getPledgeCount() + 1) : answer.setRefusal(refusal)).build();
+        return (refusal == null ? answer.setNumber(round.getPledges().size() + 1) : answer.setRefusal(refusal)).build();
     }
 
     private static @Nullable ApiError checkOpen(RoundActor round, long nowMillis) {
@@ -85,15 +84,16 @@ final class ParticipantMessages {
     }
 
     private static @Nullable ApiError checkOffer(RoundActor round, String sender, Offer offer) {
-        if (round.findPledgeIndex(sender, offer.getName()) != PledgeIndex.ABSENT) {
+        AcceptedPledges pledges = round.getPledges();
+        if (pledges.findIndex(sender, offer.getName()) != AcceptedPledges.ABSENT) {
             String pledgeId = Identifiers.join(sender, offer.getName());
             return ApiErrors.create(ERROR_CODE_ID_CONFLICT, "pledge " + pledgeId + " was already accepted");
         }
-        if (round.getPledgeCount() >= Limits.MAX_PLEDGES_PER_ROUND
-                || round.getOfferBytes() + offer.getSerializedSize() > MAX_OFFER_BYTES_PER_ROUND) {
+        if (pledges.size() >= Limits.MAX_PLEDGES_PER_ROUND
+                || pledges.getOfferBytes() + offer.getSerializedSize() > MAX_OFFER_BYTES_PER_ROUND) {
             return ApiErrors.create(
                     ERROR_CODE_ROUND_FULL,
-                    "round " + round.getId() + " has " + round.getPledgeCount() + " pledges in " + round.getOfferBytes()
+                    "round " + round.getId() + " has " + pledges.size() + " pledges in " + pledges.getOfferBytes()
                             + " bytes; the limits are " + Limits.MAX_PLEDGES_PER_ROUND + " pledges and "
                             + MAX_OFFER_BYTES_PER_ROUND + " bytes");
         }
@@ -102,12 +102,11 @@ final class ParticipantMessages {
             return null;
         }
         int replacedIndex = Identifiers.getOrganizationId(replacedId).equals(sender)
-                ? round.findPledgeIndex(sender, Identifiers.getName(replacedId))
-                : PledgeIndex.ABSENT;
-        HomePledge replaced = replacedIndex == PledgeIndex.ABSENT ? null : round.getPledge(replacedIndex);
-        if (replaced == null
-                || replaced.withdrawn()
-                || !replaced.parseOffer()
+                ? pledges.findIndex(sender, Identifiers.getName(replacedId))
+                : AcceptedPledges.ABSENT;
+        if (replacedIndex == AcceptedPledges.ABSENT
+                || pledges.isWithdrawn(replacedIndex)
+                || !pledges.parseOffer(replacedIndex)
                         .getTerms()
                         .getResource()
                         .equals(offer.getTerms().getResource())) {
@@ -118,9 +117,9 @@ final class ParticipantMessages {
         return null;
     }
 
-    private static WithdrawAnswer answerWithdraw(RoundActor round, String sender, Withdraw withdraw, long nowMillis)
+    private static WithdrawAnswer answerWithdraw(RoundActor round, int senderIndex, Withdraw withdraw, long nowMillis)
             throws InvalidMessageException {
-        if (getOwnPledge(round, sender, withdraw.getNumber()).withdrawn()) {
+        if (round.getPledges().isWithdrawn(getOwnIndex(round, senderIndex, withdraw.getNumber()))) {
             throw new InvalidMessageException("pledge number=" + withdraw.getNumber() + " is already withdrawn");
         }
         WithdrawAnswer.Builder answer = WithdrawAnswer.newBuilder().setNumber(withdraw.getNumber());
@@ -128,60 +127,64 @@ final class ParticipantMessages {
         return (refusal == null ? answer : answer.setRefusal(refusal)).build();
     }
 
-    private static Votes checkVotes(RoundActor round, String sender, Votes votes) throws InvalidMessageException {
+    private static Votes checkVotes(RoundActor round, int senderIndex, Votes votes) throws InvalidMessageException {
         Closing closing = requireClosing(round);
-        List<Integer> sharedOnly = new ArrayList<>(votes.getBusyList());
-        sharedOnly.addAll(votes.getIdleList());
+        BitSet voted = new BitSet();
+        for (int position = 0; position < votes.getBusyCount(); position++) {
+            addVote(round, senderIndex, votes.getBusy(position), voted);
+        }
+        for (int position = 0; position < votes.getIdleCount(); position++) {
+            addVote(round, senderIndex, votes.getIdle(position), voted);
+        }
         for (TakenVote vote : votes.getTakenList()) {
             Holders.requireValid(vote.getTakenByList());
-            sharedOnly.add(vote.getNumber());
+            addVote(round, senderIndex, vote.getNumber(), voted);
         }
-        BitSet voted = new BitSet();
-        for (List<Integer> numbers : List.of(votes.getReadyList(), sharedOnly)) {
-            for (int number : numbers) {
-                getOwnPledge(round, sender, number);
-                if (!closing.getOutstanding().get(number - 1) || voted.get(number - 1)) {
-                    throw new InvalidMessageException(
-                            "pledge number=" + number + " has no outstanding request for a vote");
-                }
-                voted.set(number - 1);
-            }
-        }
-        if (closing.getFirm().intersects(PledgeSets.fromNumbers(sharedOnly))) {
+        if (closing.getFirm().intersects(voted)) {
             throw new InvalidMessageException("a firm pledge has a vote other than READY");
+        }
+        for (int position = 0; position < votes.getReadyCount(); position++) {
+            addVote(round, senderIndex, votes.getReady(position), voted);
         }
         return votes;
     }
 
-    private static Recall checkRecall(RoundActor round, String sender, Recall recall) throws InvalidMessageException {
+    private static void addVote(RoundActor round, int senderIndex, int number, BitSet voted)
+            throws InvalidMessageException {
+        int index = getOwnIndex(round, senderIndex, number);
+        if (!round.getClosing().getOutstanding().get(index) || voted.get(index)) {
+            throw new InvalidMessageException("pledge number=" + number + " has no outstanding request for a vote");
+        }
+        voted.set(index);
+    }
+
+    private static Recall checkRecall(RoundActor round, int senderIndex, Recall recall) throws InvalidMessageException {
         Closing closing = requireClosing(round);
         for (int number : recall.getNumbersList()) {
-            getOwnPledge(round, sender, number);
-            if (closing.getFirm().get(number - 1)) {
+            if (closing.getFirm().get(getOwnIndex(round, senderIndex, number))) {
                 throw new InvalidMessageException("pledge number=" + number + " is firm and has no lock to recall");
             }
         }
         return recall;
     }
 
-    private static Applied checkApplied(RoundActor round, String sender, Applied applied)
+    private static Applied checkApplied(RoundActor round, int senderIndex, Applied applied)
             throws InvalidMessageException {
-        ParticipantRow participant = round.findParticipant(sender);
-        if (participant == null || participant.getApplied()) {
+        if (round.getOutcome() == null || !round.getSettlement().awaitsApplied(senderIndex)) {
             throw new InvalidMessageException("round " + round.getId() + " awaits no Applied from the sender");
         }
+        int pledgeCount = round.getSettlement().getPledgeCount(senderIndex);
         if (applied.getCommittedKwCount() != applied.getCommittedCount()
-                || applied.getCommittedCount() + applied.getReleasedCount() != participant.getPledgeCount()) {
-            throw new InvalidMessageException(
-                    "Applied does not list pledge_count=" + participant.getPledgeCount() + " pledges");
+                || applied.getCommittedCount() + applied.getReleasedCount() != pledgeCount) {
+            throw new InvalidMessageException("Applied does not list pledge_count=" + pledgeCount + " pledges");
         }
         BitSet listed = new BitSet();
-        for (int position = 0; position < participant.getPledgeCount(); position++) {
+        for (int position = 0; position < pledgeCount; position++) {
             boolean committed = position < applied.getCommittedCount();
             int number = committed
                     ? applied.getCommitted(position)
                     : applied.getReleased(position - applied.getCommittedCount());
-            long expectedKw = getOwnPledge(round, sender, number).getCommittedKw();
+            long expectedKw = round.getCommittedKw(getOwnIndex(round, senderIndex, number));
             boolean matches =
                     committed ? expectedKw > 0 && expectedKw == applied.getCommittedKw(position) : expectedKw == 0;
             if (!matches || listed.get(number - 1)) {
@@ -192,11 +195,12 @@ final class ParticipantMessages {
         return applied;
     }
 
-    private static EffectReport checkEffectReport(RoundActor round, String sender, EffectReport report)
+    private static EffectReport checkEffectReport(RoundActor round, int senderIndex, EffectReport report)
             throws InvalidMessageException {
-        HomePledge pledge = getOwnPledge(round, sender, report.getNumber());
-        if (pledge.disposition() != DISPOSITION_COMMITTED
-                || !EffectResponses.canFollow(pledge.effectResponse(), report.getResponse())) {
+        int index = getOwnIndex(round, senderIndex, report.getNumber());
+        if (round.getDisposition(index) != DISPOSITION_COMMITTED
+                || !EffectResponses.canFollow(
+                        round.getPledges().getState(index).getEffectResponse(), report.getResponse())) {
             throw new InvalidMessageException(
                     "pledge number=" + report.getNumber() + " cannot have response=" + report.getResponse());
         }
@@ -210,12 +214,13 @@ final class ParticipantMessages {
         return round.getClosing();
     }
 
-    private static HomePledge getOwnPledge(RoundActor round, String sender, int number) throws InvalidMessageException {
-        HomePledge pledge = number >= 1 && number <= round.getPledgeCount() ? round.getPledge(number - 1) : null;
-        if (pledge == null || !pledge.organizationId().equals(sender)) {
+    /** Returns the index of the pledge that has {@code number}, which must be the sender's. */
+    private static int getOwnIndex(RoundActor round, int senderIndex, int number) throws InvalidMessageException {
+        AcceptedPledges pledges = round.getPledges();
+        if (number < 1 || number > pledges.size() || pledges.getOwnerIndex(number - 1) != senderIndex) {
             throw new InvalidMessageException(
                     "number=" + number + " is not a pledge of the sender in round " + round.getId());
         }
-        return pledge;
+        return number - 1;
     }
 }

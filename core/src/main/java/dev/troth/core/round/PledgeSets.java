@@ -3,7 +3,8 @@ package dev.troth.core.round;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /** Operations on sets of pledge indexes. None of them changes an argument. */
 final class PledgeSets {
@@ -27,10 +28,11 @@ final class PledgeSets {
         return result;
     }
 
-    static BitSet select(List<HomePledge> pledges, Predicate<HomePledge> predicate) {
-        BitSet indexes = new BitSet(pledges.size());
-        for (int index = 0; index < pledges.size(); index++) {
-            if (predicate.test(pledges.get(index))) {
+    /** Returns the indexes below {@code count} that pass {@code predicate}. */
+    static BitSet select(int count, IntPredicate predicate) {
+        BitSet indexes = new BitSet(count);
+        for (int index = 0; index < count; index++) {
+            if (predicate.test(index)) {
                 indexes.set(index);
             }
         }
@@ -45,8 +47,11 @@ final class PledgeSets {
         return indexes;
     }
 
-    static List<Integer> toNumbers(BitSet indexes) {
-        return indexes.stream().mapToObj(index -> index + 1).toList();
+    /** Passes the number of each pledge to {@code consumer}, in ascending order. */
+    static void forEachNumber(BitSet indexes, IntConsumer consumer) {
+        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+            consumer.accept(index + 1);
+        }
     }
 
     static ByteString encode(BitSet indexes) {

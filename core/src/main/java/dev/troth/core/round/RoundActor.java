@@ -1,121 +1,87 @@
 package dev.troth.core.round;
 
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_ROUND_ABORTED;
+import static dev.troth.proto.Disposition.DISPOSITION_UNSPECIFIED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+
 import dev.troth.core.actor.Actor;
 import dev.troth.core.actor.TimerQueue;
-import dev.troth.core.state.ChunkedList;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.ledger.InvariantViolation;
-import dev.troth.proto.AcceptedPledgeChunk;
+import dev.troth.proto.AcceptedPledgeState;
 import dev.troth.proto.ClosingRow;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Dispositions;
-import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EffectReport;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OutcomeSummary;
-import dev.troth.proto.ParticipantRow;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundOpened;
 import dev.troth.proto.RoundRow;
 import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a round at its home. A pledge's index is its number minus 1. */
 public final class RoundActor extends Actor {
-    private record PledgeFormat(StateReader store, RoundActor round) implements ChunkedList.Format<HomePledge> {
-        @Override
-        public List<HomePledge> readChunk(int chunkIndex, int firstIndex) {
-            return Table.ACCEPTED_PLEDGE_CHUNK
-                    .getRow(store, AcceptedPledgeChunk.parser(), round.getId(), chunkIndex)
-                    .getPledgesList()
-                    .stream()
-                    .map(row -> HomePledge.fromRow(row, round.product))
-                    .toList();
-        }
-
-        @Override
-        public RowSource captureChunk(int chunkIndex, List<HomePledge> pledges) {
-            String roundId = round.getId();
-            return output -> {
-                AcceptedPledgeChunk.Builder chunk = AcceptedPledgeChunk.newBuilder();
-                pledges.forEach(pledge -> chunk.addPledges(pledge.toRow()));
-                output.accept(Table.ACCEPTED_PLEDGE_CHUNK.encodeRow(chunk.build(), roundId, chunkIndex));
-            };
-        }
-    }
-
     private final String name;
-    private final ChunkedList<HomePledge> pledges;
-    /** Ascending by id. Filled at the decision with the organizations that have a pledge. */
-    private final NavigableMap<String, ParticipantRow> participants = new TreeMap<>();
+    private final RoundTerms terms;
+    /** A copy of the field of the terms, which spares each offer a cache miss. */
+    private final long deadlineMillis;
 
-    private final BitSet deferred;
-    /** Present until closing starts. */
-    private @Nullable PledgeIndex pledgeIndex;
-
-    private RoundTerms terms;
-
-    // Copies of two fields of the terms, which every offer reads. All rounds share the interned product.
-    private long deadlineMillis;
-    private String product;
-
-    private String openerSubject;
-    private List<String> audience;
+    private final String openerSubject;
+    private final Audience audience;
+    private final AcceptedPledges pledges;
     private long pledgedKw;
-    private long offerBytes;
     /** Present from the first attempt until no effect is deferred. */
     private @Nullable Closing closing;
 
+    // Both are present from the decision on.
     private @Nullable OutcomeSummary outcome;
+    private @Nullable Settlement settlement;
+
     private boolean settled;
     private long evaluateAtMillis;
 
-    /** Creates an actor whose first event must be {@code opened}. */
-    RoundActor(String roundId, StateReader store) {
-        this(RoundRow.newBuilder().setRoundId(roundId).build(), store);
+    /** Creates the state that follows from {@code opened}, which must be the actor's first event. */
+    RoundActor(String roundId, RoundOpened opened, Audience audience, StateReader store) {
+        this(
+                RoundRow.newBuilder()
+                        .setRoundId(roundId)
+                        .setTerms(opened.getTerms())
+                        .setOpenerSubject(opened.getOpener().getSubject())
+                        .build(),
+                audience,
+                store);
     }
 
-    RoundActor(RoundRow row, StateReader store) {
+    RoundActor(RoundRow row, Audience audience, StateReader store) {
         super(row.getRoundId(), row.getLog());
         name = Identifiers.getName(row.getRoundId());
-        pledges = new ChunkedList<>(new PledgeFormat(store, this), row.getPledgeCount());
-        row.getParticipantsList()
-                .forEach(participant -> participants.put(participant.getOrganizationId(), participant));
-        deferred = PledgeSets.decode(row.getDeferred());
-        setTerms(row.getTerms());
+        terms = row.getTerms();
+        deadlineMillis = terms.getDeadlineMillis();
         openerSubject = row.getOpenerSubject();
-        audience = row.getAudienceList();
+        this.audience = audience;
+        pledges = new AcceptedPledges(row, audience, store);
         pledgedKw = row.getPledgedKw();
+        closing = row.hasClosing() ? new Closing(terms, pledges, row.getClosing()) : null;
         outcome = row.hasOutcome() ? row.getOutcome() : null;
+        settlement = row.hasOutcome() ? new Settlement(row) : null;
         settled = row.getSettled();
         evaluateAtMillis = row.hasEvaluateAtMillis() ? row.getEvaluateAtMillis() : TimerQueue.NEVER;
-        if (row.hasClosing()) {
-            closing = new Closing(terms, pledges.toList(), row.getClosing());
-        } else if (!row.hasOutcome()) {
-            pledgeIndex = new PledgeIndex(this::getPledgeId);
-            for (HomePledge pledge : pledges.toList()) {
-                indexPledge(pledge, pledge.parseOffer());
-            }
-        }
     }
 
     void applyEvent(RoundEvent event, long timeMillis) {
         switch (event.getKindCase()) {
-            case OPENED -> {
-                setTerms(event.getOpened().getTerms());
-                openerSubject = event.getOpened().getOpener().getSubject();
-                audience = List.copyOf(event.getOpened().getAudienceList());
-            }
+            case OPENED -> {} // The constructor applies it.
             case OFFER_ANSWERED -> {
                 if (event.getOfferAnswered().hasNumber()) {
                     addPledge(
@@ -130,16 +96,16 @@ public final class RoundActor extends Actor {
             }
             case ATTEMPT_STARTED -> {
                 if (closing == null) {
-                    closing = new Closing(terms, pledges.toList(), ClosingRow.getDefaultInstance());
-                    pledgeIndex = null;
+                    closing = new Closing(terms, pledges, ClosingRow.getDefaultInstance());
+                    pledges.dropNameIndex();
                 }
                 closing.startAttempt(event.getAttemptStarted(), timeMillis);
             }
-            case VOTES_REQUESTED ->
-                getClosing().requestVotes(event.getVotesRequested().getNumbersList());
+            case VOTES_REQUESTED -> getClosing().requestVotes(event.getVotesRequested());
             case VOTES_RECEIVED -> {
-                getClosing().addVotes(event.getVotesReceived());
-                requestEvaluation(timeMillis);
+                if (getClosing().addVotes(event.getVotesReceived())) {
+                    requestEvaluation(timeMillis);
+                }
             }
             case RECALL_RECEIVED -> {
                 getClosing().addRecall(event.getRecallReceived().getNumbersList());
@@ -152,36 +118,31 @@ public final class RoundActor extends Actor {
             case PARKED -> getClosing().park();
             case DECIDED -> {
                 applyDecision(event.getDecided());
-                requestEvaluation(timeMillis);
+                updateSettlement(timeMillis);
             }
             case APPLIED -> {
-                participants.compute(
-                        event.getCause().getSender(),
-                        (_, row) -> row.toBuilder().setApplied(true).build());
-                requestEvaluation(timeMillis);
+                getSettlement()
+                        .recordApplied(audience.findIndex(event.getCause().getSender()));
+                updateSettlement(timeMillis);
             }
-            case ACTIVATED ->
-                deferred.andNot(PledgeSets.fromNumbers(event.getActivated().getNumbersList()));
+            case ACTIVATED -> {
+                getSettlement()
+                        .recordActivated(
+                                PledgeSets.fromNumbers(event.getActivated().getNumbersList()));
+                updateSettlement(timeMillis);
+            }
             case SETTLED -> settled = true;
             case EFFECT_REPORTED -> {
-                int index = event.getEffectReported().getNumber() - 1;
-                EffectResponse response = event.getEffectReported().getResponse();
-                pledges.set(index, pledges.get(index).withEffectResponse(response));
+                EffectReport report = event.getEffectReported();
+                pledges.updateState(report.getNumber() - 1, state -> state.setEffectResponse(report.getResponse()));
             }
             case KIND_NOT_SET -> throw new InvariantViolation("event without a kind: roundId=" + getId());
-        }
-        if (outcome != null && deferred.isEmpty()) {
-            closing = null;
         }
     }
 
     /** Prefetches what deciding and applying an offer reads. */
     public void prefetchOffer(String sender, String pledgeName, Prefetcher prefetcher) {
-        if (pledgeIndex != null) {
-            pledgeIndex.prefetch(sender, pledgeName, prefetcher);
-            pledges.prefetchEnd(prefetcher);
-            prefetcher.touch(audience.getFirst());
-        }
+        pledges.prefetchOffer(sender, pledgeName, prefetcher);
     }
 
     /** Records that the inputs so far lead to no further event. This affects scheduling only, never a decision. */
@@ -222,35 +183,31 @@ public final class RoundActor extends Actor {
         return openerSubject;
     }
 
-    /** Returns the organization ids in ascending order. */
-    List<String> getAudience() {
+    Audience getAudience() {
         return audience;
     }
 
-    int getPledgeCount() {
-        return pledges.size();
-    }
-
-    HomePledge getPledge(int index) {
-        return pledges.get(index);
-    }
-
-    List<HomePledge> copyPledges() {
-        return pledges.toList();
-    }
-
-    /** Returns the index of an accepted pledge, or {@link PledgeIndex#ABSENT}. Requires that closing has not started. */
-    int findPledgeIndex(String organizationId, String pledgeName) {
-        return Objects.requireNonNull(pledgeIndex).find(organizationId, pledgeName);
+    /** The caller must not change the pledges. */
+    AcceptedPledges getPledges() {
+        return pledges;
     }
 
     long getPledgedKw() {
         return pledgedKw;
     }
 
-    /** Returns the serialized size of the accepted offers. Valid only before the deadline. */
-    long getOfferBytes() {
-        return offerBytes;
+    /** Returns {@code DISPOSITION_UNSPECIFIED} before the decision. */
+    Disposition getDisposition(int index) {
+        Disposition stored = pledges.getState(index).getDisposition();
+        return stored == DISPOSITION_UNSPECIFIED ? getDefaultDisposition() : stored;
+    }
+
+    long getCommittedKw(int index) {
+        if (getDisposition(index) != DISPOSITION_COMMITTED) {
+            return 0;
+        }
+        AcceptedPledgeState state = pledges.getState(index);
+        return state.getDetail().getCommittedKw() != 0 ? state.getDetail().getCommittedKw() : pledges.getKw(index);
     }
 
     boolean hasClosing() {
@@ -269,21 +226,11 @@ public final class RoundActor extends Actor {
         return outcome;
     }
 
-    @Nullable
-    ParticipantRow findParticipant(String organizationId) {
-        return participants.get(organizationId);
-    }
-
-    List<String> listParticipantIds(boolean applied) {
-        return participants.values().stream()
-                .filter(participant -> participant.getApplied() == applied)
-                .map(ParticipantRow::getOrganizationId)
-                .toList();
-    }
-
-    /** Returns the indexes of the committed pledges that wait for Activate. The caller must not change the set. */
-    BitSet getDeferred() {
-        return deferred;
+    Settlement getSettlement() {
+        if (settlement == null) {
+            throw new InvariantViolation("round is not decided: roundId=" + getId());
+        }
+        return settlement;
     }
 
     @Override
@@ -297,81 +244,81 @@ public final class RoundActor extends Actor {
                 .setRoundId(getId())
                 .setTerms(terms)
                 .setOpenerSubject(openerSubject)
-                .addAllAudience(audience)
+                .setAudience(audience.getEncoded())
                 .setPledgeCount(pledges.size())
+                .setOfferBytes(pledges.getOfferBytes())
                 .setPledgedKw(pledgedKw)
-                .addAllParticipants(participants.values())
-                .setDeferred(PledgeSets.encode(deferred))
                 .setSettled(settled);
         if (closing != null) {
             row.setClosing(closing.toRow());
         }
         if (outcome != null) {
-            row.setOutcome(outcome);
+            getSettlement().writeTo(row.setOutcome(outcome));
         }
         if (evaluateAtMillis != TimerQueue.NEVER) {
             row.setEvaluateAtMillis(evaluateAtMillis);
         }
-        sources.add(captureRow(log -> row.setLog(log).build(), Table.LIVE_ROUND, Table.RETIRED_ROUND));
-        pledges.captureChanges(sources);
-    }
-
-    private void setTerms(RoundTerms opened) {
-        terms = opened;
-        deadlineMillis = opened.getDeadlineMillis();
-        product = opened.getProduct().intern();
-    }
-
-    private String getPledgeId(int index) {
-        HomePledge pledge = pledges.get(index);
-        return Identifiers.join(pledge.organizationId(), pledge.parseOffer().getName());
+        PledgeChunk partialChunk = pledges.capturePartialChunk();
+        sources.add(captureRow(
+                log -> (partialChunk == null ? row : row.setPartialChunk(partialChunk.toRow()))
+                        .setLog(log)
+                        .build(),
+                Table.LIVE_ROUND,
+                Table.RETIRED_ROUND));
+        pledges.captureFullChunks(sources);
     }
 
     private void addPledge(String organizationId, Offer offer) {
-        HomePledge pledge = HomePledge.fromOffer(organizationId, offer, product);
-        pledges.add(pledge);
-        indexPledge(pledge, offer);
-        pledgedKw += pledge.getCountedKw();
+        pledgedKw += pledges.getCountedKw(pledges.addOffer(audience.findIndex(organizationId), offer));
         String replacedId = offer.getTerms().getReplaces();
         if (!replacedId.isEmpty()) {
             withdrawPledge(
-                    findPledgeIndex(organizationId, Identifiers.getName(replacedId)),
+                    pledges.findIndex(organizationId, Identifiers.getName(replacedId)),
                     Identifiers.join(organizationId, offer.getName()));
         }
     }
 
-    private void indexPledge(HomePledge pledge, Offer offer) {
-        Objects.requireNonNull(pledgeIndex).add(pledge.organizationId(), offer.getName());
-        offerBytes += pledge.offerBytes().length;
-    }
-
-    private void withdrawPledge(int index, String replacedBy) {
-        HomePledge pledge = pledges.get(index);
-        pledges.set(index, pledge.withWithdrawal(replacedBy));
-        pledgedKw -= pledge.getCountedKw();
+    /** Takes an empty {@code successorId} for a withdrawal without a replacement. */
+    private void withdrawPledge(int index, String successorId) {
+        pledges.updateState(index, state -> state.setWithdrawn(true).setReplacedBy(successorId));
+        pledgedKw -= pledges.getCountedKw(index);
     }
 
     private void applyDecision(RoundDecided decision) {
         outcome = decision.getSummary();
-        pledgeIndex = null;
+        pledges.dropNameIndex();
         Dispositions dispositions = decision.getDispositions();
-        Map<String, Integer> pledgeCounts = new LinkedHashMap<>();
+        Disposition defaultDisposition = getDefaultDisposition();
         for (int index = 0; index < pledges.size(); index++) {
-            HomePledge pledge = pledges.get(index);
-            pledges.set(index, pledge.withDisposition(dispositions.getDispositions(index), null));
-            pledgeCounts.merge(pledge.organizationId(), 1, Integer::sum);
+            Disposition disposition = dispositions.getDispositions(index);
+            if (disposition != defaultDisposition) {
+                pledges.updateState(index, state -> state.setDisposition(disposition));
+            }
         }
+        BitSet deferred = new BitSet(0);
         for (DispositionDetail detail : dispositions.getDetailsList()) {
-            int index = detail.getNumber() - 1;
-            pledges.set(index, pledges.get(index).withDisposition(dispositions.getDispositions(index), detail));
-            deferred.set(index, detail.getDeferred());
+            pledges.updateState(detail.getNumber() - 1, state -> state.setDetail(detail));
+            deferred.set(detail.getNumber() - 1, detail.getDeferred());
         }
-        pledgeCounts.forEach((organizationId, pledgeCount) -> participants.put(
-                organizationId,
-                ParticipantRow.newBuilder()
-                        .setOrganizationId(organizationId)
-                        .setPledgeCount(pledgeCount)
-                        .build()));
+        settlement = new Settlement(pledges, audience.size(), deferred);
+    }
+
+    /** Most pledges have this disposition, so a decision changes, and a checkpoint rewrites, only the others. */
+    private Disposition getDefaultDisposition() {
+        if (outcome == null) {
+            return DISPOSITION_UNSPECIFIED;
+        }
+        return outcome.getStatus() == ROUND_STATUS_FINALIZED ? DISPOSITION_COMMITTED : DISPOSITION_ROUND_ABORTED;
+    }
+
+    private void updateSettlement(long timeMillis) {
+        boolean hasDeferredEffect = !getSettlement().getDeferred().isEmpty();
+        if (!hasDeferredEffect) {
+            closing = null;
+        }
+        if (hasDeferredEffect || getSettlement().isComplete()) {
+            requestEvaluation(timeMillis);
+        }
     }
 
     private void requestEvaluation(long timeMillis) {

@@ -60,9 +60,9 @@ final class RoundEvaluation {
         Closing closing = round.getClosing();
         BitSet idle = closing.getIdle();
         if (!idle.isEmpty()) {
-            return RoundEvent.newBuilder()
-                    .setVotesRequested(VotesRequested.newBuilder().addAllNumbers(PledgeSets.toNumbers(idle)))
-                    .build();
+            VotesRequested.Builder request = VotesRequested.newBuilder();
+            PledgeSets.forEachNumber(idle, request::addNumbers);
+            return RoundEvent.newBuilder().setVotesRequested(request).build();
         }
         RoundDecided decision = tryFinalize(round, nowMillis);
         if (decision != null) {
@@ -88,13 +88,15 @@ final class RoundEvaluation {
 
     private static @Nullable RoundDecided tryFinalize(RoundActor round, long nowMillis) {
         Closing closing = round.getClosing();
+        if (!closing.readyMeetsTarget()) {
+            return null;
+        }
         BitSet ready = closing.getReady();
         // A capped round waits for firm votes too, or its selection would follow their arrival and not the merit order.
         BitSet notAwaited = round.getTerms().getCapKw() == 0 ? PledgeSets.unite(closing.getFirm(), ready) : ready;
         boolean awaitsVote =
                 !PledgeSets.subtract(closing.getPossible(), notAwaited).isEmpty();
-        // These two checks reject most batches of votes without running the solver.
-        if ((awaitsVote && !closing.isGraceElapsed()) || !closing.meetsTarget(ready)) {
+        if (awaitsVote && !closing.isGraceElapsed()) {
             return null;
         }
         BitSet carrying = closing.solveCarrying();
@@ -121,15 +123,15 @@ final class RoundEvaluation {
     }
 
     private static @Nullable RoundEvent decideSettlement(RoundActor round) {
-        if (!round.getDeferred().isEmpty()) {
-            BitSet activated = Outcomes.findActivated(round);
-            return activated.isEmpty()
+        Settlement settlement = round.getSettlement();
+        if (!settlement.getDeferred().isEmpty()) {
+            Activate.Builder activation = Activate.newBuilder();
+            PledgeSets.forEachNumber(Outcomes.findActivated(round), activation::addNumbers);
+            return activation.getNumbersCount() == 0
                     ? null
-                    : RoundEvent.newBuilder()
-                            .setActivated(Activate.newBuilder().addAllNumbers(PledgeSets.toNumbers(activated)))
-                            .build();
+                    : RoundEvent.newBuilder().setActivated(activation).build();
         }
-        if (round.isRetired() || !round.listParticipantIds(/* applied= */ false).isEmpty()) {
+        if (round.isRetired() || !settlement.isComplete()) {
             return null;
         }
         return RoundEvent.newBuilder()
@@ -148,11 +150,9 @@ final class RoundEvaluation {
         if (indexes.isEmpty()) {
             return null;
         }
-        return RoundEvent.newBuilder()
-                .setLocksReleased(LocksReleased.newBuilder()
-                        .addAllNumbers(PledgeSets.toNumbers(indexes))
-                        .setRequeue(requeue))
-                .build();
+        LocksReleased.Builder release = LocksReleased.newBuilder().setRequeue(requeue);
+        PledgeSets.forEachNumber(indexes, release::addNumbers);
+        return RoundEvent.newBuilder().setLocksReleased(release).build();
     }
 
     private static RoundEvent decide(RoundDecided decision) {

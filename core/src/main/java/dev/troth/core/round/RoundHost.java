@@ -50,6 +50,7 @@ public final class RoundHost {
     private final Streams streams;
     private final ActorTable<RoundActor> rounds;
     private final TimerQueue<RoundActor> timers = new TimerQueue<>();
+    private final Audience.Cache audiences = new Audience.Cache();
     private final int maxUnsettledCount;
     private int unsettledCount;
     private int runningGraceCount;
@@ -62,10 +63,10 @@ public final class RoundHost {
         this.streams = streams;
         rounds = new ActorTable<>(roundId -> {
             RoundRow row = Table.RETIRED_ROUND.findRow(store, RoundRow.parser(), roundId);
-            return row == null ? null : new RoundActor(row, store);
+            return row == null ? null : restoreRound(row);
         });
         Table.LIVE_ROUND.scanRows(store, RoundRow.parser(), row -> {
-            RoundActor round = new RoundActor(row, store);
+            RoundActor round = restoreRound(row);
             rounds.add(round);
             unsettledCount++;
             timers.schedule(round, round.getDueMillis());
@@ -106,7 +107,7 @@ public final class RoundHost {
                     "deadline=" + Instant.ofEpochMilli(terms.getDeadlineMillis()) + " must be after the current time "
                             + Instant.ofEpochMilli(log.getTimeMillis()));
         }
-        Set<String> audience = new TreeSet<>(terms.getAudienceCount() == 0 ? organizationIds : terms.getAudienceList());
+
         for (String memberId : terms.getAudienceList()) {
             if (Collections.binarySearch(organizationIds, memberId) < 0) {
                 return Refusals.refuse(
@@ -119,11 +120,15 @@ public final class RoundHost {
                     organizationId + " has reached the limit of " + maxUnsettledCount + " unsettled rounds");
         }
         unsettledCount++;
-        audience.add(organizationId);
-        RoundActor round = new RoundActor(roundId, store);
+        Audience audience = audiences.getAudience(
+                terms.getAudienceCount() == 0 ? organizationIds : addHome(terms.getAudienceList(), organizationId));
+        RoundOpened opened = RoundOpened.newBuilder()
+                .setTerms(terms)
+                .setOpener(caller)
+                .addAllAudience(audience.getOrganizationIds())
+                .build();
+        RoundActor round = new RoundActor(roundId, opened, audience, store);
         rounds.add(round);
-        RoundOpened.Builder opened =
-                RoundOpened.newBuilder().setTerms(terms).setOpener(caller).addAllAudience(audience);
         recordEvent(round, RoundEvent.newBuilder().setOpened(opened).build());
         timers.schedule(round, round.getDueMillis());
         return null;
@@ -196,7 +201,7 @@ public final class RoundHost {
             round.completeEvaluation();
             rounds.markChanged(round);
             timers.schedule(round, round.getDueMillis());
-            work += EVALUATION_COST + round.getPledgeCount();
+            work += EVALUATION_COST + round.getPledges().size();
         }
         return work;
     }
@@ -207,6 +212,17 @@ public final class RoundHost {
 
     public boolean isAnyGraceRunning() {
         return runningGraceCount > 0;
+    }
+
+    /** Returns {@code organizationIds} and {@code homeId}, ascending and distinct. */
+    static List<String> addHome(List<String> organizationIds, String homeId) {
+        Set<String> audience = new TreeSet<>(organizationIds);
+        audience.add(homeId);
+        return List.copyOf(audience);
+    }
+
+    private RoundActor restoreRound(RoundRow row) {
+        return new RoundActor(row, audiences.decodeAudience(row.getAudience()), store);
     }
 
     private void recordEvent(RoundActor round, RoundEvent event) {

@@ -2,6 +2,7 @@ package dev.troth.core.round;
 
 import dev.troth.proto.Activate;
 import dev.troth.proto.Announce;
+import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Dispositions;
 import dev.troth.proto.LocksReleased;
 import dev.troth.proto.OfferAnswered;
@@ -13,14 +14,14 @@ import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.StreamMessage;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the messages that a round sends from its events. */
 final class RoundMessages {
@@ -41,7 +42,7 @@ final class RoundMessages {
                 StreamMessage announce = newMessage()
                         .setAnnounce(Announce.newBuilder().setTerms(round.getTerms()))
                         .build();
-                round.getAudience().forEach(receiver -> sink.accept(receiver, announce));
+                round.getAudience().getOrganizationIds().forEach(receiver -> sink.accept(receiver, announce));
             }
             case OFFER_ANSWERED ->
                 sink.accept(
@@ -60,29 +61,27 @@ final class RoundMessages {
                 sendToOwners(
                         event.getVotesRequested().getNumbersList(),
                         closing::needsPrepare,
-                        numbers -> newMessage()
-                                .setPrepare(Prepare.newBuilder()
-                                        .addAllNumbers(numbers)
-                                        .setGraceMillis(closing.getGraceMillis())));
+                        () -> Prepare.newBuilder().setGraceMillis(closing.getGraceMillis()),
+                        Prepare.Builder::addNumbers,
+                        StreamMessage.Builder::setPrepare);
             }
             case LOCKS_RELEASED -> {
                 LocksReleased released = event.getLocksReleased();
-                BitSet firm = round.getClosing().getFirm();
                 sendToOwners(
                         released.getNumbersList(),
-                        index -> !firm.get(index),
-                        numbers -> newMessage()
-                                .setReleaseLocks(ReleaseLocks.newBuilder()
-                                        .addAllNumbers(numbers)
-                                        .setRequeue(released.getRequeue())));
+                        round.getPledges()::isShared,
+                        () -> ReleaseLocks.newBuilder().setRequeue(released.getRequeue()),
+                        ReleaseLocks.Builder::addNumbers,
+                        StreamMessage.Builder::setReleaseLocks);
             }
             case DECIDED -> sendOutcome(event.getDecided());
             case ACTIVATED ->
                 sendToOwners(
                         event.getActivated().getNumbersList(),
                         _ -> true,
-                        numbers ->
-                                newMessage().setActivate(Activate.newBuilder().addAllNumbers(numbers)));
+                        Activate::newBuilder,
+                        Activate.Builder::addNumbers,
+                        StreamMessage.Builder::setActivate);
             case ATTEMPT_STARTED,
                     VOTES_RECEIVED,
                     RECALL_RECEIVED,
@@ -108,38 +107,61 @@ final class RoundMessages {
     }
 
     /** Sends one message to each organization that owns one of the pledges whose index passes {@code filter}. */
-    private void sendToOwners(
-            List<Integer> numbers, IntPredicate filter, Function<List<Integer>, StreamMessage.Builder> factory) {
-        Map<String, List<Integer>> numbersByOwner = new LinkedHashMap<>();
-        for (Integer number : numbers) {
+    private <B> void sendToOwners(
+            List<Integer> numbers,
+            IntPredicate filter,
+            Supplier<B> createBody,
+            ObjIntConsumer<B> addNumber,
+            BiFunction<StreamMessage.Builder, B, StreamMessage.Builder> setBody) {
+        Audience audience = round.getAudience();
+        List<@Nullable B> bodyByOwner = new ArrayList<>(Collections.nCopies(audience.size(), null));
+        for (int number : numbers) {
             if (filter.test(number - 1)) {
-                numbersByOwner
-                        .computeIfAbsent(round.getPledge(number - 1).organizationId(), _ -> new ArrayList<>())
-                        .add(number);
+                int ownerIndex = round.getPledges().getOwnerIndex(number - 1);
+                B body = bodyByOwner.get(ownerIndex);
+                if (body == null) {
+                    body = createBody.get();
+                    bodyByOwner.set(ownerIndex, body);
+                }
+                addNumber.accept(body, number);
             }
         }
-        numbersByOwner.forEach((owner, ownNumbers) ->
-                sink.accept(owner, factory.apply(ownNumbers).build()));
+        for (int ownerIndex = 0; ownerIndex < audience.size(); ownerIndex++) {
+            B body = bodyByOwner.get(ownerIndex);
+            if (body != null) {
+                sink.accept(
+                        audience.getOrganizationId(ownerIndex),
+                        setBody.apply(newMessage(), body).build());
+            }
+        }
     }
 
     private void sendOutcome(RoundDecided decision) {
-        Map<String, Dispositions.Builder> dispositionsByOwner = new HashMap<>();
-        for (int index = 0; index < round.getPledgeCount(); index++) {
-            HomePledge pledge = round.getPledge(index);
-            Dispositions.Builder dispositions =
-                    dispositionsByOwner.computeIfAbsent(pledge.organizationId(), _ -> Dispositions.newBuilder());
-            dispositions.addNumbers(index + 1).addDispositions(pledge.disposition());
-            if (pledge.detail() != null) {
-                dispositions.addDetails(pledge.detail());
+        Audience audience = round.getAudience();
+        AcceptedPledges pledges = round.getPledges();
+        Dispositions all = decision.getDispositions();
+        Dispositions.@Nullable Builder[] dispositionsByOwner = new Dispositions.Builder[audience.size()];
+        for (int index = 0; index < pledges.size(); index++) {
+            int ownerIndex = pledges.getOwnerIndex(index);
+            if (dispositionsByOwner[ownerIndex] == null) {
+                dispositionsByOwner[ownerIndex] = Dispositions.newBuilder();
             }
+            dispositionsByOwner[ownerIndex].addNumbers(index + 1).addDispositionsValue(all.getDispositionsValue(index));
         }
-        for (String receiver : round.getAudience()) {
-            Outcome.Builder outcome = Outcome.newBuilder().setSummary(decision.getSummary());
-            Dispositions.Builder dispositions = dispositionsByOwner.get(receiver);
-            if (dispositions != null) {
-                outcome.setDispositions(dispositions);
-            }
-            sink.accept(receiver, newMessage().setOutcome(outcome).build());
+        for (DispositionDetail detail : all.getDetailsList()) {
+            dispositionsByOwner[pledges.getOwnerIndex(detail.getNumber() - 1)].addDetails(detail);
+        }
+        Outcome summary = Outcome.newBuilder().setSummary(decision.getSummary()).build();
+        StreamMessage withoutPledges = newMessage().setOutcome(summary).build();
+        for (int ownerIndex = 0; ownerIndex < audience.size(); ownerIndex++) {
+            Dispositions.Builder own = dispositionsByOwner[ownerIndex];
+            sink.accept(
+                    audience.getOrganizationId(ownerIndex),
+                    own == null
+                            ? withoutPledges
+                            : newMessage()
+                                    .setOutcome(summary.toBuilder().setDispositions(own))
+                                    .build());
         }
     }
 

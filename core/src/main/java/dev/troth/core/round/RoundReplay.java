@@ -15,8 +15,6 @@ import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +39,10 @@ public final class RoundReplay {
         if (!Identifiers.isValidId(roundId) || events.isEmpty()) {
             throw new VerificationException("round_id=" + roundId + " is malformed or has no events");
         }
-        RoundActor round = new RoundActor(roundId, new MemoryStateStore());
+        // The loop checks the first event before any other uses this state.
+        RoundOpened opened = events.getFirst().getRound().getOpened();
+        Audience audience = new Audience.Cache().getAudience(opened.getAudienceList());
+        RoundActor round = new RoundActor(roundId, opened, audience, new MemoryStateStore());
         List<SentMessage> sent = new ArrayList<>();
         for (int index = 0; index < events.size(); index++) {
             Event event = events.get(index);
@@ -75,11 +76,11 @@ public final class RoundReplay {
         if (event.getTimeMillis() >= opened.getTerms().getDeadlineMillis()) {
             throw new InvalidMessageException("the round opens after its deadline");
         }
-        Set<String> audience = new TreeSet<>(
+        List<String> audience = RoundHost.addHome(
                 opened.getTerms().getAudienceCount() == 0
                         ? opened.getAudienceList()
-                        : opened.getTerms().getAudienceList());
-        audience.add(Identifiers.getOrganizationId(roundId));
+                        : opened.getTerms().getAudienceList(),
+                Identifiers.getOrganizationId(roundId));
         return RoundEvent.newBuilder()
                 .setOpened(opened.toBuilder()
                         .setTerms(Defaults.apply(opened.getTerms()))

@@ -5,15 +5,13 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 
 import dev.troth.core.clearing.Solver;
-import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.AcceptedPledgeState;
 import dev.troth.proto.Offer;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -25,15 +23,21 @@ public final class RoundViews {
     /** Replaces a participant's view of the round with the home's, without pledges. */
     public static void describeRound(RoundActor round, Round.Builder view) {
         view.setPledgedKw(round.getPledgedKw())
-                .setPledgeCount(round.getPledgeCount())
+                .setPledgeCount(round.getPledges().size())
                 .setSettled(round.isRetired());
         if (round.getOutcome() != null) {
-            view.addAllWaitingFor(round.listParticipantIds(/* applied= */ false))
-                    .addAllAppliedBy(round.listParticipantIds(/* applied= */ true));
+            Audience audience = round.getAudience();
+            for (int ownerIndex = 0; ownerIndex < audience.size(); ownerIndex++) {
+                if (round.getSettlement().awaitsApplied(ownerIndex)) {
+                    view.addWaitingFor(audience.getOrganizationId(ownerIndex));
+                } else if (round.getSettlement().hasApplied(ownerIndex)) {
+                    view.addAppliedBy(audience.getOrganizationId(ownerIndex));
+                }
+            }
         } else if (round.hasClosing()) {
             Set<String> waitingFor = new TreeSet<>();
             round.getClosing().getOutstanding().stream()
-                    .forEach(index -> waitingFor.add(round.getPledge(index).organizationId()));
+                    .forEach(index -> waitingFor.add(round.getPledges().getOwnerId(index)));
             view.setStatus(ROUND_STATUS_CLOSING).addAllWaitingFor(waitingFor);
         }
     }
@@ -41,25 +45,24 @@ public final class RoundViews {
     /** Adds up to {@code limit} pledges from {@code firstIndex}, and the cursor of the next page. */
     public static void listPledges(RoundActor round, int firstIndex, int limit, Round.Builder view) {
         int index = firstIndex;
-        for (; index < round.getPledgeCount() && view.getPledgesCount() < limit; index++) {
-            HomePledge pledge = round.getPledge(index);
-            Offer offer = pledge.parseOffer();
-            DispositionDetail detail =
-                    Objects.requireNonNullElse(pledge.detail(), DispositionDetail.getDefaultInstance());
+        for (; index < round.getPledges().size() && view.getPledgesCount() < limit; index++) {
+            Offer offer = round.getPledges().parseOffer(index);
+            AcceptedPledgeState state = round.getPledges().getState(index);
             view.addPledges(Pledge.newBuilder()
-                    .setId(Identifiers.join(pledge.organizationId(), offer.getName()))
+                    .setId(Identifiers.join(round.getPledges().getOwnerId(index), offer.getName()))
                     .setRoundId(round.getId())
-                    .setStatus(pledge.withdrawn() ? PLEDGE_STATUS_WITHDRAWN : PLEDGE_STATUS_ACCEPTED)
+                    .setStatus(state.getWithdrawn() ? PLEDGE_STATUS_WITHDRAWN : PLEDGE_STATUS_ACCEPTED)
                     .setTerms(offer.getTerms())
-                    .setReplacedBy(pledge.replacedBy())
-                    .setDisposition(pledge.disposition())
-                    .setCommittedKw(pledge.getCommittedKw())
-                    .setDeferred(round.getDeferred().get(index))
-                    .addAllTakenBy(detail.getTakenByList())
-                    .setReason(detail.getReason())
-                    .setEffectResponse(pledge.effectResponse()));
+                    .setReplacedBy(state.getReplacedBy())
+                    .setDisposition(round.getDisposition(index))
+                    .setCommittedKw(round.getCommittedKw(index))
+                    .setDeferred(round.getOutcome() != null
+                            && round.getSettlement().getDeferred().get(index))
+                    .addAllTakenBy(state.getDetail().getTakenByList())
+                    .setReason(state.getDetail().getReason())
+                    .setEffectResponse(state.getEffectResponse()));
         }
-        if (index < round.getPledgeCount()) {
+        if (index < round.getPledges().size()) {
             view.setNextCursor(Integer.toString(index));
         }
     }
@@ -76,10 +79,10 @@ public final class RoundViews {
                     view.toBuilder().setHoldingKw(solver.getTotalKw(possible)).build();
         }
         RoundTerms terms = round.getTerms();
-        List<HomePledge> pledges = round.copyPledges();
+        AcceptedPledges pledges = round.getPledges().createSnapshot();
         return view -> {
             Solver solver = Closing.compileSolver(terms, pledges);
-            BitSet holding = solver.solve(PledgeSets.select(pledges, pledge -> !pledge.withdrawn()));
+            BitSet holding = solver.solve(PledgeSets.select(pledges.size(), index -> !pledges.isWithdrawn(index)));
             return view.toBuilder().setHoldingKw(solver.getTotalKw(holding)).build();
         };
     }

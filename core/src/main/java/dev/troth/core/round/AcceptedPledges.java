@@ -1,0 +1,233 @@
+package dev.troth.core.round;
+
+import static dev.troth.core.round.PledgeChunk.CAPACITY;
+
+import dev.troth.core.state.Prefetcher;
+import dev.troth.core.state.Table;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
+import dev.troth.proto.AcceptedPledgeChunk;
+import dev.troth.proto.AcceptedPledgeState;
+import dev.troth.proto.Offer;
+import dev.troth.proto.RoundRow;
+import dev.troth.protocol.Identifiers;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pledges of one round, in order of acceptance. A pledge's index is its number minus 1.
+ *
+ * <p>A full chunk is written once, and again only if the state of one of its pledges changes. The last, partial chunk is
+ * stored in the round's row, so most rounds have one row. A stored chunk is decoded on first use.
+ */
+final class AcceptedPledges {
+    static final int ABSENT = PledgeIndex.ABSENT;
+    private static final PledgeChunk[] NO_CHUNKS = {};
+
+    private final String roundId;
+    private final String product;
+    private final Audience audience;
+    private final StateReader store;
+
+    /** A chunk that was not read yet is null. */
+    private @Nullable PledgeChunk[] fullChunks;
+
+    private @Nullable BitSet changedFullChunks;
+    /** Null if it is empty or was not decoded yet. */
+    private @Nullable PledgeChunk partialChunk;
+
+    private @Nullable AcceptedPledgeChunk storedPartialChunk;
+    /** Built on first use, and dropped when the round stops accepting pledges. */
+    private @Nullable PledgeIndex nameIndex;
+
+    private int size;
+    private long offerBytes;
+
+    AcceptedPledges(RoundRow row, Audience audience, StateReader store) {
+        this(row.getRoundId(), row.getTerms().getProduct().intern(), audience, store, row.getPledgeCount());
+        storedPartialChunk = row.hasPartialChunk() ? row.getPartialChunk() : null;
+        offerBytes = row.getOfferBytes();
+    }
+
+    private AcceptedPledges(String roundId, String product, Audience audience, StateReader store, int size) {
+        this.roundId = roundId;
+        this.product = product;
+        this.audience = audience;
+        this.store = store;
+        this.size = size;
+        fullChunks = size < CAPACITY ? NO_CHUNKS : new PledgeChunk[size / CAPACITY];
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** Returns the serialized size of all offers. */
+    long getOfferBytes() {
+        return offerBytes;
+    }
+
+    /** Requires a validated offer whose name is new for its owner. Returns the pledge's index. */
+    int addOffer(int ownerIndex, Offer offer) {
+        PledgeIndex names = getNameIndex();
+        PledgeChunk chunk = getPartialChunk();
+        chunk.addOffer(ownerIndex, offer, product);
+        offerBytes += offer.getSerializedSize();
+        if (chunk.size() == CAPACITY) {
+            int chunkIndex = size / CAPACITY;
+            if (chunkIndex == fullChunks.length) {
+                fullChunks = Arrays.copyOf(fullChunks, 2 * chunkIndex + 2);
+            }
+            fullChunks[chunkIndex] = chunk;
+            markChanged(chunkIndex);
+            partialChunk = null;
+        }
+        int index = size++;
+        names.add(audience.getOrganizationId(ownerIndex), offer.getName());
+        return index;
+    }
+
+    /** Returns the pledge's index, or {@link #ABSENT}. */
+    int findIndex(String organizationId, String name) {
+        return getNameIndex().find(organizationId, name);
+    }
+
+    void dropNameIndex() {
+        nameIndex = null;
+    }
+
+    /** Prefetches what {@link #findIndex} and {@link #addOffer} access. */
+    void prefetchOffer(String organizationId, String name, Prefetcher prefetcher) {
+        if (nameIndex != null) {
+            nameIndex.prefetch(organizationId, name, prefetcher);
+        }
+        if (partialChunk != null) {
+            partialChunk.prefetchEnd(prefetcher);
+        }
+    }
+
+    Offer parseOffer(int index) {
+        return getChunk(index).parseOffer(index % CAPACITY);
+    }
+
+    /** Returns the index in the audience of the organization that made the pledge. */
+    int getOwnerIndex(int index) {
+        return getChunk(index).getOwnerIndex(index % CAPACITY);
+    }
+
+    String getOwnerId(int index) {
+        return audience.getOrganizationId(getOwnerIndex(index));
+    }
+
+    long getKw(int index) {
+        return getChunk(index).getKw(index % CAPACITY);
+    }
+
+    boolean isShared(int index) {
+        return getChunk(index).hasFlag(index % CAPACITY, PledgeChunk.SHARED);
+    }
+
+    boolean isConditional(int index) {
+        return getChunk(index).hasFlag(index % CAPACITY, PledgeChunk.CONDITIONAL);
+    }
+
+    /** Returns what the pledge adds to the round's total: 0 for another product than the round's. */
+    long getCountedKw(int index) {
+        PledgeChunk chunk = getChunk(index);
+        return chunk.hasFlag(index % CAPACITY, PledgeChunk.COUNTED) ? chunk.getKw(index % CAPACITY) : 0;
+    }
+
+    boolean isWithdrawn(int index) {
+        return getState(index).getWithdrawn();
+    }
+
+    AcceptedPledgeState getState(int index) {
+        return getChunk(index).getState(index % CAPACITY);
+    }
+
+    void updateState(int index, Consumer<AcceptedPledgeState.Builder> update) {
+        AcceptedPledgeState.Builder state = getState(index).toBuilder();
+        update.accept(state);
+        getChunk(index).setState(index % CAPACITY, state.build());
+        if (index / CAPACITY < size / CAPACITY) {
+            markChanged(index / CAPACITY);
+        }
+    }
+
+    /** Returns a read-only copy that any thread may use. It takes time proportional to the number of chunks. */
+    AcceptedPledges createSnapshot() {
+        AcceptedPledges snapshot = new AcceptedPledges(roundId, product, audience, store, size);
+        for (int chunkIndex = 0; chunkIndex < size / CAPACITY; chunkIndex++) {
+            snapshot.fullChunks[chunkIndex] = getFullChunk(chunkIndex).createSnapshot();
+        }
+        snapshot.partialChunk = capturePartialChunk();
+        return snapshot;
+    }
+
+    /** Returns a snapshot of the chunk that belongs in the round's row, or null if all chunks are full. */
+    @Nullable
+    PledgeChunk capturePartialChunk() {
+        return size % CAPACITY == 0 ? null : getPartialChunk().createSnapshot();
+    }
+
+    /** Adds the rows of the full chunks that changed since the previous call. */
+    void captureFullChunks(List<RowSource> sources) {
+        BitSet changed = changedFullChunks;
+        if (changed == null) {
+            return;
+        }
+        changedFullChunks = null;
+        changed.stream().forEach(chunkIndex -> {
+            PledgeChunk snapshot = getFullChunk(chunkIndex).createSnapshot();
+            sources.add(output ->
+                    output.accept(Table.ACCEPTED_PLEDGE_CHUNK.encodeRow(snapshot.toRow(), roundId, chunkIndex)));
+        });
+    }
+
+    private void markChanged(int chunkIndex) {
+        if (changedFullChunks == null) {
+            changedFullChunks = new BitSet();
+        }
+        changedFullChunks.set(chunkIndex);
+    }
+
+    private PledgeIndex getNameIndex() {
+        if (nameIndex == null) {
+            nameIndex = new PledgeIndex(index ->
+                    Identifiers.join(getOwnerId(index), parseOffer(index).getName()));
+            for (int index = 0; index < size; index++) {
+                nameIndex.add(getOwnerId(index), parseOffer(index).getName());
+            }
+        }
+        return nameIndex;
+    }
+
+    private PledgeChunk getChunk(int index) {
+        int chunkIndex = Objects.checkIndex(index, size) / CAPACITY;
+        return chunkIndex < size / CAPACITY ? getFullChunk(chunkIndex) : getPartialChunk();
+    }
+
+    private PledgeChunk getFullChunk(int chunkIndex) {
+        PledgeChunk chunk = fullChunks[chunkIndex];
+        if (chunk == null) {
+            chunk = PledgeChunk.fromRow(
+                    Table.ACCEPTED_PLEDGE_CHUNK.getRow(store, AcceptedPledgeChunk.parser(), roundId, chunkIndex),
+                    product);
+            fullChunks[chunkIndex] = chunk;
+        }
+        return chunk;
+    }
+
+    private PledgeChunk getPartialChunk() {
+        if (partialChunk == null) {
+            partialChunk =
+                    storedPartialChunk == null ? new PledgeChunk() : PledgeChunk.fromRow(storedPartialChunk, product);
+            storedPartialChunk = null;
+        }
+        return partialChunk;
+    }
+}

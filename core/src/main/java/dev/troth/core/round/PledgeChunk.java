@@ -1,0 +1,174 @@
+package dev.troth.core.round;
+
+import static dev.troth.proto.Escrow.ESCROW_SHARED;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.troth.core.state.Prefetcher;
+import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.Protobufs;
+import dev.troth.proto.AcceptedPledgeChunk;
+import dev.troth.proto.AcceptedPledgeState;
+import dev.troth.proto.Offer;
+import dev.troth.proto.PledgeTerms;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive pledges of a round, in two primitive arrays: the garbage collector copies no object per pledge. Both arrays
+ * are append-only, so a {@link #createSnapshot snapshot} shares them, and another thread may read it.
+ */
+final class PledgeChunk {
+    /** A partial chunk is rewritten with its round's row, and a full one costs a row. This size balances the two costs. */
+    static final int CAPACITY = 32;
+
+    static final int SHARED = 1;
+    /** The product is the round's, so that the pledge adds to the total. */
+    static final int COUNTED = 2;
+
+    static final int CONDITIONAL = 4;
+    private static final int FLAG_BIT_COUNT = 3;
+
+    // The fields of an entry. They are all that a round without conditions or a cap needs in order to close.
+    private static final int OFFER_END = 0;
+    private static final int KW = 1;
+    private static final int OWNER_AND_FLAGS = 2;
+    private static final int ENTRY_LENGTH = 3;
+
+    private static final int INITIAL_OFFER_BYTES = 1_024;
+
+    private final int[] entries;
+    private byte[] offers;
+    private int offerBytes;
+    private int size;
+    /** Null while every pledge has the default state, which is usual. */
+    private AcceptedPledgeState @Nullable [] states;
+
+    PledgeChunk() {
+        this(new int[CAPACITY * ENTRY_LENGTH], new byte[INITIAL_OFFER_BYTES]);
+    }
+
+    private PledgeChunk(int[] entries, byte[] offers) {
+        this.entries = entries;
+        this.offers = offers;
+    }
+
+    static PledgeChunk fromRow(AcceptedPledgeChunk row, String roundProduct) {
+        PledgeChunk chunk = new PledgeChunk(
+                new int[CAPACITY * ENTRY_LENGTH], row.getOffers().toByteArray());
+        for (int position = 0; position < row.getOfferSizesCount(); position++) {
+            int offerSize = row.getOfferSizes(position);
+            chunk.addEntry(
+                    row.getOwnerIndexes(position),
+                    chunk.parseOffer(chunk.offerBytes, offerSize),
+                    offerSize,
+                    roundProduct);
+        }
+        for (int position = 0; position < row.getStatesCount(); position++) {
+            chunk.setState(position, row.getStates(position));
+        }
+        return chunk;
+    }
+
+    AcceptedPledgeChunk toRow() {
+        AcceptedPledgeChunk.Builder row =
+                AcceptedPledgeChunk.newBuilder().setOffers(UnsafeByteOperations.unsafeWrap(offers, 0, offerBytes));
+        for (int position = 0; position < size; position++) {
+            row.addOfferSizes(getField(position, OFFER_END) - getOfferStart(position))
+                    .addOwnerIndexes(getOwnerIndex(position));
+            if (states != null) {
+                row.addStates(states[position]);
+            }
+        }
+        return row.build();
+    }
+
+    /** Returns a read-only copy. */
+    PledgeChunk createSnapshot() {
+        PledgeChunk snapshot = new PledgeChunk(entries, offers);
+        snapshot.offerBytes = offerBytes;
+        snapshot.size = size;
+        snapshot.states = states == null ? null : states.clone();
+        return snapshot;
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** Requires a validated offer, and that the chunk is not full. */
+    void addOffer(int ownerIndex, Offer offer, String roundProduct) {
+        int offerSize = offer.getSerializedSize();
+        if (offerBytes + offerSize > offers.length) {
+            offers = Arrays.copyOf(offers, Math.max(2 * offers.length, offerBytes + offerSize));
+        }
+        try {
+            offer.writeTo(CodedOutputStream.newInstance(offers, offerBytes, offerSize));
+        } catch (IOException e) {
+            throw new InvariantViolation("an offer exceeds its serialized size=" + offerSize, e);
+        }
+        addEntry(ownerIndex, offer, offerSize, roundProduct);
+    }
+
+    /** Prefetches what {@link #addOffer} writes. */
+    void prefetchEnd(Prefetcher prefetcher) {
+        prefetcher.touch(entries[size * ENTRY_LENGTH]);
+        prefetcher.touch(offers[Math.min(offerBytes, offers.length - 1)]);
+    }
+
+    Offer parseOffer(int position) {
+        int start = getOfferStart(position);
+        return parseOffer(start, getField(position, OFFER_END) - start);
+    }
+
+    int getKw(int position) {
+        return getField(position, KW);
+    }
+
+    int getOwnerIndex(int position) {
+        return getField(position, OWNER_AND_FLAGS) >>> FLAG_BIT_COUNT;
+    }
+
+    boolean hasFlag(int position, int flag) {
+        return (getField(position, OWNER_AND_FLAGS) & flag) != 0;
+    }
+
+    AcceptedPledgeState getState(int position) {
+        return states == null ? AcceptedPledgeState.getDefaultInstance() : states[position];
+    }
+
+    void setState(int position, AcceptedPledgeState state) {
+        if (states == null) {
+            states = new AcceptedPledgeState[CAPACITY];
+            Arrays.fill(states, AcceptedPledgeState.getDefaultInstance());
+        }
+        states[position] = state;
+    }
+
+    private void addEntry(int ownerIndex, Offer offer, int offerSize, String roundProduct) {
+        PledgeTerms terms = offer.getTerms();
+        int flags = (terms.getEscrow() == ESCROW_SHARED ? SHARED : 0)
+                | (offer.getProduct().equals(roundProduct) ? COUNTED : 0)
+                | (terms.hasCondition() ? CONDITIONAL : 0);
+        int entryStart = size++ * ENTRY_LENGTH;
+        offerBytes += offerSize;
+        entries[entryStart + OFFER_END] = offerBytes;
+        entries[entryStart + KW] = Math.toIntExact(terms.getKw());
+        entries[entryStart + OWNER_AND_FLAGS] = (ownerIndex << FLAG_BIT_COUNT) | flags;
+    }
+
+    private Offer parseOffer(int start, int length) {
+        ByteString bytes = UnsafeByteOperations.unsafeWrap(offers, start, length);
+        return Protobufs.parseTrusted(Offer.parser(), bytes, "offer");
+    }
+
+    private int getOfferStart(int position) {
+        return position == 0 ? 0 : getField(position - 1, OFFER_END);
+    }
+
+    private int getField(int position, int field) {
+        return entries[position * ENTRY_LENGTH + field];
+    }
+}
