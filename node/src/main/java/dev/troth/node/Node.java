@@ -58,9 +58,7 @@ public final class Node {
                 config.getReplicaId(),
                 () -> readSigningKeys(keyDirectory),
                 config.getAdminToken(),
-                config.getMinBlockIntervalMillis() > 0
-                        ? Duration.ofMillis(config.getMinBlockIntervalMillis())
-                        : ReplicaConfig.DEFAULT_MIN_BLOCK_INTERVAL);
+                Duration.ofMillis(Math.max(0, config.getMinBlockIntervalMillis())));
         ProcessEnvironment environment = new ProcessEnvironment(
                 configFile.resolveSibling(config.getDataDirectory()), identity, config.getPeerListenAddress());
         CompletableFuture.allOf(storeLibrary, signatureLibrary).join();

@@ -1,5 +1,6 @@
 package dev.troth.ledger.disk;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -16,27 +17,34 @@ import java.util.stream.Stream;
 public final class LocalDisk implements Disk {
     private final Path directory;
     private final Set<StandardOpenOption> openOptions;
+ private final Consumer<Runnable> syncRunner;
 
     /** Creates {@code directory} durably if it does not exist. */
     public LocalDisk(Path directory) {
-        this(directory, Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        this(directory, Runnable::run);
+    }
+
+    /** {@code syncRunner} is given each sync of a file, and must run it before it returns. */
+    public LocalDisk(Path directory, Consumer<Runnable> syncRunner) {
+        this(directory, Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE), syncRunner);
         createDirectory(directory.toAbsolutePath());
     }
 
-    private LocalDisk(Path directory, Set<StandardOpenOption> openOptions) {
+    private LocalDisk(Path directory, Set<StandardOpenOption> openOptions, Consumer<Runnable> syncRunner) {
         this.directory = directory;
         this.openOptions = openOptions;
+this.syncRunner = syncRunner;
     }
 
     /** Returns a disk that needs no write permission. It creates no file, and the files that it opens refuse writes. */
     public static LocalDisk openReadOnly(Path directory) {
-        return new LocalDisk(directory, Set.of(StandardOpenOption.READ));
+        return new LocalDisk(directory, Set.of(StandardOpenOption.READ), Runnable::run);
     }
 
     @Override
     public DiskFile open(String name) {
         Path path = directory.resolve(name);
-        return new LocalFile(path, call(path, () -> FileChannel.open(path, openOptions)));
+        return new LocalFile(path, call(path, () -> FileChannel.open(path, openOptions)), syncRunner);
     }
 
     @Override
@@ -105,7 +113,7 @@ public final class LocalDisk implements Disk {
         });
     }
 
-    private record LocalFile(Path path, FileChannel channel) implements DiskFile {
+    private record LocalFile(Path path, FileChannel channel, Consumer<Runnable> syncRunner) implements DiskFile {
         @Override
         public long getSize() {
             return call(path, channel::size);
@@ -141,7 +149,7 @@ public final class LocalDisk implements Disk {
         /** {@code fdatasync} also flushes the file's size. */
         @Override
         public void sync() {
-            run(path, () -> channel.force(false));
+            syncRunner.accept(() -> run(path, () -> channel.force(false)));
         }
 
         @Override

@@ -34,7 +34,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     private final TlsNetwork network;
     private final FileChannel lockFile;
     private final SecureRandom random = new SecureRandom();
-    private final List<ThreadExecutor> executors = new CopyOnWriteArrayList<>();
+    private final WorkerPool workers;
     private @Nullable RocksStateStore stateStore;
 
     public ProcessEnvironment(Path dataDirectory, TlsIdentity identity, String peerListenAddress) {
@@ -44,9 +44,8 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
             this.lockFile = lockDirectory(this.dataDirectory);
         } catch (IOException e) {
             network.close();
-            throw new UncheckedIOException("cannot lock data_directory=" + dataDirectory + ": " + e.getMessage(), e);
-        }
-    }
+            throw new UncheckedIOException("cannot lock data_directory=" + dataDirectory + ": " + e.getMessage(), e); }
+ this.workers = new WorkerPool(this::halt); }
 
     @Override
     public long getWallMillis() {
@@ -65,14 +64,12 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     @Override
     public SerialExecutor createExecutor(String name) {
-        var executor = new ThreadExecutor(name, this::halt);
-        executors.add(executor);
-        return executor;
+        return workers.createExecutor(name);
     }
 
     @Override
     public Disk openDisk(String name) {
-        return new LocalDisk(createDirectory(dataDirectory.resolve(name)));
+        return new LocalDisk(createDirectory(dataDirectory.resolve(name)), workers::runBlocking);
     }
 
     @Override
@@ -101,8 +98,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     /** Waits for running tasks and discards queued ones. Must not be called from one of this environment's threads. */
     @Override
     public void close() {
-        executors.forEach(ThreadExecutor::shutdown);
-        executors.forEach(ThreadExecutor::awaitTermination);
+        workers.close();
         network.close();
         synchronized (this) {
             if (stateStore != null) {

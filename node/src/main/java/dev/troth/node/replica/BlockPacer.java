@@ -2,49 +2,77 @@ package dev.troth.node.replica;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 
 /**
- * Decides when the leader may propose its next block. Each block has a fixed cost, so the interval grows with the time
- * that blocks take to be certified: an idle organization proposes at once, and a loaded one makes fewer, larger blocks.
+ * Decides when the leader may propose its next block. Each block has a fixed cost, so an idle organization proposes at
+ * once, and a loaded one makes fewer, larger blocks. The interval is the longest of three: the configured minimum, one
+ * that grows with the input rate, and half the time that blocks take to be certified, which grows when the replicas
+ * lack CPU or have slow disks. The measurements are in journal/block-pacing.md.
  */
 final class BlockPacer {
-    /** Enough to keep every stage busy. It must not exceed {@code ReplicatedLog.MAX_UNCERTIFIED_BLOCKS}. */
     private static final int MAX_UNCERTIFIED_COUNT = 4;
 
-    /** One slow block, such as one that met a garbage collection, must not delay its successors for long. */
-    private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
+    /**
+     * Enough full blocks to keep every stage busy. It must not exceed {@code ReplicatedLog.MAX_UNCERTIFIED_BLOCKS}.
+     */
+    private static final int MAX_BACKLOGGED_UNCERTIFIED_COUNT = 8;
+
+    /** An acknowledgement waits for three blocks, and should take under 100 ms. */
+    private static final Duration MAX_RATE_INTERVAL = Duration.ofMillis(10);
+
+    /** The input rate at which the interval reaches {@link #MAX_RATE_INTERVAL}: about 40,000 commands a second. */
+    private static final long HIGH_BYTES_PER_SECOND = 4 << 20;
+
+    private static final long MAX_LATENCY_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
+
+    /** One pause delays all uncertified blocks, and must not move the median. */
+    private static final int LATENCY_SAMPLE_COUNT = 2 * MAX_UNCERTIFIED_COUNT + 1;
 
     private final long minIntervalNanos;
+    private final BatchInterval rateInterval;
     private final Deque<Long> proposalTimesNanos = new ArrayDeque<>();
-    private long smoothedLatencyNanos;
+    private final long[] latenciesNanos = new long[LATENCY_SAMPLE_COUNT];
+    private int nextLatencyIndex;
     private long nextProposalNanos;
+    private boolean backlogged;
 
     BlockPacer(Duration minInterval, long nowNanos) {
         this.minIntervalNanos = minInterval.toNanos();
+        this.rateInterval = new BatchInterval(MAX_RATE_INTERVAL, HIGH_BYTES_PER_SECOND, nowNanos);
         this.nextProposalNanos = nowNanos;
     }
 
     boolean isPipelineFull() {
-        return proposalTimesNanos.size() >= MAX_UNCERTIFIED_COUNT;
+        return proposalTimesNanos.size() >= (backlogged ? MAX_BACKLOGGED_UNCERTIFIED_COUNT : MAX_UNCERTIFIED_COUNT);
     }
 
     long getDelayNanos(long nowNanos) {
         return Math.max(0, nextProposalNanos - nowNanos);
     }
 
-    /** {@code backlogged} means that the block was full, so waiting would not make the next one larger. */
-    void onProposed(long nowNanos, boolean backlogged) {
+    /** {@code full} means that inputs were left over, so waiting would not make the next block larger. */
+    void onProposed(long nowNanos, int blockBytes, boolean full) {
         proposalTimesNanos.add(nowNanos);
-        long intervalNanos = Math.max(minIntervalNanos, Math.min(MAX_INTERVAL_NANOS, smoothedLatencyNanos / 2));
-        nextProposalNanos = nowNanos + (backlogged ? 0 : intervalNanos);
+        rateInterval.addBatch(nowNanos, blockBytes);
+        long latencyIntervalNanos = Math.min(MAX_LATENCY_INTERVAL_NANOS, getMedianLatencyNanos() / 2);
+        long intervalNanos = Math.max(minIntervalNanos, Math.max(rateInterval.getNanos(), latencyIntervalNanos));
+        nextProposalNanos = nowNanos + (full ? 0 : intervalNanos);
+        backlogged = full;
     }
 
     /** Reports that all but the last {@code count} proposed blocks are certified. */
     void setUncertifiedCount(long count, long nowNanos) {
         while (proposalTimesNanos.size() > count) {
-            long latencyNanos = nowNanos - proposalTimesNanos.removeFirst();
-            smoothedLatencyNanos += (latencyNanos - smoothedLatencyNanos) / 8;
+            latenciesNanos[nextLatencyIndex] = nowNanos - proposalTimesNanos.removeFirst();
+            nextLatencyIndex = (nextLatencyIndex + 1) % LATENCY_SAMPLE_COUNT;
         }
+    }
+
+    private long getMedianLatencyNanos() {
+        long[] sortedNanos = latenciesNanos.clone();
+        Arrays.sort(sortedNanos);
+        return sortedNanos[LATENCY_SAMPLE_COUNT / 2];
     }
 }

@@ -1,5 +1,6 @@
 package dev.troth.node.replica;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -48,6 +49,9 @@ final class BlockProposer {
     private final long initialArchiveHeight;
 
     private volatile Sealed sealed;
+
+    /** Set while no input is waiting. Otherwise a timer or a certificate ends the wait, and an input wakes nothing. */
+    private final AtomicBoolean awaitingInput = new AtomicBoolean();
     private volatile @Nullable Leadership leadership;
     private @Nullable ScheduledTask wakeUp;
     private long wakeUpNanos;
@@ -95,10 +99,9 @@ final class BlockProposer {
         this.sealed = new Sealed(loadedState.getLoadedHeight(), loadedState.getLoadedNextTimerMillis());
     }
 
-    /** Returns false if the batches are refused because too many are waiting. */
+    /** Returns false if the batches are refused because too many are waiting. Any thread may call this. */
     boolean offerCommands(ForwardedBatches batches) {
-        boolean accepted = commands.offer(batches);
-        proposeWhenDue();
+        boolean accepted = commands.offer(batches); onInputReady();
         return accepted;
     }
 
@@ -128,7 +131,10 @@ final class BlockProposer {
     /** Any thread may call this. */
     void onSealed(SealedBlock block) {
         sealed = new Sealed(block.getHeight(), block.getOutput().nextTimerMillis());
-        wakeIfLeading();
+        // A timer that is not yet due can wait for the block's certificate, which also wakes the proposer.
+        if (block.getOutput().nextTimerMillis() <= block.getHeader().getTimeMillis()) {
+            wakeIfLeading();
+        }
     }
 
     /** Any thread may call this. */
@@ -141,6 +147,12 @@ final class BlockProposer {
     private void wakeIfLeading() {
         if (leadership != null) {
             executor.execute(this::proposeWhenDue);
+        }
+    }
+
+    private void onInputReady() {
+        if (awaitingInput.getAndSet(false)) {
+            wakeIfLeading();
         }
     }
 
@@ -165,22 +177,30 @@ final class BlockProposer {
         }
         if (!current.receiving && state != null) {
             current.receiving = true;
-            peers.startReceiving(state.getInboxState(), () -> executor.execute(this::proposeWhenDue));
+            peers.startReceiving(state.getInboxState(), this::onInputReady);
         }
         long timeMillis = Math.max(clockMillis.getAsLong(), state == null ? 0 : state.getTimeMillis());
-        long delayNanos = Math.max(getIdleNanos(current, timeMillis), current.pacer.getDelayNanos(nowNanos));
+        long delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         if (delayNanos == 0) {
             proposeBlock(current, timeMillis, nowNanos);
-            delayNanos = current.pacer.getDelayNanos(nowNanos);
+            delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         }
         scheduleWakeUp(nowNanos, delayNanos);
     }
 
+    private long getDelayNanos(Leadership current, long timeMillis, long nowNanos) {
+        // The flag is set before the queues are read, so an input that arrives in between is not missed.
+        awaitingInput.set(true);
+        long idleNanos = getIdleNanos(current, timeMillis);
+        if (idleNanos == 0) {
+            awaitingInput.set(false);
+        }
+        return Math.max(idleNanos, current.pacer.getDelayNanos(nowNanos));
+    }
+
     /** Returns how long there is nothing to propose, as far as is known now. */
     private long getIdleNanos(Leadership current, long timeMillis) {
-        if (current.proposedHeight == current.inheritedHeight
-                || commands.hasBatches(current.term)
-                || (current.receiving && peers.hasSlices())) {
+        if (current.proposedHeight == current.inheritedHeight || hasInputs(current)) {
             return 0;
         }
         Sealed last = sealed;
@@ -189,6 +209,10 @@ final class BlockProposer {
         long idleMillis = timerInFlight ? Long.MAX_VALUE : last.nextTimerMillis() - timeMillis;
         return Duration.ofMillis(Math.clamp(idleMillis, 0, MAX_SLEEP.toMillis()))
                 .toNanos();
+    }
+
+    private boolean hasInputs(Leadership current) {
+        return commands.hasBatches(current.term) || (current.receiving && peers.hasSlices());
     }
 
     private void proposeBlock(Leadership current, long timeMillis, long nowNanos) {
@@ -216,12 +240,15 @@ final class BlockProposer {
             block.addAllSlices(peers.takeSlices(MAX_SLICE_BYTES));
         }
         Block withoutCommands = block.build();
-        log.propose(current.term, serializeBlock(withoutCommands, batches));
+        ByteString blockBytes = serializeBlock(withoutCommands, batches);
+log.propose(current.term, blockBytes);
         current.proposedHeight++;
         current.proposedTimeMillis = timeMillis;
-        current.pacer.onProposed(
-                nowNanos,
-                commands.hasBatches(current.term) || withoutCommands.getSerializedSize() > MAX_SLICE_BYTES / 2);
+        // An input that arrived just now is not left over, so a budget must also have been mostly used.
+        int sliceBytes = withoutCommands.getSerializedSize();
+        boolean full = (blockBytes.size() - sliceBytes >= MAX_COMMAND_BYTES && commands.hasBatches(current.term))
+                || (sliceBytes > MAX_SLICE_BYTES / 2 && peers.hasSlices());
+        current.pacer.onProposed(nowNanos, blockBytes.size(), full);
     }
 
     /** Appends the batches as they arrived, which spares the leader from parsing and serializing each command. */

@@ -1,5 +1,6 @@
 package dev.troth.node.replica;
 
+import java.util.concurrent.Executor;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.VerificationException;
@@ -25,21 +26,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Collects a certificate for each sealed block, in height order. Every replica sends its signature to all others and
- * assembles its own certificate, so none depends on the leader. Runs on the publish executor.
+ * assembles its own certificate, so none depends on the leader. Runs on the publish executor, except where noted.
  */
 final class Certifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(Certifier.class);
 
-    /** Signatures and certificates further ahead are dropped; this replica fetches them when it gets there. */
-    private static final int MAX_HEIGHTS_AHEAD = 4096;
-
-    private final GroupLinks links;
+    private final Executor executor;
+private final GroupLinks links;
     private final BlockSigner signer;
     private final BiConsumer<SealedBlock, Certificate> output;
     private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
-    private final NavigableMap<Long, SortedMap<Integer, ReplicaSignature>> unverifiedSignatures = new TreeMap<>();
+    private final SignatureInbox inbox;
     private final NavigableMap<Long, Certificate> offeredCertificates = new TreeMap<>();
-    private long certifiedHeight;
+    
 
     private static final class PendingBlock {
         final SealedBlock block;
@@ -53,10 +52,11 @@ final class Certifier {
         }
     }
 
-    Certifier(GroupLinks links, BlockSigner signer, long certifiedHeight, BiConsumer<SealedBlock, Certificate> output) {
-        this.links = links;
+    Certifier(Executor executor, GroupLinks links, BlockSigner signer, long certifiedHeight, BiConsumer<SealedBlock, Certificate> output) {
+        this.executor = executor;
+this.links = links;
         this.signer = signer;
-        this.certifiedHeight = certifiedHeight;
+        this.inbox = new SignatureInbox(certifiedHeight);
         this.output = output;
     }
 
@@ -77,18 +77,16 @@ final class Certifier {
         releaseCertifiedBlocks();
     }
 
+    /** Any thread may call this. */
     void onSignature(BlockSignature message) {
-        if (isExpected(message.getHeight())) {
-            unverifiedSignatures
-                    .computeIfAbsent(message.getHeight(), _ -> new TreeMap<>())
-                    .put(message.getSignature().getMemberIndex(), message.getSignature());
-            releaseCertifiedBlocks();
+        if (inbox.add(message.getHeight(), message.getSignature())) {
+            executor.execute(this::releaseCertifiedBlocks);
         }
     }
 
     /** Takes a certificate from this replica's archive or from another replica. */
     void offerCertificate(long height, Certificate certificate) {
-        if (isExpected(height)) {
+        if (inbox.isExpected(height)) {
             offeredCertificates.put(height, certificate);
             releaseCertifiedBlocks();
         }
@@ -101,10 +99,7 @@ final class Certifier {
 
     /** Returns whether this replica is behind at {@code height}: it has later signatures, but missed that block's. */
     boolean needsCertificate(long height) {
-        return isExpected(height)
-                && !unverifiedSignatures.containsKey(height)
-                && !offeredCertificates.containsKey(height)
-                && unverifiedSignatures.higherKey(height) != null;
+        return inbox.isExpected(height) && !offeredCertificates.containsKey(height) && inbox.hasGapAt(height);
     }
 
     /** Repeats this replica's signatures: a link may have dropped them, or the receiver may have restarted since. */
@@ -117,10 +112,6 @@ final class Certifier {
             }
         }
         releaseCertifiedBlocks();
-    }
-
-    private boolean isExpected(long height) {
-        return height > certifiedHeight && height <= certifiedHeight + MAX_HEIGHTS_AHEAD;
     }
 
     private void broadcast(SealedBlock block, ReplicaSignature signature) {
@@ -144,8 +135,7 @@ final class Certifier {
                 return;
             }
             pendingBlocks.removeFirst();
-            certifiedHeight = pending.block.getHeight();
-            unverifiedSignatures.remove(certifiedHeight);
+            inbox.onCertified(pending.block.getHeight());
             output.accept(pending.block, certificate);
         }
     }
@@ -178,9 +168,7 @@ final class Certifier {
         if (pending.ownSignature != null) {
             pending.validSignatures.put(pending.ownSignature.getMemberIndex(), pending.ownSignature);
         }
-        SortedMap<Integer, ReplicaSignature> received = unverifiedSignatures.remove(block.getHeight());
-        List<ReplicaSignature> candidates = received == null ? List.of() : new ArrayList<>(received.values());
-        for (ReplicaSignature signature : candidates) {
+        for (ReplicaSignature signature : inbox.take(block.getHeight())) {
             if (pending.validSignatures.size() >= quorum
                     || pending.validSignatures.containsKey(signature.getMemberIndex())) {
                 continue;

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
-/** The leader's serialized command batches that wait for a block. Not thread-safe. */
+/** The leader's serialized command batches that wait for a block. Thread-safe. */
 final class CommandQueue {
     /** About half a second of commands at the highest rate. A longer queue would only add delay. */
     private static final long MAX_QUEUED_BYTES = 8 << 20;
@@ -17,7 +17,7 @@ final class CommandQueue {
     private long queuedBytes;
 
     /** Returns false if the queue is full. Batches of a past term are dropped: their origin sends them again. */
-    boolean offer(ForwardedBatches forwarded) {
+    synchronized boolean offer(ForwardedBatches forwarded) {
         advanceTerm(forwarded.getTerm());
         if (forwarded.getTerm() < term) {
             return true;
@@ -32,7 +32,7 @@ final class CommandQueue {
         return true;
     }
 
-    void advanceTerm(long newTerm) {
+    synchronized void advanceTerm(long newTerm) {
         if (newTerm > term) {
             term = newTerm;
             batches.clear();
@@ -40,12 +40,12 @@ final class CommandQueue {
         }
     }
 
-    boolean hasBatches(long blockTerm) {
+    synchronized boolean hasBatches(long blockTerm) {
         return blockTerm == term && !batches.isEmpty();
     }
 
     /** Removes batches for a block of {@code blockTerm} until their size reaches {@code maxBytes}. */
-    List<ByteString> takeBatches(long blockTerm, long maxBytes) {
+    synchronized List<ByteString> takeBatches(long blockTerm, long maxBytes) {
         List<ByteString> taken = new ArrayList<>();
         long takenBytes = 0;
         while (hasBatches(blockTerm) && takenBytes < maxBytes) {

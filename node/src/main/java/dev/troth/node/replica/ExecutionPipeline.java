@@ -15,13 +15,12 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * Moves committed blocks through the prepare, fold, encode and seal stages to the certifier. The stages overlap, each on
- * its own thread. A block occupies the pipeline until it is archived, and the pipeline pulls the next one only when it has room,
+ * Moves committed blocks through the prepare, fold, encode and seal stages to the certifier. Under load the stages overlap, each on its own thread. A block occupies the pipeline until it is archived, and the pipeline pulls the next one only when it has room,
  * so a slow replica falls behind on disk and not in memory.
  */
 final class ExecutionPipeline {
     /** Above the leader's limit on uncertified blocks, so that only a replica that is behind ever reaches it. */
-    private static final int MAX_BLOCK_COUNT = 64;
+    private static final int MAX_BLOCK_COUNT = 256;
 
     private static final long MAX_INPUT_BYTES = 16 << 20;
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
@@ -99,16 +98,16 @@ final class ExecutionPipeline {
         inputBytes += inputSize;
     }
 
+    /** Prepares one block a task, so that the fold need not wait for the end of a backlog. */
     private void admitBlocks() {
-        while (hasRoom() && !checkpoints.isBehind()) {
-            CommittedBlock block = source.takeNextBlock();
-            if (block == null) {
-                return;
-            }
-            occupyRoom(block.inputs().size());
-            PreparedBlock prepared = executor.prepare(block.height(), block.inputs(), checkpoints.getStoredHeight());
-            stages.fold().execute(() -> executeBlock(block, prepared));
+        CommittedBlock block = hasRoom() && !checkpoints.isBehind() ? source.takeNextBlock() : null;
+        if (block == null) {
+            return;
         }
+        occupyRoom(block.inputs().size());
+        PreparedBlock prepared = executor.prepare(block.height(), block.inputs(), checkpoints.getStoredHeight());
+        stages.fold().execute(() -> executeBlock(block, prepared));
+        stages.prepare().execute(this::admitBlocks);
     }
 
     private void executeBlock(CommittedBlock block, PreparedBlock prepared) {

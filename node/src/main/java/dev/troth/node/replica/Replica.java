@@ -1,5 +1,6 @@
 package dev.troth.node.replica;
 
+import java.util.concurrent.Executor;
 import com.google.protobuf.Parser;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
@@ -106,7 +107,7 @@ public final class Replica implements ReplicaService {
                 store,
                 config.signingKeys());
         BlockSigner signer = new BlockSigner(config);
-        certifier = new Certifier(links, signer, executor.getLoadedHeight(), this::publishBlock);
+        certifier = new Certifier(stages.publish(), links, signer, executor.getLoadedHeight(), this::publishBlock);
         proposer = new BlockProposer(
                 environment, stages.propose(), config, log, clock, peers, executor, archive.getHeight());
         pipeline = new ExecutionPipeline(
@@ -139,11 +140,10 @@ public final class Replica implements ReplicaService {
         BlockTransferServer transferServer = new BlockTransferServer(links, history, log);
         registerHandler(
                 GroupChannel.CERTIFICATION,
-                BlockSignature.parser(),
-                stages.publish(),
+                BlockSignature.parser(), Runnable::run,
                 (_, signature) -> certifier.onSignature(signature));
         registerHandler(GroupChannel.KEY_SET, KeySetTraffic.parser(), stages.publish(), keySetGuard::onTraffic);
-        registerHandler(GroupChannel.COMMANDS, CommandTraffic.parser(), stages.propose(), this::onCommandTraffic);
+        registerHandler(GroupChannel.COMMANDS, CommandTraffic.parser(), Runnable::run, this::onCommandTraffic);
         registerHandler(
                 GroupChannel.BLOCK_TRANSFER, TransferTraffic.parser(), transferExecutor, (senderId, traffic) -> {
                     if (traffic.hasRequest()) {
@@ -239,7 +239,7 @@ public final class Replica implements ReplicaService {
     }
 
     private <T> void registerHandler(
-            GroupChannel channel, Parser<T> parser, SerialExecutor handlerExecutor, BiConsumer<String, T> handler) {
+            GroupChannel channel, Parser<T> parser, Executor handlerExecutor, BiConsumer<String, T> handler) {
         links.register(channel, (senderId, bytes) -> {
             T message = GroupMessages.parse(parser, senderId, bytes);
             if (message != null) {
@@ -257,7 +257,6 @@ public final class Replica implements ReplicaService {
                 sealed.toArchived(certificate),
                 sealed.createProofs(certificate, history.getKeyHistory(config.organizationId())));
         history.append(block, pipeline::onArchived);
-        proposer.onCertified(state);
         if (sealed.getHeader().hasNextKeySet()) {
             applyKeySet(state.getKeySet());
         }
@@ -268,7 +267,8 @@ public final class Replica implements ReplicaService {
         }
         router.onCertified(block);
         listeners.forEach(listener -> listener.onCertified(block));
-        Checkpoint checkpoint = sealed.getCheckpoint();
+        proposer.onCertified(state);
+Checkpoint checkpoint = sealed.getCheckpoint();
         if (checkpoint != null) {
             checkpoints.write(checkpoint);
         }
@@ -328,13 +328,14 @@ public final class Replica implements ReplicaService {
 
     private void sendCommandTraffic(String replicaId, CommandTraffic traffic) {
         if (replicaId.equals(config.replicaId())) {
-            stages.propose().execute(() -> onCommandTraffic(replicaId, traffic));
+            onCommandTraffic(replicaId, traffic);
         } else {
             links.send(replicaId, GroupChannel.COMMANDS, traffic.toByteString());
         }
     }
 
-    private void onCommandTraffic(String senderId, CommandTraffic traffic) {
+    /** Any thread may call this. */
+private void onCommandTraffic(String senderId, CommandTraffic traffic) {
         if (traffic.hasRefused()) {
             stages.publish().execute(() -> router.onRefused(traffic.getRefused()));
         } else if (!proposer.offerCommands(traffic.getForwarded())) {

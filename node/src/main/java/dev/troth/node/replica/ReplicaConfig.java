@@ -24,7 +24,7 @@ public record ReplicaConfig(
         RegisterToken adminToken,
         Duration minBlockInterval,
         LogOptions logOptions) {
-    public static final Duration DEFAULT_MIN_BLOCK_INTERVAL = Duration.ofMillis(5);
+    
 
     /** Uses the default sizes for the Raft log. */
     public ReplicaConfig(

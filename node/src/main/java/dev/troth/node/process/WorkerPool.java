@@ -1,0 +1,228 @@
+package dev.troth.node.process;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+
+import dev.troth.node.runtime.SerialExecutor;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads of a replica's executors. Waking a thread costs more than most stages of a small block, so when a short
+ * task activates an executor whose tasks are short too, that executor is <em>deferred</em>: it runs on the same thread
+ * once the task has ended. A small block thus passes all stages on one thread. As blocks grow, so do the tasks, and each
+ * stage returns to a thread of its own.
+ *
+ * <p>The pool has a worker for each executor, and no executor is bound to one, so a blocked task never blocks another
+ * executor. A task that runs much longer than predicted delays the deferred executors until the pool next wakes a
+ * worker, and for {@link #SWEEP_INTERVAL} at most.
+ */
+final class WorkerPool implements AutoCloseable {
+    /** An executor is deferred only behind less predicted work than this. */
+    private static final long MAX_DEFERRED_WORK_NANOS = 250_000;
+
+    private static final long OVERDUE_NANOS = Duration.ofMillis(1).toNanos();
+    private static final Duration SWEEP_INTERVAL = Duration.ofMillis(100);
+
+    private final Consumer<Throwable> failureHandler;
+    private final ScheduledThreadPoolExecutor timers;
+    private volatile boolean closed;
+
+    // Guarded by this.
+    /** Each executor's preferred worker, which keeps a busy stage on one warm thread that has the stage's name. */
+    private final Map<PooledExecutor, Worker> workers = new LinkedHashMap<>();
+
+    private final Deque<Deferral> deferrals = new ArrayDeque<>();
+    private long deferredWorkNanos;
+
+    private record Deferral(PooledExecutor executor, long workNanos, long startNanos) {}
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The sweep runs until the timers are shut down.
+    WorkerPool(Consumer<Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
+        timers = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name("troth-timer").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+        timers.setRemoveOnCancelPolicy(true);
+        timers.scheduleWithFixedDelay(
+                () -> runGuarded(this::dispatchOverdue), 0, SWEEP_INTERVAL.toNanos(), NANOSECONDS);
+    }
+
+    synchronized SerialExecutor createExecutor(String name) {
+        PooledExecutor executor = new PooledExecutor(this);
+        Worker worker = new Worker("troth-" + name);
+        workers.put(executor, worker);
+        worker.start();
+        return executor;
+    }
+
+    /** Runs {@code operation}, which may block for long, with no executor left waiting for the calling thread. */
+    void runBlocking(Runnable operation) {
+        Worker worker = findCurrentWorker();
+        if (worker == null) {
+            operation.run();
+            return;
+        }
+        dispatchDeferred(0);
+        long startNanos = System.nanoTime();
+        operation.run();
+        worker.blockedNanos += System.nanoTime() - startNanos;
+    }
+
+    /** Waits for running tasks and discards queued ones. None is interrupted, because that would close a file channel. */
+    @Override
+    public void close() {
+        closed = true;
+        timers.shutdownNow();
+        List<Worker> allWorkers;
+        synchronized (this) {
+            allWorkers = List.copyOf(workers.values());
+        }
+        allWorkers.forEach(LockSupport::unpark);
+        try {
+            for (Worker worker : allWorkers) {
+                worker.join();
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while tasks were still running", exception);
+        }
+    }
+
+    /** Runs {@code action}, which must not block, on the timer thread. */
+    Future<?> schedule(Duration delay, Runnable action) {
+        return timers.schedule(() -> runGuarded(action), NANOSECONDS.convert(delay), NANOSECONDS);
+    }
+
+    /** Finds a thread for {@code executor}, which has a task and no worker. */
+    void activate(PooledExecutor executor) {
+        Worker worker = findCurrentWorker();
+        PooledExecutor submitter = worker == null ? null : worker.executor;
+        if (submitter == null || !submitter.hasShortTasks() || !executor.hasShortTasks() || !tryDefer(executor)) {
+            dispatch(executor);
+            dispatchOverdue();
+        }
+    }
+
+    private @Nullable Worker findCurrentWorker() {
+        return Thread.currentThread() instanceof Worker worker && worker.getPool() == this ? worker : null;
+    }
+
+    private synchronized boolean tryDefer(PooledExecutor executor) {
+        if (deferredWorkNanos >= MAX_DEFERRED_WORK_NANOS) {
+            return false;
+        }
+        defer(executor);
+        return true;
+    }
+
+    private synchronized void defer(PooledExecutor executor) {
+        Deferral deferral = new Deferral(executor, executor.getMeanTaskNanos(), System.nanoTime());
+        deferrals.add(deferral);
+        deferredWorkNanos += deferral.workNanos();
+    }
+
+    /** Removes the first deferred executor if it has waited for at least {@code minWaitNanos}. */
+    private synchronized @Nullable PooledExecutor pollDeferred(long minWaitNanos) {
+        Deferral first = deferrals.peek();
+        if (first == null || (minWaitNanos > 0 && System.nanoTime() - first.startNanos() < minWaitNanos)) {
+            return null;
+        }
+        deferrals.remove();
+        deferredWorkNanos -= first.workNanos();
+        return first.executor();
+    }
+
+    private void dispatchOverdue() {
+        dispatchDeferred(OVERDUE_NANOS);
+    }
+
+    private void dispatchDeferred(long minWaitNanos) {
+        for (PooledExecutor executor; (executor = pollDeferred(minWaitNanos)) != null; ) {
+            dispatch(executor);
+        }
+    }
+
+    
+    private void dispatch(PooledExecutor executor) {
+        LockSupport.unpark(assignWorker(executor));
+    }
+
+    /** There are as many workers as executors, and {@code executor} has none, so one is idle. */
+    private synchronized Worker assignWorker(PooledExecutor executor) {
+        Worker worker = workers.get(executor);
+        if (worker == null || worker.executor != null) {
+            worker = workers.values().stream()
+                    .filter(candidate -> candidate.executor == null)
+                    .findFirst()
+                    .orElseThrow();
+        }
+        worker.executor = executor;
+        return worker;
+    }
+
+    /**
+     * Ends a task of {@code executor} and chooses the next executor of {@code worker}. Both happen under one lock, so no
+     * executor is activated again while it still occupies a worker.
+     */
+    private synchronized void switchExecutor(Worker worker, PooledExecutor executor, long elapsedNanos) {
+        boolean active = executor.finishTask(elapsedNanos);
+        if (!active) {
+            worker.executor = pollDeferred(0);
+        } else if (!executor.hasShortTasks()) {
+            dispatchDeferred(0);
+        } else if (!deferrals.isEmpty()) {
+            defer(executor);
+            worker.executor = pollDeferred(0);
+        }
+    }
+
+    private void runGuarded(Runnable task) {
+        try {
+            task.run();
+        } catch (Throwable failure) {
+            failureHandler.accept(failure);
+        }
+    }
+
+    private final class Worker extends Thread {
+        /** Null while the worker is idle. Written under the pool's lock. */
+        private volatile @Nullable PooledExecutor executor;
+
+        /** The part of the current task that was spent in {@link #runBlocking}. */
+        private long blockedNanos;
+
+        Worker(String name) {
+            super(name);
+            setDaemon(true);
+        }
+
+        WorkerPool getPool() {
+            return WorkerPool.this;
+        }
+
+        @Override
+        public void run() {
+            while (!closed) {
+                PooledExecutor current = executor;
+                if (current == null) {
+                    LockSupport.park(this);
+                } else {
+                    blockedNanos = 0;
+                    long startNanos = System.nanoTime();
+                    runGuarded(current.takeTask());
+                    switchExecutor(this, current, System.nanoTime() - startNanos - blockedNanos);
+                }
+            }
+        }
+    }
+}
