@@ -1,6 +1,5 @@
 package dev.troth.ledger.disk;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -11,13 +10,14 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A directory of the local file system. */
 public final class LocalDisk implements Disk {
     private final Path directory;
     private final Set<StandardOpenOption> openOptions;
- private final Consumer<Runnable> syncRunner;
+    private final Consumer<Runnable> syncRunner;
 
     /** Creates {@code directory} durably if it does not exist. */
     public LocalDisk(Path directory) {
@@ -26,14 +26,17 @@ public final class LocalDisk implements Disk {
 
     /** {@code syncRunner} is given each sync of a file, and must run it before it returns. */
     public LocalDisk(Path directory, Consumer<Runnable> syncRunner) {
-        this(directory, Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE), syncRunner);
+        this(
+                directory,
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                syncRunner);
         createDirectory(directory.toAbsolutePath());
     }
 
     private LocalDisk(Path directory, Set<StandardOpenOption> openOptions, Consumer<Runnable> syncRunner) {
         this.directory = directory;
         this.openOptions = openOptions;
-this.syncRunner = syncRunner;
+        this.syncRunner = syncRunner;
     }
 
     /** Returns a disk that needs no write permission. It creates no file, and the files that it opens refuse writes. */

@@ -16,8 +16,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,8 +42,10 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
             this.lockFile = lockDirectory(this.dataDirectory);
         } catch (IOException e) {
             network.close();
-            throw new UncheckedIOException("cannot lock data_directory=" + dataDirectory + ": " + e.getMessage(), e); }
- this.workers = new WorkerPool(this::halt); }
+            throw new UncheckedIOException("cannot lock data_directory=" + dataDirectory + ": " + e.getMessage(), e);
+        }
+        this.workers = new WorkerPool(this::halt);
+    }
 
     @Override
     public long getWallMillis() {

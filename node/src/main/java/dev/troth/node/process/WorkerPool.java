@@ -2,7 +2,6 @@ package dev.troth.node.process;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-
 import dev.troth.node.runtime.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -152,7 +151,6 @@ final class WorkerPool implements AutoCloseable {
         }
     }
 
-    
     private void dispatch(PooledExecutor executor) {
         LockSupport.unpark(assignWorker(executor));
     }

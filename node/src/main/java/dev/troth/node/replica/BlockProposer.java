@@ -1,6 +1,5 @@
 package dev.troth.node.replica;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +52,7 @@ final class BlockProposer {
 
     /** Set while no input is waiting. Otherwise a timer or a certificate ends the wait, and an input wakes nothing. */
     private final AtomicBoolean awaitingInput = new AtomicBoolean();
+
     private volatile @Nullable Leadership leadership;
     private @Nullable ScheduledTask wakeUp;
     private long wakeUpNanos;
@@ -101,7 +102,8 @@ final class BlockProposer {
 
     /** Returns false if the batches are refused because too many are waiting. Any thread may call this. */
     boolean offerCommands(ForwardedBatches batches) {
-        boolean accepted = commands.offer(batches); onInputReady();
+        boolean accepted = commands.offer(batches);
+        onInputReady();
         return accepted;
     }
 
@@ -241,7 +243,7 @@ final class BlockProposer {
         }
         Block withoutCommands = block.build();
         ByteString blockBytes = serializeBlock(withoutCommands, batches);
-log.propose(current.term, blockBytes);
+        log.propose(current.term, blockBytes);
         current.proposedHeight++;
         current.proposedTimeMillis = timeMillis;
         // An input that arrived just now is not left over, so a budget must also have been mostly used.

@@ -1,6 +1,5 @@
 package dev.troth.node.replica;
 
-import java.util.concurrent.Executor;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.VerificationException;
@@ -13,12 +12,11 @@ import dev.troth.proto.BlockSignature;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ReplicaSignature;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,13 +30,12 @@ final class Certifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(Certifier.class);
 
     private final Executor executor;
-private final GroupLinks links;
+    private final GroupLinks links;
     private final BlockSigner signer;
     private final BiConsumer<SealedBlock, Certificate> output;
     private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
     private final SignatureInbox inbox;
     private final NavigableMap<Long, Certificate> offeredCertificates = new TreeMap<>();
-    
 
     private static final class PendingBlock {
         final SealedBlock block;
@@ -52,9 +49,14 @@ private final GroupLinks links;
         }
     }
 
-    Certifier(Executor executor, GroupLinks links, BlockSigner signer, long certifiedHeight, BiConsumer<SealedBlock, Certificate> output) {
+    Certifier(
+            Executor executor,
+            GroupLinks links,
+            BlockSigner signer,
+            long certifiedHeight,
+            BiConsumer<SealedBlock, Certificate> output) {
         this.executor = executor;
-this.links = links;
+        this.links = links;
         this.signer = signer;
         this.inbox = new SignatureInbox(certifiedHeight);
         this.output = output;

@@ -1,6 +1,5 @@
 package dev.troth.node.replica;
 
-import java.util.concurrent.Executor;
 import com.google.protobuf.Parser;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
@@ -44,6 +43,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +140,8 @@ public final class Replica implements ReplicaService {
         BlockTransferServer transferServer = new BlockTransferServer(links, history, log);
         registerHandler(
                 GroupChannel.CERTIFICATION,
-                BlockSignature.parser(), Runnable::run,
+                BlockSignature.parser(),
+                Runnable::run,
                 (_, signature) -> certifier.onSignature(signature));
         registerHandler(GroupChannel.KEY_SET, KeySetTraffic.parser(), stages.publish(), keySetGuard::onTraffic);
         registerHandler(GroupChannel.COMMANDS, CommandTraffic.parser(), Runnable::run, this::onCommandTraffic);
@@ -268,7 +269,7 @@ public final class Replica implements ReplicaService {
         router.onCertified(block);
         listeners.forEach(listener -> listener.onCertified(block));
         proposer.onCertified(state);
-Checkpoint checkpoint = sealed.getCheckpoint();
+        Checkpoint checkpoint = sealed.getCheckpoint();
         if (checkpoint != null) {
             checkpoints.write(checkpoint);
         }
@@ -335,7 +336,7 @@ Checkpoint checkpoint = sealed.getCheckpoint();
     }
 
     /** Any thread may call this. */
-private void onCommandTraffic(String senderId, CommandTraffic traffic) {
+    private void onCommandTraffic(String senderId, CommandTraffic traffic) {
         if (traffic.hasRefused()) {
             stages.publish().execute(() -> router.onRefused(traffic.getRefused()));
         } else if (!proposer.offerCommands(traffic.getForwarded())) {

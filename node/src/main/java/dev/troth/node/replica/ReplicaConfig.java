@@ -24,7 +24,6 @@ public record ReplicaConfig(
         RegisterToken adminToken,
         Duration minBlockInterval,
         LogOptions logOptions) {
-    
 
     /** Uses the default sizes for the Raft log. */
     public ReplicaConfig(
