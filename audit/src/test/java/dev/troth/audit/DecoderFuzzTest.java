@@ -2,6 +2,7 @@ package dev.troth.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.ledger.stream.Batches;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleVerifier;
@@ -43,7 +44,7 @@ class DecoderFuzzTest {
     private static final Set<ByteString> MESSAGES = HISTORY.getOrganizations().stream()
             .flatMap(organization -> organization.getBlocks().stream())
             .flatMap(block -> block.getOutgoingList().stream())
-            .flatMap(outgoing -> outgoing.getBatch().getMessagesList().stream())
+            .flatMap(outgoing -> Batches.getMessages(outgoing.getBatch()).stream())
             .collect(Collectors.toSet());
 
     @TempDir

@@ -172,7 +172,7 @@ public final class ScriptedOrganization {
             for (OutgoingBatch batch : block.getOutgoingList()) {
                 if (batch.getReceiver().equals(receiver) && batch.getFirstSequence() >= firstSequence) {
                     long endSequence =
-                            batch.getFirstSequence() + batch.getBatch().getMessagesCount();
+                            batch.getFirstSequence() + batch.getBatch().getMessageSizesCount();
                     if (keyHistory.contains(block.getCertificate())
                             || endSequence == getChainState().getSentCount(receiver)) {
                         slices.add(Slices.build(id, earlierBatches, receiver, block, keyHistory));

@@ -2,6 +2,7 @@ package dev.troth.core.actor;
 
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
 
+import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.StreamMessage;
@@ -13,14 +14,14 @@ import java.util.function.Supplier;
 public record MessageBatch(
         String receiver, long firstSequence, List<Supplier<StreamMessage>> messages, long acknowledgedCount) {
     public OutgoingMessages encode() {
-        List<ByteString> encoded = new ArrayList<>(messages.size());
+        var encoded = new PackedBytes.Builder(messages.size(), 64 * messages.size());
         boolean urgent = false;
         for (Supplier<StreamMessage> source : messages) {
             StreamMessage message = source.get();
-            encoded.add(message.toByteString());
+            encoded.add(message);
             urgent |= isUrgent(message);
         }
-        return new OutgoingMessages(receiver, firstSequence, encoded, acknowledgedCount, urgent);
+        return new OutgoingMessages(receiver, firstSequence, encoded.build(), acknowledgedCount, urgent);
     }
 
     private static boolean isUrgent(StreamMessage message) {

@@ -1,5 +1,6 @@
 package dev.troth.ledger.archive;
 
+import dev.troth.ledger.stream.Batches;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
@@ -31,7 +32,8 @@ public final class ArchivedBlocks {
         checkHash(events.getRoot(), header.getEventsRoot(), "events_root", header);
         for (OutgoingBatch outgoing : archived.getOutgoingList()) {
             MessageBatch batch = outgoing.getBatch();
-            MerkleTree messages = new LeafHasher(batch.getSaltSeed()).buildTree(batch.getMessagesList());
+            Batches.validate(batch);
+            MerkleTree messages = new LeafHasher(batch.getSaltSeed()).buildTree(Batches.getMessages(batch));
             checkHash(messages.getRoot(), outgoing.getMessagesRoot(), "messages_root", header);
         }
         checkHash(

@@ -1,5 +1,6 @@
 package dev.troth.ledger.hash;
 
+import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.VerificationException;
 import java.util.List;
@@ -36,22 +37,26 @@ public final class LeafHasher {
     }
 
     public ByteString hashLeaf(int index, ByteString data) {
-        return beginLeaf(index, data).finish();
+        return beginLeaf(index).put(data).finish();
     }
 
     public MerkleTree buildTree(List<ByteString> leaves) {
+        return buildTree(PackedBytes.copyOf(leaves));
+    }
+
+    public MerkleTree buildTree(PackedBytes leaves) {
         byte[] nodes = MerkleTree.allocateNodes(leaves.size());
         for (int index = 0; index < leaves.size(); index++) {
-            beginLeaf(index, leaves.get(index)).finish(nodes, index * Hashes.SIZE);
+            beginLeaf(index)
+                    .put(leaves.getArray(), leaves.getOffset(index), leaves.getLength(index))
+                    .finish(nodes, index * Hashes.SIZE);
         }
         return new MerkleTree(nodes, leaves.size(), hasher);
     }
 
-    private Hasher beginLeaf(int index, ByteString data) {
+    private Hasher beginLeaf(int index) {
         int saltOffset = deriveSalt(index);
-        return hasher.begin(HashDomain.SALTED_LEAF)
-                .put(saltPair, saltOffset, SALT_SIZE)
-                .put(data);
+        return hasher.begin(HashDomain.SALTED_LEAF).put(saltPair, saltOffset, SALT_SIZE);
     }
 
     /** Returns the offset in {@code saltPair} of the salt of leaf {@code index}. */

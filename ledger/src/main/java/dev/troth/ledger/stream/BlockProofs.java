@@ -28,7 +28,7 @@ public final class BlockProofs {
         synchronized MessageProof getMessageProof(long sequence) {
             int index = (int) (sequence - proof.getFirstSequence());
             return MessageProof.newBuilder()
-                    .setMessage(hashed.batch().getMessages(index))
+                    .setMessage(hashed.messages().get(index))
                     .setSalt(salts.getSalt(index))
                     .setProof(hashed.tree().getProof(index))
                     .build();

@@ -1,5 +1,6 @@
 package dev.troth.ledger.stream;
 
+import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import java.util.List;
 
@@ -9,4 +10,4 @@ import java.util.List;
  * @param messages serialized {@code StreamMessage}s; the sender certified them, but they may be malformed
  * @param acknowledgedCount the number of messages that {@code sender} has received on the reverse stream
  */
-public record Delivery(String sender, long firstSequence, List<ByteString> messages, long acknowledgedCount) {}
+public record Delivery(String sender, long firstSequence, PackedBytes messages, long acknowledgedCount) {}

@@ -1,5 +1,6 @@
 package dev.troth.ledger.stream;
 
+import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.hash.LeafHasher;
 import dev.troth.ledger.hash.MerkleTree;
 import dev.troth.proto.BatchDigest;
@@ -9,13 +10,14 @@ import dev.troth.proto.StreamHead;
 /**
  * A batch with its Merkle tree.
  *
+ * @param messages those of {@code batch}
  * @param start the stream's head before this batch
  * @param end the stream's head after this batch
  */
-record HashedBatch(MessageBatch batch, MerkleTree tree, BatchDigest digest, StreamHead start, StreamHead end) {
-    static HashedBatch compute(StreamHead start, MessageBatch batch) {
-        MerkleTree tree = new LeafHasher(batch.getSaltSeed()).buildTree(batch.getMessagesList());
+record HashedBatch(MessageBatch batch, PackedBytes messages, MerkleTree tree, BatchDigest digest, StreamHead start, StreamHead end) {
+    static HashedBatch compute(StreamHead start, MessageBatch batch, PackedBytes messages) {
+        MerkleTree tree = new LeafHasher(batch.getSaltSeed()).buildTree(messages);
         BatchDigest digest = StreamHashes.createDigest(batch, tree.getRoot());
-        return new HashedBatch(batch, tree, digest, start, StreamHashes.extend(start, digest));
+        return new HashedBatch(batch, messages, tree, digest, start, StreamHashes.extend(start, digest));
     }
 }

@@ -33,7 +33,7 @@ public final class HashedSlice {
             StreamHead head =
                     StreamHashes.createHead(slice.getReceiver(), slice.getFirstSequence(), slice.getPreviousHash());
             for (MessageBatch batch : slice.getBatchesList()) {
-                computed.add(HashedBatch.compute(head, batch));
+                computed.add(HashedBatch.compute(head, batch, Batches.getMessages(batch)));
                 head = computed.getLast().end();
             }
             batches = computed;

@@ -1,5 +1,7 @@
 package dev.troth.ledger.stream;
 
+import dev.troth.proto.MessageBatch;
+import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.Certificates;
@@ -82,8 +84,8 @@ public final class Inbox {
     }
 
     private SliceVerdict verifyAndAdvance(InboundStream stream, Slice slice) throws VerificationException {
-        if (slice.getBatchesList().stream().anyMatch(batch -> batch.getMessagesCount() == 0)) {
-            throw new VerificationException("a batch has no messages");
+        for (MessageBatch batch : slice.getBatchesList()) {
+            Batches.validate(batch);
         }
         InboundStream.Builder next = stream.toBuilder();
         for (int epoch = stream.getKeyHistoryCount(); epoch < slice.getKeyHistoryCount(); epoch++) {
@@ -107,10 +109,10 @@ public final class Inbox {
             advanceEpoch(next, certificate, header);
         }
 
-        List<ByteString> messages = new ArrayList<>((int) (end.getMessageCount() - stream.getReceivedCount()));
+        List<PackedBytes> messages = new ArrayList<>(newBatches.size());
         long acknowledgedCount = stream.getAcknowledgedCount();
         for (HashedBatch batch : newBatches) {
-            messages.addAll(batch.batch().getMessagesList());
+            messages.add(batch.messages());
             acknowledgedCount = Math.max(acknowledgedCount, batch.batch().getAcknowledgedCount());
         }
         streams.put(
@@ -123,7 +125,7 @@ public final class Inbox {
                         .build());
         snapshot = null;
         return new SliceVerdict.Accepted(
-                new Delivery(stream.getSender(), stream.getReceivedCount(), messages, acknowledgedCount), hashed);
+                new Delivery(stream.getSender(), stream.getReceivedCount(), PackedBytes.concat(messages), acknowledgedCount), hashed);
     }
 
     private BlockHeader verifyCertificate(InboundStream.Builder stream, Certificate certificate)

@@ -78,11 +78,10 @@ public final class Outbox {
             }
             HashedBatch hashed = HashedBatch.compute(
                     head,
-                    MessageBatch.newBuilder()
-                            .addAllMessages(messages.messages())
+                    Batches.setMessages(MessageBatch.newBuilder(), messages.messages())
                             .setSaltSeed(StreamHashes.deriveBatchSeed(blockSaltSeed, receiver))
                             .setAcknowledgedCount(messages.acknowledgedCount())
-                            .build());
+                            .build(), messages.messages());
             batches.add(OutgoingBatch.newBuilder()
                     .setReceiver(receiver)
                     .setFirstSequence(head.getMessageCount())

@@ -1,5 +1,6 @@
 package dev.troth.ledger.stream;
 
+import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import java.util.List;
 
@@ -11,4 +12,4 @@ import java.util.List;
  * @param urgent false if the sender may delay these messages to share a certificate with later ones
  */
 public record OutgoingMessages(
-        String receiver, long firstSequence, List<ByteString> messages, long acknowledgedCount, boolean urgent) {}
+        String receiver, long firstSequence, PackedBytes messages, long acknowledgedCount, boolean urgent) {}

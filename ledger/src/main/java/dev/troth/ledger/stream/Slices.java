@@ -1,5 +1,7 @@
 package dev.troth.ledger.stream;
 
+import dev.troth.ledger.VerificationException;
+import org.jspecify.annotations.Nullable;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.key.Certificates;
@@ -73,9 +75,24 @@ public final class Slices {
                         + ", found receiver=" + batch.getReceiver() + " sequence=" + batch.getFirstSequence());
             }
             slice.addBatches(batch.getBatch());
-            sequence += batch.getBatch().getMessagesCount();
+            sequence += batch.getBatch().getMessageSizesCount();
         }
         return slice.build();
+    }
+
+    /**
+     * Returns one slice with the batches of both and only the second's certificate, or null if {@code second} does not
+     * continue {@code first} within one key epoch. If an inbox accepts the two, it accepts the result in their place.
+     */
+    public static @Nullable Slice join(Slice first, Slice second) {
+        if (second.getFirstSequence() != getEndSequence(first) || second.getKeyHistoryCount() > 0 || mayEndEpoch(first)) {
+            return null;
+        }
+        return first.toBuilder()
+                .addAllBatches(second.getBatchesList())
+                .setHeadProof(second.getHeadProof())
+                .setCertificate(second.getCertificate())
+                .build();
     }
 
     /** Returns the slices of {@code archived} that delivered messages, in order. */
@@ -92,7 +109,7 @@ public final class Slices {
     public static long getEndSequence(Slice slice) {
         long sequence = slice.getFirstSequence();
         for (MessageBatch batch : slice.getBatchesList()) {
-            sequence += batch.getMessagesCount();
+            sequence += batch.getMessageSizesCount();
         }
         return sequence;
     }
@@ -105,5 +122,13 @@ public final class Slices {
                     + keyHistory.size() + " certificates, but keyEpoch=" + header.getKeyEpoch());
         }
         return keyHistory.subList(0, (int) header.getKeyEpoch());
+    }
+
+    private static boolean mayEndEpoch(Slice slice) {
+        try {
+            return Certificates.parseHeader(slice.getCertificate()).hasNextKeySet();
+        } catch (VerificationException _) {
+            return true;
+        }
     }
 }

@@ -28,7 +28,7 @@ final class StreamHashes {
 
     static BatchDigest createDigest(MessageBatch batch, ByteString messagesRoot) {
         return BatchDigest.newBuilder()
-                .setMessageCount(batch.getMessagesCount())
+                .setMessageCount(batch.getMessageSizesCount())
                 .setAcknowledgedCount(batch.getAcknowledgedCount())
                 .setMessagesRoot(messagesRoot)
                 .build();

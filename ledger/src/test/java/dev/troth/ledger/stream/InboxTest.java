@@ -3,6 +3,7 @@ package dev.troth.ledger.stream;
 import static dev.troth.ledger.TestOrganization.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.TestOrganization;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.Block;
@@ -30,7 +31,7 @@ class InboxTest {
                 .containsExactly(createMessage("0"), createMessage("1"));
         InboxState earlierState = inbox.getState();
         assertThat(deliver(sender.buildSlice("b", 1, 3)))
-                .isEqualTo(new Delivery("a", 2, List.of(createMessage("2"), createMessage("3")), 2));
+                .isEqualTo(new Delivery("a", 2, PackedBytes.copyOf(List.of(createMessage("2"), createMessage("3"))), 2));
         assertThat(inbox.accept(sender.buildSlice("b", 2, 3))).isInstanceOf(SliceVerdict.Stale.class);
         assertThat(earlierState.getReceivedCount("a")).isEqualTo(2);
         assertThat(inbox.getState().getReceivedCount("a")).isEqualTo(4);
@@ -54,7 +55,10 @@ class InboxTest {
         MessageBatch last = slice.getBatches(1);
 
         assertInvalid(
-                slice.toBuilder().setBatches(0, first.toBuilder().setMessages(0, createMessage("x"))), "streams_root");
+                slice.toBuilder().setBatches(0, first.toBuilder().setMessageBytes(createMessage("x"))), "streams_root");
+        assertInvalid(slice.toBuilder().setBatches(0, first.toBuilder().addMessageSizes(0)), "streams_root");
+        assertInvalid(slice.toBuilder().setBatches(0, first.toBuilder().addMessageSizes(1)), "message_sizes");
+        assertInvalid(slice.toBuilder().setBatches(0, first.toBuilder().addMessageSizes(-1).addMessageSizes(1)), "message_sizes");
         assertInvalid(slice.toBuilder().setBatches(0, last).setBatches(1, first), "streams_root");
         assertInvalid(slice.toBuilder().removeBatches(1), "streams_root");
         assertInvalid(slice.toBuilder().setBatches(1, last.toBuilder().setAcknowledgedCount(9)), "streams_root");
@@ -67,6 +71,24 @@ class InboxTest {
         assertInvalid(sender.buildSlice("c", 3, 3).toBuilder(), "receiver is not b");
         assertInvalid(sender.buildSlice("c", 3, 3).toBuilder().setReceiver("b"), "streams_root");
         assertThat(deliver(slice).messages()).hasSize(3);
+    }
+
+    @Test
+    void acceptsConsecutiveSlicesUnderTheCertificateOfTheLast() {
+        sender.send("b", "0");
+        sender.send("b", "1", "2");
+
+        assertThat(Slices.join(sender.buildSlice("b", 1, 1), sender.buildSlice("b", 2, 2)))
+                .isEqualTo(sender.buildSlice("b", 1, 2));
+        assertThat(Slices.join(sender.buildSlice("b", 1, 1), sender.buildSlice("b", 1, 2))).isNull();
+    }
+
+    @Test
+    void keepsTheCertificateThatEndsAKeyEpochInASliceOfItsOwn() {
+        sender.rotateKeys("b", 3);
+        sender.send("b", "1");
+
+        assertThat(Slices.join(sender.buildSlice("b", 1, 1), sender.buildSlice("b", 2, 2))).isNull();
     }
 
     @Test

@@ -27,6 +27,9 @@ final class FrameListener<T> implements Connection.Listener {
 
         void onMessage(T message);
 
+        /** Follows a message if the connection has no other event waiting. */
+        default void onDrained() {}
+
         void onClosed();
     }
 
@@ -61,6 +64,9 @@ final class FrameListener<T> implements Connection.Listener {
             pendingBytes.addAndGet(-size);
             try {
                 handler.onMessage(Protobufs.parse(parser, frame, "a frame"));
+                if (isRunningLastEvent()) {
+                    handler.onDrained();
+                }
             } catch (VerificationException exception) {
                 closeConnection(connection, String.valueOf(exception.getMessage()));
             }
@@ -84,6 +90,10 @@ final class FrameListener<T> implements Connection.Listener {
             event.run();
             finishEvent();
         });
+    }
+
+    private synchronized boolean isRunningLastEvent() {
+        return events.size() == 1;
     }
 
     private synchronized void finishEvent() {

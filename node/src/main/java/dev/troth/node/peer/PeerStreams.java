@@ -44,6 +44,7 @@ public final class PeerStreams implements Projection {
     private final GroupMonitor group;
     private final PeerStatusTable statuses;
     private final StreamServer server;
+    private final CertificatePrefetcher prefetcher;
     private final AtomicReference<@Nullable StreamReceiver> receiver = new AtomicReference<>();
 
     /** Registers with {@code links}, so call it before they start. {@code signingKeys} sign relay grants. */
@@ -62,6 +63,7 @@ public final class PeerStreams implements Projection {
         sendExecutor = environment.createExecutor("peer-send");
         receiveExecutor = environment.createExecutor("peer-receive");
         SerialExecutor diskExecutor = environment.createExecutor("peer-disk");
+        prefetcher = new CertificatePrefetcher(context, receiveExecutor);
         index = new StreamIndex(store);
         evidence = new EvidenceStore(environment.openDisk("evidence"), diskExecutor);
         grants = new RelayGrants(context, history, signingKeys, diskExecutor);
@@ -122,6 +124,14 @@ public final class PeerStreams implements Projection {
     public boolean hasSlices() {
         StreamReceiver current = receiver.get();
         return current != null && !current.getSlices().isEmpty();
+    }
+
+    /**
+     * Starts to verify the peers' certificates in a block that a follower has appended, while the block waits to be
+     * committed. It only fills the cache of valid signatures, so it changes no result.
+     */
+    public void verifyAhead(ByteString blockBytes) {
+        prefetcher.submitBlock(blockBytes);
     }
 
     /** Returns false only if the leader has had no working route from that organization for some seconds. */

@@ -1,5 +1,8 @@
 package dev.troth.node.peer;
 
+import dev.troth.ledger.stream.Slices;
+import java.util.ArrayList;
+import java.util.List;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.Inbox;
 import dev.troth.ledger.stream.InboxState;
@@ -24,6 +27,14 @@ import org.slf4j.LoggerFactory;
  * the receiving executor.
  */
 final class ReceivedStream {
+    /** A slice waits for its successors only if it is small, because then its certificate is most of its cost. */
+    private static final int MAX_DEFERRED_SLICE_BYTES = 16 << 10;
+
+    private static final int MAX_DEFERRED_SLICE_COUNT = 16;
+    /** TCP needs two round trips or more to repair the loss of a lone packet. Above this, that outlasts a closing. */
+    private static final long MIN_STANDBY_ROUND_TRIP_MILLIS = 60;
+
+    private static final long MAX_STANDBY_BYTES_PER_SECOND = 512 << 10;
     private static final Logger LOGGER = LoggerFactory.getLogger(ReceivedStream.class);
 
     private final StreamReceiver receiver;
@@ -33,7 +44,10 @@ final class ReceivedStream {
     private final RouteSelector routes;
     private InboundStream cursor;
     private long roundTripMillis;
+    private long minRoundTripMillis = -1;
     private long clockSkewMillis;
+    /** The bytes of accepted slices, decaying with a time constant of one second. */
+    private long bytesPerSecond;
 
     ReceivedStream(StreamReceiver receiver, InboxState state, String sender) {
         this.receiver = receiver;
@@ -53,6 +67,16 @@ final class ReceivedStream {
         return roundTripMillis;
     }
 
+    /** Returns whether the stream is distant enough to gain from a second route, and light enough to afford one. */
+    boolean needsStandby() {
+        return minRoundTripMillis >= MIN_STANDBY_ROUND_TRIP_MILLIS && bytesPerSecond <= MAX_STANDBY_BYTES_PER_SECOND;
+    }
+
+    void onTick(long elapsedMillis) {
+        bytesPerSecond -= bytesPerSecond * elapsedMillis / 1_000;
+        routes.onTick(elapsedMillis);
+    }
+
     PeerStatus.Builder createStatus() {
         Subscription active = routes.getActive();
         return PeerStatus.newBuilder()
@@ -65,24 +89,32 @@ final class ReceivedStream {
     }
 
     void onResponse(ReplicaLink link, StreamResponse response) {
-        Subscription subscription = routes.findSubscription(link, response.getSubscriptionId());
-        if (subscription == null) {
+        Subscription subscription = routes.findSubscription(link);
+        if (subscription == null || subscription.id != response.getSubscriptionId()) {
             return;
         }
         subscription.silentMillis = 0;
-        if (response.hasHeartbeat()) {
-            onHeartbeat(subscription, response.getHeartbeat());
-            return;
-        }
         try {
-            onFragment(subscription, response.getFragment());
+            if (response.hasHeartbeat()) {
+                verifySlices(subscription);
+                onHeartbeat(subscription, response.getHeartbeat());
+            } else {
+                onFragment(subscription, response.getFragment());
+            }
         } catch (VerificationException exception) {
-            LOGGER.warn(
-                    "Rejected data of {}'s stream from {}: {}",
-                    sender,
-                    link.getOrganizationId(),
-                    exception.getMessage());
-            routes.reject(subscription);
+            reject(subscription, exception);
+        }
+    }
+
+    /** Call it when {@code link}, which connects to the sender, has no more frames waiting. */
+    void onLinkDrained(ReplicaLink link) {
+        Subscription subscription = routes.findSubscription(link);
+        if (subscription != null) {
+            try {
+                verifySlices(subscription);
+            } catch (VerificationException exception) {
+                reject(subscription, exception);
+            }
         }
     }
 
@@ -104,6 +136,15 @@ final class ReceivedStream {
         subscription.link.send(createRequest(subscription).setCancel(true).build());
     }
 
+    private void reject(Subscription subscription, VerificationException cause) {
+        LOGGER.warn(
+                "Rejected data of {}'s stream from {}: {}",
+                sender,
+                subscription.link.getOrganizationId(),
+                cause.getMessage());
+        routes.reject(subscription);
+    }
+
     private void onHeartbeat(Subscription subscription, StreamHeartbeat heartbeat) {
         subscription.heartbeat = heartbeat;
         // The first answer may have waited for a TLS handshake.
@@ -111,14 +152,17 @@ final class ReceivedStream {
             Environment environment = context.getEnvironment();
             roundTripMillis = Math.max(
                     0, TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - heartbeat.getRequestNanos()));
+            minRoundTripMillis = minRoundTripMillis < 0 ? roundTripMillis : Math.min(minRoundTripMillis, roundTripMillis);
             clockSkewMillis = heartbeat.getWallMillis() + roundTripMillis / 2 - environment.getWallMillis();
         }
-        // Each request is answered by a heartbeat, so only the periodic ones may cause another.
+        // Each request is answered by a heartbeat, so only the periodic ones may cause another. The earlier cursor
+        // keeps a replica that trails another route by milliseconds from being disputed.
         if (heartbeat.getCurrent()
-                && heartbeat.getSentCount() < cursor.getReceivedCount()
+                && heartbeat.getSentCount() < subscription.heartbeatCursor
                 && !heartbeat.hasRequestNanos()) {
             sendDispute(subscription);
         }
+        subscription.heartbeatCursor = cursor.getReceivedCount();
         routes.onHeartbeat(subscription);
     }
 
@@ -131,15 +175,51 @@ final class ReceivedStream {
         }
         Slice slice = subscription.appendFragment(fragment);
         if (slice != null) {
-            acceptSlice(subscription, slice);
+            onSlice(subscription, slice);
         }
         extendWindows();
     }
 
-    private void acceptSlice(Subscription subscription, Slice slice) throws VerificationException {
+    /**
+     * Defers verification while the link has more frames waiting. When this executor falls behind, it therefore verifies
+     * one certificate for many slices, and catches up.
+     */
+    private void onSlice(Subscription subscription, Slice slice) throws VerificationException {
         if (!slice.getSender().equals(sender)) {
             throw new VerificationException("a slice names another sender");
         }
+        subscription.unverifiedSlices.add(slice);
+        if (subscription.relayed
+                || subscription.unverifiedSlices.size() == MAX_DEFERRED_SLICE_COUNT
+                || slice.getSerializedSize() > MAX_DEFERRED_SLICE_BYTES) {
+            verifySlices(subscription);
+        }
+    }
+
+    private void verifySlices(Subscription subscription) throws VerificationException {
+        if (subscription.unverifiedSlices.isEmpty()) {
+            return;
+        }
+        List<Slice> slices = new ArrayList<>(subscription.unverifiedSlices);
+        subscription.unverifiedSlices.clear();
+        while (slices.size() > 1 && Slices.getEndSequence(slices.getFirst()) <= cursor.getReceivedCount()) {
+            slices.removeFirst();
+        }
+        Slice joined = slices.getFirst();
+        for (int index = 1; joined != null && index < slices.size(); index++) {
+            joined = SliceBuilder.join(joined, slices.get(index));
+        }
+        if (slices.size() > 1 && joined != null && inbox.accept(joined) instanceof SliceVerdict.Accepted) {
+            onAccepted(subscription, joined);
+            return;
+        }
+        // One at a time, the slices also show which is at fault, and whether it is evidence of a fork.
+        for (Slice slice : slices) {
+            acceptSlice(subscription, slice);
+        }
+    }
+
+    private void acceptSlice(Subscription subscription, Slice slice) throws VerificationException {
         switch (inbox.accept(slice)) {
             case SliceVerdict.Accepted _ -> onAccepted(subscription, slice);
             case SliceVerdict.Stale _ -> {}
@@ -159,6 +239,7 @@ final class ReceivedStream {
         long previousEpoch = cursor.getKeySet().getEpoch();
         cursor = inbox.getStream(sender);
         receiver.enqueueSlice(slice);
+        bytesPerSecond += slice.getSerializedSize();
         subscription.unproductiveMillis = 0;
         if (subscription.relayed) {
             // The grant must move with the cursor.

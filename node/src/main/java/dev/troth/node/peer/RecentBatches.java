@@ -15,10 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** The outgoing batches of the latest blocks, kept until they are acknowledged or memory is needed. Not thread-safe. */
 final class RecentBatches {
     private static final long MAX_BYTES = 16 << 20;
-    /** Estimates of the heap that surrounds the payload. */
+    /** An estimate of the heap that surrounds the payload. */
     private static final int BATCH_OVERHEAD_BYTES = 512;
-
-    private static final int MESSAGE_OVERHEAD_BYTES = 48;
 
     private record CachedBlock(long height, StreamHeads heads, Certificate certificate, long byteCount) {}
 
@@ -92,12 +90,10 @@ final class RecentBatches {
     }
 
     private static long getEndSequence(OutgoingBatch batch) {
-        return batch.getFirstSequence() + batch.getBatch().getMessagesCount();
+        return batch.getFirstSequence() + batch.getBatch().getMessageSizesCount();
     }
 
     private static long estimateBytes(OutgoingBatch batch) {
-        return batch.getSerializedSize()
-                + BATCH_OVERHEAD_BYTES
-                + (long) MESSAGE_OVERHEAD_BYTES * batch.getBatch().getMessagesCount();
+        return (long) batch.getSerializedSize() + BATCH_OVERHEAD_BYTES;
     }
 }

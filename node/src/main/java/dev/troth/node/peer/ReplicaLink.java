@@ -112,6 +112,13 @@ final class ReplicaLink {
         }
 
         @Override
+        public void onDrained() {
+            if (equals(current)) {
+                receiver.onLinkDrained(ReplicaLink.this);
+            }
+        }
+
+        @Override
         public void onClosed() {
             if (equals(current)) {
                 close();

@@ -15,14 +15,17 @@ import org.jspecify.annotations.Nullable;
  * cancelled. The old subscription stays in that race, so a false suspicion costs only duplicate slices. Direct routes are
  * probed for as long as a relay is active.
  *
+ * <p>A light stream over a long distance also has a standby: a second direct subscription that delivers the same slices.
+ * A lost packet or a pause of one replica then delays nothing.
+ *
  * <p>Durations are sums of ticks, so a pause of this replica does not count as the peer's silence.
  */
 final class RouteSelector {
     private static final long SILENCE_MARGIN_MILLIS = 200;
     private static final long RELAY_DELAY_MILLIS = 1_000;
     private static final long RELAY_PROBE_INTERVAL_MILLIS = 400;
-    /** Covers two hops and the relay's TLS handshake with the sender, on slow links too. */
-    private static final long RELAY_CONNECT_TIMEOUT_MILLIS = 2_000;
+    /** For a standby or a relay. It covers two hops and the relay's TLS handshake with the sender, on slow links too. */
+    private static final long CONNECT_TIMEOUT_MILLIS = 2_000;
     /** A relay can forge heartbeats and withhold slices, so one that delivers nothing for this long is replaced. */
     private static final long RELAY_TIMEOUT_MILLIS = 3_000;
     /** A large slice extends that timeout for as long as it arrives at this rate. */
@@ -31,6 +34,7 @@ final class RouteSelector {
     private static final long UNREACHABLE_DELAY_MILLIS = 3_000;
 
     private static final long REJECTION_DELAY_MILLIS = 1_000;
+    private static final long STANDBY_RETRY_MILLIS = 1_000;
 
     private final StreamReceiver receiver;
     private final ReceivedStream stream;
@@ -38,6 +42,9 @@ final class RouteSelector {
     private final List<Subscription> subscriptions = new ArrayList<>();
     private List<ReplicaLink> links = List.of();
     private @Nullable Subscription active;
+    private @Nullable Subscription standby;
+    private long standbyDelayMillis;
+    private int standbyFailureCount;
     private long unhealthyMillis;
     private long relayProbeDelayMillis;
     private int nextReplicaIndex;
@@ -77,7 +84,9 @@ final class RouteSelector {
         }
         unhealthyMillis = isHealthy() ? 0 : unhealthyMillis + elapsedMillis;
         relayProbeDelayMillis -= elapsedMillis;
+        standbyDelayMillis -= elapsedMillis;
         probeDirectRoutes();
+        updateStandby();
         if (unhealthyMillis >= RELAY_DELAY_MILLIS || (active != null && active.relayed && isOverdue(active))) {
             probeRelay();
         }
@@ -98,7 +107,8 @@ final class RouteSelector {
                 && subscriptions.size() > 1
                 && !(subscription.relayed && isOverdue(subscription))) {
             subscriptions.stream()
-                    .filter(other -> !other.equals(subscription) && (other.relayed || !subscription.relayed))
+                    .filter(other -> !other.equals(subscription) && !other.equals(standby))
+                    .filter(other -> other.relayed || !subscription.relayed)
                     .toList()
                     .forEach(this::cancel);
         }
@@ -125,10 +135,11 @@ final class RouteSelector {
         links.forEach(ReplicaLink::close);
     }
 
+    /** A link carries at most one subscription to this stream. */
     @Nullable
-    Subscription findSubscription(ReplicaLink link, long id) {
+    Subscription findSubscription(ReplicaLink link) {
         for (Subscription subscription : subscriptions) {
-            if (subscription.id == id && subscription.link.equals(link)) {
+            if (subscription.link.equals(link)) {
                 return subscription;
             }
         }
@@ -183,8 +194,34 @@ final class RouteSelector {
             }
         }
         for (ReplicaLink link : links) {
-            if (link.isAvailable() && subscriptions.stream().noneMatch(existing -> existing.link.equals(link))) {
+            if (link.isAvailable() && findSubscription(link) == null) {
                 subscribe(link, false, 0);
+            }
+        }
+    }
+
+    private void updateStandby() {
+        if (standby != null && (standby.equals(active) || !subscriptions.contains(standby))) {
+            standby = null;
+            standbyFailureCount++;
+        }
+        ReplicaLink activeLink = findDirectLink();
+        if (activeLink == null) {
+            return;
+        }
+        if (standby != null) {
+            boolean hasFailed = standby.hasHeartbeat()
+                    ? !standby.heartbeat.getCurrent() || isSilent(standby)
+                    : standby.silentMillis > CONNECT_TIMEOUT_MILLIS;
+            if (hasFailed || !stream.needsStandby()) {
+                cancel(standby);
+            }
+        } else if (standbyDelayMillis <= 0 && stream.needsStandby()) {
+            standbyDelayMillis = STANDBY_RETRY_MILLIS;
+            int distance = 1 + standbyFailureCount % (links.size() - 1);
+            ReplicaLink link = links.get((links.indexOf(activeLink) + distance) % links.size());
+            if (link.isAvailable() && findSubscription(link) == null) {
+                standby = subscribe(link, false, 0);
             }
         }
     }
@@ -205,13 +242,12 @@ final class RouteSelector {
         }
         RandomGenerator random = receiver.getContext().getEnvironment().getRandom();
         ReplicaLink link = relays.get(random.nextInt(relays.size()));
-        for (Subscription existing : List.copyOf(subscriptions)) {
-            if (existing.link.equals(link)) {
-                if (isMakingProgress(existing)) {
-                    return;
-                }
-                cancel(existing);
+        Subscription existing = findSubscription(link);
+        if (existing != null) {
+            if (isMakingProgress(existing)) {
+                return;
             }
+            cancel(existing);
         }
         subscribe(link, true, nextReplicaIndex++);
     }
@@ -220,7 +256,7 @@ final class RouteSelector {
     private static boolean isMakingProgress(Subscription subscription) {
         return subscription.hasHeartbeat()
                 ? subscription.getPartialBytes() > 0 && !isOverdue(subscription)
-                : subscription.unproductiveMillis < RELAY_CONNECT_TIMEOUT_MILLIS;
+                : subscription.unproductiveMillis < CONNECT_TIMEOUT_MILLIS;
     }
 
     private Subscription subscribe(ReplicaLink link, boolean relayed, int replicaIndex) {

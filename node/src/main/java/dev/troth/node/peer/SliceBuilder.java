@@ -1,5 +1,6 @@
 package dev.troth.node.peer;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.stream.Slices;
@@ -29,6 +30,13 @@ final class SliceBuilder {
     /** {@code state} must be at least as recent as every batch that is added. */
     SliceBuilder(ChainState state) {
         this.state = state;
+    }
+
+    /** Returns {@link Slices#join}'s result, or null if that would exceed the limits of a slice. */
+    static @Nullable Slice join(Slice first, Slice second) {
+        boolean fits = first.getBatchesCount() + second.getBatchesCount() <= MAX_BATCH_COUNT
+                && first.getSerializedSize() + second.getSerializedSize() <= TARGET_BYTES;
+        return fits ? Slices.join(first, second) : null;
     }
 
     /** Adds the batch of the block at {@code height}, and returns whether the slice can take another. */

@@ -40,6 +40,7 @@ final class SliceQueue {
         this.onSpaceFreed = onSpaceFreed;
     }
 
+    /** Joins {@code slice} to one that still waits, so that the replicas verify and store one certificate for both. */
     synchronized void add(Slice slice) {
         SenderQueue queue = queues.computeIfAbsent(slice.getSender(), SenderQueue::new);
         if (queue.slices.isEmpty()) {
@@ -47,8 +48,12 @@ final class SliceQueue {
             queue.virtualBytes = Math.max(queue.virtualBytes, virtualBytes);
             waitingQueues.add(queue);
         }
-        queue.slices.addLast(slice);
-        queue.queuedBytes += slice.getSerializedSize();
+        Slice joined = queue.slices.isEmpty() ? null : SliceBuilder.join(queue.slices.getLast(), slice);
+        if (joined != null) {
+            queue.queuedBytes -= queue.slices.removeLast().getSerializedSize();
+        }
+        queue.slices.addLast(joined != null ? joined : slice);
+        queue.queuedBytes += queue.slices.getLast().getSerializedSize();
     }
 
     /** Takes slices of at most {@code maxBytes} in total, or one larger slice. Each sender's stay in order. */

@@ -53,7 +53,7 @@ final class StreamIndex {
         streams.computeIfAbsent(batch.getReceiver(), _ -> new IndexedStream())
                 .unstoredEntries
                 .addLast(new Entry(
-                        height, batch.getFirstSequence(), batch.getBatch().getMessagesCount()));
+                        height, batch.getFirstSequence(), batch.getBatch().getMessageSizesCount()));
     }
 
     /** Captures the changes up to the checkpoint block at {@code height}, whose acknowledgements {@code inbox} holds. */

@@ -131,6 +131,13 @@ final class StreamReceiver {
         }
     }
 
+    void onLinkDrained(ReplicaLink link) {
+        ReceivedStream stream = streams.get(link.getOrganizationId());
+        if (stream != null && !stopped) {
+            stream.onLinkDrained(link);
+        }
+    }
+
     void onLinkClosed(ReplicaLink link) {
         streams.values().forEach(stream -> stream.getRoutes().onLinkClosed(link));
     }
@@ -155,7 +162,7 @@ final class StreamReceiver {
         }
         // A stream that is new in the certified state is empty, because only this receiver proposes slices.
         addStreams(context.getInboxState());
-        streams.values().forEach(stream -> stream.getRoutes().onTick(TICK_MILLIS));
+        streams.values().forEach(stream -> stream.onTick(TICK_MILLIS));
         reportAgeMillis += TICK_MILLIS;
         if (reportAgeMillis >= REPORT_INTERVAL_MILLIS || !listReachability().equals(reportedReachability)) {
             grants.refreshCredentials();

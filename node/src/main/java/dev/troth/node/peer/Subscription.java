@@ -1,5 +1,7 @@
 package dev.troth.node.peer;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
@@ -37,6 +39,12 @@ final class Subscription {
     long receivedBytes;
     /** The value of {@link #receivedBytes} up to which the last request let the sender send. */
     long limitBytes;
+
+    /** The stream's cursor when the last heartbeat arrived. */
+    long heartbeatCursor;
+
+    /** Complete slices that are not verified yet, in the order of their arrival. */
+    final List<Slice> unverifiedSlices = new ArrayList<>();
 
     private ByteString partialSlice = ByteString.EMPTY;
 

@@ -1,5 +1,6 @@
 package dev.troth.testkit.checker;
 
+import dev.troth.ledger.stream.Batches;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.ArchivedBlock;
@@ -51,7 +52,7 @@ final class BlockContext {
     }
 
     private void addInstructions(String sender, MessageBatch batch) throws InvalidProtocolBufferException {
-        for (ByteString bytes : batch.getMessagesList()) {
+        for (ByteString bytes : Batches.getMessages(batch)) {
             StreamMessage message;
             try {
                 message = StreamMessage.parseFrom(bytes);

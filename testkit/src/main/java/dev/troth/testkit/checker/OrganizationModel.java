@@ -92,7 +92,7 @@ final class OrganizationModel {
         }
         sentCountsByReceiver.put(
                 outgoing.getReceiver(),
-                outgoing.getFirstSequence() + outgoing.getBatch().getMessagesCount());
+                outgoing.getFirstSequence() + outgoing.getBatch().getMessageSizesCount());
     }
 
     private void applyRoundEvent(String roundId, RoundEvent event, long timeMillis) {

@@ -1,5 +1,6 @@
 package dev.troth.core.block;
 
+import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.ledger.hash.Hashes;
@@ -50,7 +51,7 @@ public final class ScriptedChain {
         messagesByReceiver.forEach((receiver, messages) -> outgoing.add(new OutgoingMessages(
                 receiver,
                 state.getSentCount(receiver),
-                messages,
+                PackedBytes.copyOf(messages),
                 verified.inboxState().getReceivedCount(receiver),
                 urgent)));
         var output = new BlockOutput(

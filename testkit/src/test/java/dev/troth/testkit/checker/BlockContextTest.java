@@ -3,6 +3,9 @@ package dev.troth.testkit.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import dev.troth.ledger.stream.Batches;
+import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.ArchivedBlock;
@@ -21,7 +24,7 @@ class BlockContextTest {
     private static final BlockHeader HEADER =
             BlockHeader.newBuilder().setOrganizationId("own").build();
     private static final MessageBatch MALFORMED =
-            MessageBatch.newBuilder().addMessages(ByteString.fromHex("0f")).build();
+            createBatch(ByteString.fromHex("0f"));
 
     @Test
     void findsAnInstructionBesideAPeersMalformedMessage() throws Exception {
@@ -32,8 +35,7 @@ class BlockContextTest {
                 .addSlices(Slice.newBuilder().setSender("faulty").addBatches(MALFORMED))
                 .addSlices(Slice.newBuilder()
                         .setSender("home")
-                        .addBatches(MessageBatch.newBuilder()
-                                .addMessages(release.build().toByteString())));
+                        .addBatches(createBatch(release.build().toByteString())));
         var context = new BlockContext(
                 HEADER,
                 ArchivedBlock.newBuilder()
@@ -61,5 +63,9 @@ class BlockContextTest {
                 new LocalPledge("home:round", null, Window.getDefaultInstance(), PledgeTerms.getDefaultInstance(), 0);
         pledge.number = number;
         return pledge;
+    }
+
+    private static MessageBatch createBatch(ByteString message) {
+        return Batches.setMessages(MessageBatch.newBuilder(), PackedBytes.copyOf(List.of(message))).build();
     }
 }

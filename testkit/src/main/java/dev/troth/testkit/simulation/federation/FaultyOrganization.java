@@ -1,5 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.ledger.Protobufs;
@@ -127,7 +128,7 @@ final class FaultyOrganization {
     private Link createLink(Outbox outbox, String receiver, ByteString message, List<SigningKey> signers) {
         long acknowledgedCount = choices.drawElement(List.of(0L, 0L, 3L, Long.MAX_VALUE, -1L));
         var messages = new OutgoingMessages(
-                receiver, outbox.getSentCount(receiver), List.of(message), acknowledgedCount, true);
+                receiver, outbox.getSentCount(receiver), PackedBytes.copyOf(List.of(message)), acknowledgedCount, true);
         Outbox.Extension extension = outbox.append(List.of(messages), choices.drawBytes(32));
         ByteString header = BlockHeader.newBuilder()
                 .setFederationId(SimulatedFederation.ID)

@@ -1,5 +1,9 @@
 package dev.troth.testkit.simulation.federation;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.troth.ledger.stream.Batches;
+import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ReplicaSignature;
@@ -16,6 +20,7 @@ final class SliceForgeries {
         Slice.Builder forged = slice.toBuilder();
         Certificate.Builder certificate = forged.getCertificateBuilder();
         ReplicaSignature first = certificate.getSignatures(0);
+        List<ByteString> messages = new ArrayList<>(Batches.getMessages(slice.getBatches(0)));
         switch (choices.drawInt(0, 5)) {
             case 0 -> certificate.clearSignatures().addSignatures(first);
             case 1 -> certificate.clearSignatures().addAllSignatures(Collections.nCopies(3, first));
@@ -23,11 +28,11 @@ final class SliceForgeries {
                 certificate
                         .getSignaturesBuilderList()
                         .forEach(signature -> signature.setSignature(choices.drawBytes(64)));
-            case 3 -> forged.getBatchesBuilder(0).setMessages(0, choices.drawBytes(choices.drawInt(8, 40)));
-            case 4 ->
-                forged.getBatchesBuilder(0).addMessages(slice.getBatches(0).getMessages(0));
+            case 3 -> messages.set(0, choices.drawBytes(choices.drawInt(8, 40)));
+            case 4 -> messages.add(messages.getFirst());
             default -> forged.setFirstSequence(slice.getFirstSequence() + 1);
         }
+        Batches.setMessages(forged.getBatchesBuilder(0), PackedBytes.copyOf(messages));
         return forged.build();
     }
 
