@@ -2,7 +2,6 @@ package dev.troth.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.ledger.stream.Batches;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleVerifier;
@@ -14,6 +13,7 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.ledger.stream.Batches;
 import dev.troth.ledger.stream.Inbox;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.ledger.stream.SliceVerdict;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
+import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.BlockProofs;
@@ -118,7 +118,9 @@ class ReceiptCheckerTest {
     private Receipt certify(StreamMessage.Builder message) {
         ByteString bytes = message.setRoundName("peak").build().toByteString();
         StreamHeads heads = Outbox.create(HOME, List.of())
-                .append(List.of(new OutgoingMessages(HOME, 0, PackedBytes.copyOf(List.of(bytes)), 0, true)), Hashes.ZERO)
+                .append(
+                        List.of(new OutgoingMessages(HOME, 0, PackedBytes.copyOf(List.of(bytes)), 0, true)),
+                        Hashes.ZERO)
                 .getHeads();
         var certificate = Certificate.newBuilder()
                 .setHeader(BlockHeader.newBuilder()

@@ -91,7 +91,8 @@ public final class TestOrganization {
         ByteString blockBytes = inputs.toBuilder().setSaltSeed(saltSeed).build().toByteString();
         List<ByteString> messages =
                 roundNames.stream().map(TestOrganization::createMessage).toList();
-        var outgoing = new OutgoingMessages(receiver, outbox.getSentCount(receiver), PackedBytes.copyOf(messages), blocks.size(), true);
+        var outgoing = new OutgoingMessages(
+                receiver, outbox.getSentCount(receiver), PackedBytes.copyOf(messages), blocks.size(), true);
         Outbox.Extension extension = outbox.append(List.of(outgoing), saltSeed);
         outbox = extension.getOutbox();
         BlockHeader.Builder header = BlockHeader.newBuilder()

@@ -3,10 +3,8 @@ package dev.troth.core.actor;
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
 
 import dev.troth.ledger.PackedBytes;
-import com.google.protobuf.ByteString;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.StreamMessage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 

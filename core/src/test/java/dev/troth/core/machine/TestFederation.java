@@ -2,10 +2,10 @@ package dev.troth.core.machine;
 
 import static dev.troth.core.machine.Requests.START;
 
-import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
+import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Caller;
@@ -116,7 +116,8 @@ final class TestFederation {
     }
 
     void deliverScripted(String receiver, ByteString message) {
-        Delivery delivery = numberDelivery(receiver, new Delivery(SCRIPTED, 0, PackedBytes.copyOf(List.of(message)), 0));
+        Delivery delivery =
+                numberDelivery(receiver, new Delivery(SCRIPTED, 0, PackedBytes.copyOf(List.of(message)), 0));
         executeBlock(receiver, List.of(delivery), List.of(), random.nextBoolean());
     }
 
@@ -192,7 +193,8 @@ final class TestFederation {
             if (!batch.receiver().equals(id) && organizations.containsKey(batch.receiver())) {
                 long arrivalMillis = lastArrivalByLink.merge(
                         List.of(id, batch.receiver()), nowMillis + random.nextInt(25, 36), Math::max);
-                Delivery delivery = new Delivery(id, 0, PackedBytes.copyOf(corruption.apply(batch.messages())), batch.acknowledgedCount());
+                Delivery delivery = new Delivery(
+                        id, 0, PackedBytes.copyOf(corruption.apply(batch.messages())), batch.acknowledgedCount());
                 inFlight.add(new InFlight(arrivalMillis, batchCount++, batch.receiver(), delivery));
             }
         }

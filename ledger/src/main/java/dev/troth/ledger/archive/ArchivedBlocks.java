@@ -1,6 +1,5 @@
 package dev.troth.ledger.archive;
 
-import dev.troth.ledger.stream.Batches;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
@@ -8,6 +7,7 @@ import dev.troth.ledger.hash.EventHasher;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.hash.LeafHasher;
 import dev.troth.ledger.hash.MerkleTree;
+import dev.troth.ledger.stream.Batches;
 import dev.troth.ledger.stream.StreamHeads;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;

@@ -1,7 +1,7 @@
 package dev.troth.ledger.hash;
 
-import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
+import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.VerificationException;
 import java.util.List;
 

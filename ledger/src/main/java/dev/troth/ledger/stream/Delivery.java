@@ -1,8 +1,6 @@
 package dev.troth.ledger.stream;
 
 import dev.troth.ledger.PackedBytes;
-import com.google.protobuf.ByteString;
-import java.util.List;
 
 /**
  * Verified messages that continue the stream from {@code sender} without a gap or a duplicate.

@@ -14,7 +14,13 @@ import dev.troth.proto.StreamHead;
  * @param start the stream's head before this batch
  * @param end the stream's head after this batch
  */
-record HashedBatch(MessageBatch batch, PackedBytes messages, MerkleTree tree, BatchDigest digest, StreamHead start, StreamHead end) {
+record HashedBatch(
+        MessageBatch batch,
+        PackedBytes messages,
+        MerkleTree tree,
+        BatchDigest digest,
+        StreamHead start,
+        StreamHead end) {
     static HashedBatch compute(StreamHead start, MessageBatch batch, PackedBytes messages) {
         MerkleTree tree = new LeafHasher(batch.getSaltSeed()).buildTree(messages);
         BatchDigest digest = StreamHashes.createDigest(batch, tree.getRoot());

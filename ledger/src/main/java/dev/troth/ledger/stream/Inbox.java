@@ -1,8 +1,7 @@
 package dev.troth.ledger.stream;
 
-import dev.troth.proto.MessageBatch;
-import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
+import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.KeySets;
@@ -11,6 +10,7 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.ConflictEvidence;
 import dev.troth.proto.Federation;
 import dev.troth.proto.InboundStream;
+import dev.troth.proto.MessageBatch;
 import dev.troth.proto.Organization;
 import dev.troth.proto.ReplicaSignature;
 import dev.troth.proto.Slice;
@@ -125,7 +125,9 @@ public final class Inbox {
                         .build());
         snapshot = null;
         return new SliceVerdict.Accepted(
-                new Delivery(stream.getSender(), stream.getReceivedCount(), PackedBytes.concat(messages), acknowledgedCount), hashed);
+                new Delivery(
+                        stream.getSender(), stream.getReceivedCount(), PackedBytes.concat(messages), acknowledgedCount),
+                hashed);
     }
 
     private BlockHeader verifyCertificate(InboundStream.Builder stream, Certificate certificate)

@@ -81,7 +81,8 @@ public final class Outbox {
                     Batches.setMessages(MessageBatch.newBuilder(), messages.messages())
                             .setSaltSeed(StreamHashes.deriveBatchSeed(blockSaltSeed, receiver))
                             .setAcknowledgedCount(messages.acknowledgedCount())
-                            .build(), messages.messages());
+                            .build(),
+                    messages.messages());
             batches.add(OutgoingBatch.newBuilder()
                     .setReceiver(receiver)
                     .setFirstSequence(head.getMessageCount())

@@ -1,8 +1,6 @@
 package dev.troth.ledger.stream;
 
 import dev.troth.ledger.PackedBytes;
-import com.google.protobuf.ByteString;
-import java.util.List;
 
 /**
  * The messages that one block adds to the stream to {@code receiver}.

@@ -1,9 +1,8 @@
 package dev.troth.ledger.stream;
 
-import dev.troth.ledger.VerificationException;
-import org.jspecify.annotations.Nullable;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles slices from stored batches. It hashes no message. */
 public final class Slices {
@@ -85,7 +85,9 @@ public final class Slices {
      * continue {@code first} within one key epoch. If an inbox accepts the two, it accepts the result in their place.
      */
     public static @Nullable Slice join(Slice first, Slice second) {
-        if (second.getFirstSequence() != getEndSequence(first) || second.getKeyHistoryCount() > 0 || mayEndEpoch(first)) {
+        if (second.getFirstSequence() != getEndSequence(first)
+                || second.getKeyHistoryCount() > 0
+                || mayEndEpoch(first)) {
             return null;
         }
         return first.toBuilder()

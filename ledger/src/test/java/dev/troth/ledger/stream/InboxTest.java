@@ -31,7 +31,8 @@ class InboxTest {
                 .containsExactly(createMessage("0"), createMessage("1"));
         InboxState earlierState = inbox.getState();
         assertThat(deliver(sender.buildSlice("b", 1, 3)))
-                .isEqualTo(new Delivery("a", 2, PackedBytes.copyOf(List.of(createMessage("2"), createMessage("3"))), 2));
+                .isEqualTo(
+                        new Delivery("a", 2, PackedBytes.copyOf(List.of(createMessage("2"), createMessage("3"))), 2));
         assertThat(inbox.accept(sender.buildSlice("b", 2, 3))).isInstanceOf(SliceVerdict.Stale.class);
         assertThat(earlierState.getReceivedCount("a")).isEqualTo(2);
         assertThat(inbox.getState().getReceivedCount("a")).isEqualTo(4);
@@ -58,7 +59,10 @@ class InboxTest {
                 slice.toBuilder().setBatches(0, first.toBuilder().setMessageBytes(createMessage("x"))), "streams_root");
         assertInvalid(slice.toBuilder().setBatches(0, first.toBuilder().addMessageSizes(0)), "streams_root");
         assertInvalid(slice.toBuilder().setBatches(0, first.toBuilder().addMessageSizes(1)), "message_sizes");
-        assertInvalid(slice.toBuilder().setBatches(0, first.toBuilder().addMessageSizes(-1).addMessageSizes(1)), "message_sizes");
+        assertInvalid(
+                slice.toBuilder()
+                        .setBatches(0, first.toBuilder().addMessageSizes(-1).addMessageSizes(1)),
+                "message_sizes");
         assertInvalid(slice.toBuilder().setBatches(0, last).setBatches(1, first), "streams_root");
         assertInvalid(slice.toBuilder().removeBatches(1), "streams_root");
         assertInvalid(slice.toBuilder().setBatches(1, last.toBuilder().setAcknowledgedCount(9)), "streams_root");
@@ -80,7 +84,8 @@ class InboxTest {
 
         assertThat(Slices.join(sender.buildSlice("b", 1, 1), sender.buildSlice("b", 2, 2)))
                 .isEqualTo(sender.buildSlice("b", 1, 2));
-        assertThat(Slices.join(sender.buildSlice("b", 1, 1), sender.buildSlice("b", 1, 2))).isNull();
+        assertThat(Slices.join(sender.buildSlice("b", 1, 1), sender.buildSlice("b", 1, 2)))
+                .isNull();
     }
 
     @Test
@@ -88,7 +93,8 @@ class InboxTest {
         sender.rotateKeys("b", 3);
         sender.send("b", "1");
 
-        assertThat(Slices.join(sender.buildSlice("b", 1, 1), sender.buildSlice("b", 2, 2))).isNull();
+        assertThat(Slices.join(sender.buildSlice("b", 1, 1), sender.buildSlice("b", 2, 2)))
+                .isNull();
     }
 
     @Test

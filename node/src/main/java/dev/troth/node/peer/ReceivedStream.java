@@ -1,12 +1,10 @@
 package dev.troth.node.peer;
 
-import dev.troth.ledger.stream.Slices;
-import java.util.ArrayList;
-import java.util.List;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.Inbox;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.ledger.stream.SliceVerdict;
+import dev.troth.ledger.stream.Slices;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ConflictEvidence;
@@ -17,6 +15,8 @@ import dev.troth.proto.SliceFragment;
 import dev.troth.proto.StreamHeartbeat;
 import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,7 +152,8 @@ final class ReceivedStream {
             Environment environment = context.getEnvironment();
             roundTripMillis = Math.max(
                     0, TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - heartbeat.getRequestNanos()));
-            minRoundTripMillis = minRoundTripMillis < 0 ? roundTripMillis : Math.min(minRoundTripMillis, roundTripMillis);
+            minRoundTripMillis =
+                    minRoundTripMillis < 0 ? roundTripMillis : Math.min(minRoundTripMillis, roundTripMillis);
             clockSkewMillis = heartbeat.getWallMillis() + roundTripMillis / 2 - environment.getWallMillis();
         }
         // Each request is answered by a heartbeat, so only the periodic ones may cause another. The earlier cursor

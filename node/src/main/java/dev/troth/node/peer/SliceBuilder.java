@@ -1,6 +1,5 @@
 package dev.troth.node.peer;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.stream.Slices;
@@ -11,6 +10,7 @@ import dev.troth.proto.Slice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects consecutive batches of one stream until they fill a slice. */
 final class SliceBuilder {

@@ -1,7 +1,5 @@
 package dev.troth.node.peer;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
@@ -11,6 +9,8 @@ import dev.troth.node.runtime.Network;
 import dev.troth.proto.Slice;
 import dev.troth.proto.SliceFragment;
 import dev.troth.proto.StreamHeartbeat;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The receiver's side of one subscription: its liveness, its byte counts and the slice that is being assembled. */

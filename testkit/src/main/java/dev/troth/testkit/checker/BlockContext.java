@@ -1,8 +1,8 @@
 package dev.troth.testkit.checker;
 
-import dev.troth.ledger.stream.Batches;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.ledger.stream.Batches;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;

@@ -1,8 +1,8 @@
 package dev.troth.core.block;
 
-import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import dev.troth.core.view.BlockOutput;
+import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Block;

@@ -3,11 +3,10 @@ package dev.troth.testkit.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
-import dev.troth.ledger.stream.Batches;
-import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.ledger.PackedBytes;
+import dev.troth.ledger.stream.Batches;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
@@ -18,13 +17,13 @@ import dev.troth.proto.ReleaseLocks;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Window;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BlockContextTest {
     private static final BlockHeader HEADER =
             BlockHeader.newBuilder().setOrganizationId("own").build();
-    private static final MessageBatch MALFORMED =
-            createBatch(ByteString.fromHex("0f"));
+    private static final MessageBatch MALFORMED = createBatch(ByteString.fromHex("0f"));
 
     @Test
     void findsAnInstructionBesideAPeersMalformedMessage() throws Exception {
@@ -66,6 +65,7 @@ class BlockContextTest {
     }
 
     private static MessageBatch createBatch(ByteString message) {
-        return Batches.setMessages(MessageBatch.newBuilder(), PackedBytes.copyOf(List.of(message))).build();
+        return Batches.setMessages(MessageBatch.newBuilder(), PackedBytes.copyOf(List.of(message)))
+                .build();
     }
 }

@@ -1,8 +1,8 @@
 package dev.troth.testkit.simulation.federation;
 
-import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.BlockExecutor;
+import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.Outbox;

@@ -1,16 +1,16 @@
 package dev.troth.testkit.simulation.federation;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.troth.ledger.stream.Batches;
-import dev.troth.ledger.PackedBytes;
 import com.google.protobuf.ByteString;
+import dev.troth.ledger.PackedBytes;
+import dev.troth.ledger.stream.Batches;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ReplicaSignature;
 import dev.troth.proto.Slice;
 import dev.troth.proto.SliceFragment;
 import dev.troth.proto.StreamResponse;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 
 /** Alterations of a valid slice that its receiver must reject. */
 final class SliceForgeries {
