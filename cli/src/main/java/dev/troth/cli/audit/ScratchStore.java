@@ -3,7 +3,7 @@ package dev.troth.cli.audit;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.LocalDisk;
-import dev.troth.node.process.RocksStateStore;
+import dev.troth.node.store.RocksStateStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

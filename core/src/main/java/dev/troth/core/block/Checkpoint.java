@@ -2,11 +2,11 @@ package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.store.EncodedRow;
-import dev.troth.core.store.EncodedRows;
 import dev.troth.core.store.RowSource;
 import dev.troth.ledger.hash.HashDomain;
 import dev.troth.ledger.hash.Hasher;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +57,19 @@ public final class Checkpoint {
         return encoded;
     }
 
+    /** Of several rows with one key, the last counts. */
     private List<EncodedRow> collectRows() {
         List<EncodedRow> rows = new ArrayList<>();
         sources.forEach(source -> source.encodeRows(rows::add));
-        return EncodedRows.sortDistinct(rows);
+        rows.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
+        List<EncodedRow> distinct = new ArrayList<>(rows.size() + 1);
+        for (EncodedRow row : rows) {
+            if (!distinct.isEmpty() && Arrays.equals(distinct.getLast().key(), row.key())) {
+                distinct.removeLast();
+            }
+            distinct.add(row);
+        }
+        return distinct;
     }
 
     private ByteString computeDigest(List<EncodedRow> rows) {

@@ -25,14 +25,16 @@ public enum Table {
     RESOURCE(0x04),
     RESOURCE_HEAD(0x05),
     COMMITMENT(0x06),
-    PLEDGE_NAME(0x07),
     LIVE_PARTICIPATION(0x08),
     RETIRED_PARTICIPATION(0x09),
     PLEDGE_CHUNK(0x0A),
     LIVE_ROUND(0x0B),
     RETIRED_ROUND(0x0C),
     ACCEPTED_PLEDGE_CHUNK(0x0D),
-    DECIDED_ROUND(0x0E);
+
+    // Packed tables, which only a WriteOnceIndex writes.
+    PLEDGE_NAME(0x30),
+    DECIDED_ROUND(0x31);
 
     private static final int SCAN_PAGE_SIZE = 4_096;
 
@@ -114,7 +116,7 @@ public enum Table {
         }
     }
 
-    private <T> T parseValue(Parser<T> parser, byte[] value) {
+    <T> T parseValue(Parser<T> parser, byte[] value) {
         try {
             return parser.parseFrom(value);
         } catch (InvalidProtocolBufferException e) {

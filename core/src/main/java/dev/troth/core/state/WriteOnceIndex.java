@@ -2,76 +2,90 @@ package dev.troth.core.state;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.KeyHasher;
+import dev.troth.core.store.Packs;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An unbounded map whose entries never change. Memory holds the entries that the store may still lack, in one
- * generation per checkpoint, so capturing and evicting a generation take constant time. Values are immutable, and
- * become rows of type {@code R} off the fold thread.
+ * An unbounded map whose entries never change, stored in a packed table. Memory holds the entries that the store may
+ * still lack, in one generation per checkpoint, so capturing and evicting a generation take constant time.
  */
 public final class WriteOnceIndex<V, R extends MessageLite> {
-    private record Generation<V>(long height, Map<String, V> entries) {}
+    private record Generation(long height, PackedEntries entries) {}
 
     private final Table table;
     private final Parser<R> parser;
     private final Function<V, R> encoder;
     private final Function<R, V> decoder;
     private final StateReader store;
-    private final Deque<Generation<V>> captured = new ArrayDeque<>();
-    private Map<String, V> current = new LinkedHashMap<>();
+    private final KeyHasher hasher;
+    private final Deque<Generation> captured = new ArrayDeque<>();
+    private PackedEntries current = new PackedEntries(0);
 
     public WriteOnceIndex(
             Table table, Parser<R> parser, Function<V, R> encoder, Function<R, V> decoder, StateReader store) {
+        if (!Packs.isPacked(table.getKey(""))) {
+            throw new IllegalArgumentException("table=" + table + " is not packed");
+        }
         this.table = table;
         this.parser = parser;
         this.encoder = encoder;
         this.decoder = decoder;
         this.store = store;
+        hasher = store.getKeyHasher();
     }
 
-    /** Requires that {@code key} is absent. */
-    public void put(String key, V value) {
-        current.put(key, value);
+    /** Requires that {@code id} is absent. */
+    public void put(String id, V value) {
+        byte[] key = table.getKey(id);
+        current.put(key, hasher.hashKey(key), encoder.apply(value));
     }
 
     /** May read the store. */
-    public @Nullable V find(String key) {
-        V value = findInMemory(key);
-        return value != null ? value : decodeRow(table.findRow(store, parser, key));
+    public @Nullable V find(String id) {
+        R row = findInMemory(id);
+        return decodeRow(row != null ? row : table.findRow(store, parser, id));
     }
 
     /**
      * Never reads the store.
      *
-     * @param prefetched the result of a store lookup that included {@code key}, made when the store held at least the
+     * @param prefetched the result of a store lookup that included {@code id}, made when the store held at least the
      *     height last passed to {@link #evictStored}
      */
-    public @Nullable V find(String key, Map<String, R> prefetched) {
-        V value = findInMemory(key);
-        return value != null ? value : decodeRow(prefetched.get(key));
+    public @Nullable V find(String id, Map<String, R> prefetched) {
+        R row = findInMemory(id);
+        return decodeRow(row != null ? row : prefetched.get(id));
     }
 
-    public void prefetch(String key, Prefetcher prefetcher) {
-        prefetcher.touchReference(findInMemory(key));
+    public void prefetch(String id, Prefetcher prefetcher) {
+        long hash = hasher.hashKey(table.getKey(id));
+        current.prefetch(hash, prefetcher);
+        for (Generation generation : captured) {
+            generation.entries().prefetch(hash, prefetcher);
+        }
     }
 
     public void captureChanges(long height, List<RowSource> sources) {
-        Map<String, V> entries = current;
-        if (entries.isEmpty()) {
+        if (current.getEntryCount() == 0) {
             return;
         }
-        current = LinkedHashMap.newLinkedHashMap(entries.size());
-        captured.addLast(new Generation<>(height, entries));
-        sources.add(
-                output -> entries.forEach((key, value) -> output.accept(table.encodeRow(encoder.apply(value), key))));
+        List<byte[]> packs = current.finishPacks();
+        captured.addLast(new Generation(height, current));
+        current = new PackedEntries(current.getEntryCount());
+        sources.add(output -> {
+            for (int packIndex = 0; packIndex < packs.size(); packIndex++) {
+                output.accept(new EncodedRow(table.getKey("", packIndex), packs.get(packIndex)));
+            }
+        });
     }
 
     public void evictStored(long storedHeight) {
@@ -84,13 +98,16 @@ public final class WriteOnceIndex<V, R extends MessageLite> {
         return row == null ? null : decoder.apply(row);
     }
 
-    private @Nullable V findInMemory(String key) {
-        for (Generation<V> generation : captured) {
-            V value = generation.entries().get(key);
+    private @Nullable R findInMemory(String id) {
+        byte[] key = table.getKey(id);
+        long hash = hasher.hashKey(key);
+        for (Generation generation : captured) {
+            byte[] value = generation.entries().find(key, hash);
             if (value != null) {
-                return value;
+                return table.parseValue(parser, value);
             }
         }
-        return current.get(key);
+        byte[] value = current.find(key, hash);
+        return value == null ? null : table.parseValue(parser, value);
     }
 }

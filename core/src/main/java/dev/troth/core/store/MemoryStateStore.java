@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A store on the heap, for replay and tests. */
+/** A store on the heap, for tests and the simulation. */
 public final class MemoryStateStore implements StateStore {
     private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -34,11 +34,20 @@ public final class MemoryStateStore implements StateStore {
     }
 
     @Override
+    public KeyHasher getKeyHasher() {
+        return new KeyHasher(0);
+    }
+
+    @Override
     public synchronized void write(List<EncodedRow> rows) {
         for (EncodedRow row : rows) {
             byte[] value = row.value();
             if (value == null) {
                 values.remove(row.key());
+            } else if (Packs.isPacked(row.key())) {
+                for (int offset = 0; offset < value.length; offset = Packs.skipEntry(value, offset)) {
+                    values.put(Packs.copyKey(value, offset), Packs.copyValue(value, offset));
+                }
             } else {
                 values.put(row.key(), value);
             }

@@ -6,13 +6,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Thread-safe reads of the rows that checkpoints have stored. Keys are ordered as unsigned bytes. The first byte of a
  * key names its owner: 0x01 to 0x3F the state machine, 0x40 to 0x4F the block executor, 0x50 and above a projection.
+ * Of the state machine's keys, those from 0x30 are {@linkplain Packs packed}.
  */
 public interface StateReader {
     byte @Nullable [] get(byte[] key);
 
-    /** Returns the values in the order of {@code keys}, with null for an absent key. */
+    /** Returns the values in the order of {@code keys}, with null for an absent key. All or none are packed. */
     List<byte @Nullable []> getAll(List<byte[]> keys);
 
     /** Returns up to {@code limit} rows with keys in [{@code start}, {@code end}), in ascending order. */
     List<EncodedRow> scan(byte[] start, byte[] end, int limit);
+
+    /** Returns the same function for the life of the stored data. */
+    KeyHasher getKeyHasher();
 }

@@ -9,6 +9,7 @@ import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.store.RocksStateStore;
 import dev.troth.node.tls.TlsIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;

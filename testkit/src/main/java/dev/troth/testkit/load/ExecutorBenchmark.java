@@ -11,7 +11,7 @@ import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.ledger.disk.LocalDisk;
-import dev.troth.node.process.RocksStateStore;
+import dev.troth.node.store.RocksStateStore;
 import dev.troth.testkit.workload.Traffic;
 import dev.troth.testkit.workload.Workload;
 import dev.troth.testkit.workload.Workloads;

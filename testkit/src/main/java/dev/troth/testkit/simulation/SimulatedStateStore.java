@@ -1,6 +1,7 @@
 package dev.troth.testkit.simulation;
 
 import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.StateStore;
 import java.util.List;
@@ -30,6 +31,11 @@ final class SimulatedStateStore implements StateStore {
     @Override
     public List<EncodedRow> scan(byte[] start, byte[] end, int limit) {
         return rows.scan(start, end, limit);
+    }
+
+    @Override
+    public KeyHasher getKeyHasher() {
+        return rows.getKeyHasher();
     }
 
     @Override

@@ -1,6 +1,8 @@
-package dev.troth.node.process;
+package dev.troth.node.store;
 
 import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.KeyHasher;
+import dev.troth.core.store.Packs;
 import dev.troth.core.store.StateStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,8 +31,8 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * The state store in RocksDB, tuned for one large sorted batch per checkpoint and for lookups of names that are nearly
- * always new. Memtables and the cache are allocated as they fill, so an idle store is small. A write is durable when it
+ * The state store in RocksDB, tuned for one large sorted batch per checkpoint. {@link PackStore} keeps the packed
+ * keys. Memtables and the cache are allocated as they fill, so an idle store is small. A write is durable when it
  * returns. Errors are thrown as {@link UncheckedIOException}.
  */
 public final class RocksStateStore implements StateStore {
@@ -48,6 +50,7 @@ public final class RocksStateStore implements StateStore {
     private final Options options = createOptions(cache, filter);
     private final WriteOptions writeOptions = new WriteOptions().setSync(true);
     private final RocksDB database;
+    private final PackStore packs;
 
     /** Operations hold the read lock, because a native call on a closed database crashes the JVM. */
     private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
@@ -61,6 +64,13 @@ public final class RocksStateStore implements StateStore {
             closeOptions();
             throw createFailure("open", e);
         }
+        try {
+            this.packs = new PackStore(database, writeOptions, directory);
+        } catch (RocksDBException | IOException e) {
+            database.close();
+            closeOptions();
+            throw createFailure("open", e);
+        }
     }
 
     @Override
@@ -70,7 +80,12 @@ public final class RocksStateStore implements StateStore {
 
     @Override
     public List<byte @Nullable []> getAll(List<byte[]> keys) {
-        return keys.isEmpty() ? List.of() : runOperation("read", () -> database.multiGetAsList(keys));
+        return keys.isEmpty() ? List.of() : runOperation("read", () -> readValues(keys));
+    }
+
+    @Override
+    public KeyHasher getKeyHasher() {
+        return packs.getKeyHasher();
     }
 
     @Override
@@ -93,15 +108,18 @@ public final class RocksStateStore implements StateStore {
     public void write(List<EncodedRow> rows) {
         runOperation("write", () -> {
             try (var batch = new WriteBatch()) {
+                List<byte[]> newPacks = new ArrayList<>();
                 for (EncodedRow row : rows) {
                     byte[] value = row.value();
                     if (value == null) {
                         batch.delete(row.key());
+                    } else if (Packs.isPacked(row.key())) {
+                        newPacks.add(value);
                     } else {
                         batch.put(row.key(), value);
                     }
                 }
-                database.write(writeOptions, batch);
+                packs.writeBatch(batch, newPacks);
                 return batch.count();
             }
         });
@@ -111,11 +129,22 @@ public final class RocksStateStore implements StateStore {
     public void close() {
         lifecycleLock.writeLock().lock();
         try {
+            packs.close();
             database.close();
             closeOptions();
         } finally {
             lifecycleLock.writeLock().unlock();
         }
+    }
+
+    private List<byte @Nullable []> readValues(List<byte[]> keys) throws RocksDBException, IOException {
+        boolean arePacked = Packs.isPacked(keys.getFirst());
+        for (byte[] key : keys) {
+            if (Packs.isPacked(key) != arePacked) {
+                throw new IllegalArgumentException("keys has both packed and other keys");
+            }
+        }
+        return arePacked ? packs.findValues(keys) : database.multiGetAsList(keys);
     }
 
     private static Options createOptions(Cache cache, Filter filter) {
@@ -183,7 +212,7 @@ public final class RocksStateStore implements StateStore {
                 throw new IllegalStateException("the state store in directory=" + directory + " is closed");
             }
             return operation.run();
-        } catch (RocksDBException e) {
+        } catch (RocksDBException | IOException e) {
             throw createFailure(verb, e);
         } finally {
             lifecycleLock.readLock().unlock();
@@ -197,6 +226,6 @@ public final class RocksStateStore implements StateStore {
     }
 
     private interface Operation<T> {
-        T run() throws RocksDBException;
+        T run() throws RocksDBException, IOException;
     }
 }

@@ -1,4 +1,4 @@
-package dev.troth.node.process;
+package dev.troth.node.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

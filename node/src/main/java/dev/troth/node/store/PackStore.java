@@ -1,0 +1,123 @@
+package dev.troth.node.store;
+
+import dev.troth.core.store.KeyHasher;
+import dev.troth.core.store.Packs;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Stores {@link Packs} in RocksDB under consecutive numbers, and finds their entries through a {@link PackIndex}. RocksDB
+ * is the only record: whatever the index lacks after a crash is indexed again when the store opens. Thread-safe.
+ */
+final class PackStore implements AutoCloseable {
+    /** No owner of rows uses this first byte. */
+    private static final byte KEY_PREFIX = 0;
+
+    /** The key of the hash seed and the number of packs. */
+    private static final byte[] METADATA_KEY = {KEY_PREFIX};
+
+    private static final int REINDEX_BATCH_SIZE = 4_096;
+
+    private final RocksDB database;
+    private final WriteOptions writeOptions;
+    private final long seed;
+    private final KeyHasher hasher;
+    private final PackIndex index;
+    private long packCount;
+
+    PackStore(RocksDB database, WriteOptions writeOptions, Path directory) throws RocksDBException, IOException {
+        this.database = database;
+        this.writeOptions = writeOptions;
+        byte[] metadata = database.get(METADATA_KEY);
+        seed = metadata == null
+                ? new SecureRandom().nextLong()
+                : ByteBuffer.wrap(metadata).getLong(0);
+        packCount = metadata == null ? 0 : ByteBuffer.wrap(metadata).getLong(Long.BYTES);
+        hasher = new KeyHasher(seed);
+        index = new PackIndex(directory, seed, packCount);
+        try {
+            indexMissingPacks();
+        } catch (RocksDBException | IOException e) {
+            index.close();
+            throw e;
+        }
+    }
+
+    KeyHasher getKeyHasher() {
+        return hasher;
+    }
+
+    /** Writes {@code batch} and {@code packs} atomically. */
+    synchronized void writeBatch(WriteBatch batch, List<byte[]> packs) throws RocksDBException, IOException {
+        long nextPackCount = packCount;
+        for (byte[] pack : packs) {
+            batch.put(getPackKey(nextPackCount++), pack);
+        }
+        batch.put(
+                METADATA_KEY,
+                ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(seed)
+                        .putLong(nextPackCount)
+                        .array());
+        database.write(writeOptions, batch);
+        packCount = nextPackCount;
+        if (!packs.isEmpty()) {
+            index.addPacks(packs, hasher);
+        }
+    }
+
+    List<byte @Nullable []> findValues(List<byte[]> keys) throws RocksDBException, IOException {
+        long[] hashes = new long[keys.size()];
+        Arrays.setAll(hashes, keyIndex -> hasher.hashKey(keys.get(keyIndex)));
+        List<IndexRun.Candidate> candidates = index.findCandidates(hashes);
+        byte[] @Nullable [] values = new byte[keys.size()][];
+        for (IndexRun.Candidate candidate : candidates) {
+            int keyIndex = candidate.hashIndex();
+            if (values[keyIndex] == null) {
+                values[keyIndex] = Packs.findValue(readPack(candidate.packNumber()), keys.get(keyIndex));
+            }
+        }
+        return Arrays.asList(values);
+    }
+
+    @Override
+    public void close() {
+        index.close();
+    }
+
+    private void indexMissingPacks() throws RocksDBException, IOException {
+        List<byte[]> packs = new ArrayList<>();
+        for (long packNumber = index.getPackCount(); packNumber < packCount; packNumber++) {
+            packs.add(readPack(packNumber));
+            if (packs.size() == REINDEX_BATCH_SIZE || packNumber == packCount - 1) {
+                index.addPacks(packs, hasher);
+                packs.clear();
+            }
+        }
+    }
+
+    private byte[] readPack(long packNumber) throws RocksDBException, IOException {
+        byte[] pack = database.get(getPackKey(packNumber));
+        if (pack == null) {
+            throw new IOException("the pack with number=" + packNumber + " is missing");
+        }
+        return pack;
+    }
+
+    private static byte[] getPackKey(long packNumber) {
+        return ByteBuffer.allocate(1 + Long.BYTES)
+                .put(KEY_PREFIX)
+                .putLong(packNumber)
+                .array();
+    }
+}

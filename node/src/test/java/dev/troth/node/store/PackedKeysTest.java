@@ -1,0 +1,152 @@
+package dev.troth.node.store;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.core.state.Table;
+import dev.troth.core.state.WriteOnceIndex;
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateStore;
+import dev.troth.proto.DecidedRoundRow;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PackedKeysTest {
+    private static final int DURABLE_COUNT = RunWriter.MIN_DURABLE_ENTRY_COUNT;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void findsExactlyTheWrittenKeysDuringMergesAndAfterReopening() {
+        Random random = new Random(1);
+        int keyCount = 0;
+        for (int startIndex = 0; startIndex < 4; startIndex++) {
+            try (var store = new RocksStateStore(directory)) {
+                assertHoldsKeys(store, keyCount);
+                for (int writeIndex = 0; writeIndex < 12; writeIndex++) {
+                    int addedCount = 1 + random.nextInt(1 << random.nextInt(17));
+                    writeKeys(store, keyCount, keyCount + addedCount);
+                    keyCount += addedCount;
+                    assertHoldsKeys(store, keyCount);
+                }
+            }
+        }
+        assertThat(keyCount).isGreaterThan(DURABLE_COUNT);
+    }
+
+    @Test
+    void keepsTheNumberOfFilesLogarithmic() throws Exception {
+        try (var store = new RocksStateStore(directory)) {
+            for (int index = 0; index < 81; index++) {
+                writeKeys(store, index, index + 1);
+            }
+            long deadlineNanos = System.nanoTime() + 30_000_000_000L;
+            while (RunFile.listFiles(directory).size() > 4 && System.nanoTime() < deadlineNanos) {
+                Thread.sleep(10);
+            }
+            assertThat(RunFile.listFiles(directory)).hasSizeLessThanOrEqualTo(4);
+        }
+    }
+
+    @Test
+    void rebuildsMissingFile() throws IOException {
+        Files.delete(createDurableRun(directory));
+        assertReopensWithKeys();
+    }
+
+    @Test
+    void rebuildsTruncatedFile() throws IOException {
+        try (var channel = FileChannel.open(createDurableRun(directory), WRITE)) {
+            channel.truncate(channel.size() / 2);
+        }
+        assertReopensWithKeys();
+    }
+
+    @Test
+    void rebuildsFileOfAnotherStore(@TempDir Path otherDirectory) throws IOException {
+        Files.write(createDurableRun(directory), Files.readAllBytes(createDurableRun(otherDirectory)));
+        assertReopensWithKeys();
+    }
+
+    @Test
+    void failsOnZeroedPageInsteadOfReportingKeysAbsent() throws IOException {
+        try (var channel = FileChannel.open(createDurableRun(directory), WRITE)) {
+            channel.write(ByteBuffer.allocate(RunFile.PAGE_BYTES), RunFile.PAGE_BYTES);
+        }
+        try (var store = new RocksStateStore(directory)) {
+            assertThatThrownBy(() -> assertHoldsKeys(store, DURABLE_COUNT))
+                    .isInstanceOf(UncheckedIOException.class)
+                    .hasMessageContainingAll("page=1 ", "is corrupt");
+        }
+        assertReopensWithKeys();
+    }
+
+    private void assertReopensWithKeys() {
+        try (var store = new RocksStateStore(directory)) {
+            assertHoldsKeys(store, DURABLE_COUNT);
+        }
+    }
+
+    private static Path createDurableRun(Path storeDirectory) throws IOException {
+        try (var store = new RocksStateStore(storeDirectory)) {
+            writeKeys(store, 0, DURABLE_COUNT);
+        }
+        RunFile file = RunFile.listFiles(storeDirectory).getFirst();
+        assertThat(file.isDurable()).isTrue();
+        return file.getPath();
+    }
+
+    private static void writeKeys(StateStore store, int start, int end) {
+        WriteOnceIndex<String, DecidedRoundRow> index = new WriteOnceIndex<>(
+                Table.DECIDED_ROUND,
+                DecidedRoundRow.parser(),
+                value -> DecidedRoundRow.newBuilder().setRoundId(value).build(),
+                DecidedRoundRow::getRoundId,
+                store);
+        IntStream.range(start, end).forEach(number -> index.put("key-" + number, getValue(number)));
+        IntStream.range(start, end)
+                .forEach(number ->
+                        assertThat(index.find("key-" + number, Map.of())).isEqualTo(getValue(number)));
+        List<RowSource> sources = new ArrayList<>();
+        index.captureChanges(1, sources);
+        List<EncodedRow> rows = new ArrayList<>();
+        sources.forEach(source -> source.encodeRows(rows::add));
+        store.write(rows);
+    }
+
+    /** Looks up a sample of the first {@code keyCount} keys, and as many that were not written. */
+    private static void assertHoldsKeys(StateStore store, int keyCount) {
+        int step = 1 + keyCount / 5_000;
+        int[] numbers = IntStream.iterate(keyCount % step, number -> number < 2 * keyCount, number -> number + step)
+                .toArray();
+        Map<String, DecidedRoundRow> rows = Table.DECIDED_ROUND.findRows(
+                store,
+                DecidedRoundRow.parser(),
+                IntStream.of(numbers).mapToObj(number -> "key-" + number).toList());
+        for (int number : numbers) {
+            DecidedRoundRow row = rows.get("key-" + number);
+            assertThat(row == null ? null : row.getRoundId()).isEqualTo(number < keyCount ? getValue(number) : null);
+        }
+    }
+
+    /** Some values are empty, and some exceed a pack. */
+    private static String getValue(int number) {
+        return number % 1_000 == 7
+                ? "x".repeat(5_000)
+                : Integer.toString(number).repeat(number % 3);
+    }
+}
