@@ -13,10 +13,12 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.stream.Batches;
 import dev.troth.ledger.stream.Inbox;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.ledger.stream.SliceVerdict;
+import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Slice;
@@ -37,9 +39,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DecoderFuzzTest {
     private static final ScriptedFederation HISTORY = ScriptedFederation.run();
     private static final Federation FEDERATION = HISTORY.getFederation();
-    private static final Set<ByteString> EVENTS = HISTORY.getOrganizations().stream()
+    private static final Set<Event> EVENTS = HISTORY.getOrganizations().stream()
             .flatMap(organization -> organization.getBlocks().stream())
-            .flatMap(block -> block.getEventsList().stream())
+            .flatMap(block -> BlockEvents.fromArchive(block).list().stream())
             .collect(Collectors.toSet());
     private static final Set<ByteString> MESSAGES = HISTORY.getOrganizations().stream()
             .flatMap(organization -> organization.getBlocks().stream())
@@ -76,8 +78,7 @@ class DecoderFuzzTest {
     void verifyBundle(byte[] input) {
         try {
             VerifiedRound round = BundleVerifier.verify(FEDERATION, ByteString.copyFrom(input));
-            assertThat(round.events())
-                    .allMatch(certified -> EVENTS.contains(certified.event().toByteString()));
+            assertThat(round.events()).allMatch(certified -> EVENTS.contains(certified.event()));
             assertThat(RoundExplainer.explain(round).getTimelineList()).hasSameSizeAs(round.events());
         } catch (VerificationException e) {
             assertThat(e).message().isNotEmpty();

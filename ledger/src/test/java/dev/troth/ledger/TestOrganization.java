@@ -1,7 +1,7 @@
 package dev.troth.ledger;
 
 import com.google.protobuf.ByteString;
-import dev.troth.ledger.hash.EventHasher;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.Outbox;
@@ -11,6 +11,7 @@ import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
+import dev.troth.proto.EventRuns;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
@@ -95,18 +96,21 @@ public final class TestOrganization {
                 receiver, outbox.getSentCount(receiver), PackedBytes.copyOf(messages), blocks.size(), true);
         Outbox.Extension extension = outbox.append(List.of(outgoing), saltSeed);
         outbox = extension.getOutbox();
+        EventRuns.Builder runs = EventRuns.newBuilder();
+        roundNames.forEach(name -> runs.addRunsBuilder().setActorId(name).addRoundBuilder());
+        BlockEvents events = new BlockEvents(runs.build().toByteString(), blocks.size() + 1, 0);
         BlockHeader.Builder header = BlockHeader.newBuilder()
                 .setFederationId(FEDERATION_ID)
                 .setOrganizationId(id)
                 .setKeyEpoch(keyHistory.size())
                 .setHeight(blocks.size() + 1)
                 .setInputsHash(Hashes.hashInputs(blockBytes))
-                .setEventsRoot(new EventHasher(saltSeed).buildTree(messages).getRoot())
+                .setEventsRoot(events.buildTree(saltSeed).getRoot())
                 .setStreamsRoot(extension.getHeads().getRoot());
         blocks.add(ArchivedBlock.newBuilder()
                 .setBlock(blockBytes)
                 .setCertificate(certify(editHeader.apply(header).build()))
-                .addAllEvents(messages)
+                .setEvents(events.getBytes())
                 .addAllOutgoing(extension.getHeads().getBatches())
                 .build());
         return blocks.getLast();

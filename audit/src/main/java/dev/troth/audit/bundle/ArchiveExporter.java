@@ -1,6 +1,7 @@
 package dev.troth.audit.bundle;
 
 import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.stream.Slices;
 import dev.troth.proto.ArchivedBlock;
@@ -30,9 +31,12 @@ public final class ArchiveExporter {
 
     /** Returns the height of the round actor's last event, or 0 if the archive has none. */
     public long findLastEventHeight(String roundId) {
-        RoundEventFilter filter = new RoundEventFilter(roundId);
+
         long height = archive.getHeight();
-        while (height > 0 && filter.findEvents(archive.read(height)).isEmpty()) {
+        while (height > 0
+                && BlockEvents.fromArchive(archive.read(height))
+                        .listRoundEvents(roundId)
+                        .isEmpty()) {
             height--;
         }
         return height;

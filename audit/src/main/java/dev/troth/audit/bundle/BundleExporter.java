@@ -2,7 +2,7 @@ package dev.troth.audit.bundle;
 
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.Protobufs;
-import dev.troth.ledger.hash.EventHasher;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.stream.BlockProofs;
 import dev.troth.proto.ArchivedBlock;
@@ -11,8 +11,8 @@ import dev.troth.proto.BatchProof;
 import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.BundleBlock;
-import dev.troth.proto.BundleEvent;
 import dev.troth.proto.Certificate;
+import dev.troth.proto.Event;
 import dev.troth.proto.MessageLocation;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -43,19 +43,24 @@ public final class BundleExporter {
         // Concatenated messages parse as one, and these parts are in field order, so the result is canonical.
         BundleFormat.FIRST_LINE.writeTo(output);
         AuditBundle.newBuilder().setRoundId(roundId).build().writeTo(output);
-        RoundEventFilter filter = new RoundEventFilter(roundId);
+
         SortedMap<String, Long> lastEpochs = new TreeMap<>();
         for (long height = lastEventHeight; height > 0; ) {
             ArchivedBlock archived = readBlock.apply(height);
-            List<RoundEventFilter.Match> matches = filter.findEvents(archived);
-            if (matches.isEmpty() || matches.getFirst().event().getPreviousHeight() >= height) {
+            BlockEvents blockEvents = BlockEvents.fromArchive(archived);
+            List<Event> events = blockEvents.listRoundEvents(roundId);
+            if (events.isEmpty() || events.getFirst().getPreviousHeight() >= height) {
                 throw new InvariantViolation("the log of round " + roundId + " does not continue at height=" + height);
             }
-            BundleBlock block = proveEvents(archived, matches);
+            Block inputs = Protobufs.parseTrusted(Block.parser(), archived.getBlock(), "archived block");
+            BundleBlock block = proveCauses(archived, events)
+                    .setCertificate(archived.getCertificate())
+                    .addAllRuns(blockEvents.buildTree(inputs.getSaltSeed()).proveRuns(roundId))
+                    .build();
             recordEpoch(block.getCertificate(), lastEpochs);
             block.getBatchesList().forEach(batch -> recordEpoch(batch.getCertificate(), lastEpochs));
             AuditBundle.newBuilder().addBlocks(block).build().writeTo(output);
-            height = matches.getFirst().event().getPreviousHeight();
+            height = events.getFirst().getPreviousHeight();
         }
         AuditBundle.Builder keys = AuditBundle.newBuilder();
         lastEpochs.forEach((organizationId, epoch) -> keys.addKeyHistoriesBuilder()
@@ -64,31 +69,23 @@ public final class BundleExporter {
         keys.build().writeTo(output);
     }
 
-    private BundleBlock proveEvents(ArchivedBlock archived, List<RoundEventFilter.Match> matches) {
-        Block inputs = Protobufs.parseTrusted(Block.parser(), archived.getBlock(), "archived block");
-        EventHasher hasher = new EventHasher(inputs.getSaltSeed());
+    private BundleBlock.Builder proveCauses(ArchivedBlock archived, List<Event> events) {
         BlockProofs proofs = BlockProofs.fromArchive(archived, getKeyHistory);
-        BundleBlock.Builder block = BundleBlock.newBuilder()
-                .setCertificate(archived.getCertificate())
-                .setLastEventProof(hasher.buildTree(archived.getEventsList())
-                        .getProof(matches.getLast().indexInBlock()));
+        BundleBlock.Builder block = BundleBlock.newBuilder();
         Map<BatchProof, Integer> batchIndexes = new LinkedHashMap<>();
-        for (RoundEventFilter.Match match : matches) {
-            BundleEvent.Builder event = BundleEvent.newBuilder()
-                    .setEvent(archived.getEvents(match.indexInBlock()))
-                    .setSalt(hasher.getSalt(match.indexInBlock()));
-            if (match.event().getRound().hasCause()) {
-                MessageLocation cause = match.event().getRound().getCause();
-                event.setCause(proofs.getMessageProof(cause))
+        for (Event event : events) {
+            if (event.getRound().hasCause()) {
+                MessageLocation cause = event.getRound().getCause();
+                block.addCausesBuilder()
+                        .setMessage(proofs.getMessageProof(cause))
                         .setBatchIndex(
                                 batchIndexes.computeIfAbsent(proofs.getBatchProof(cause), _ -> batchIndexes.size()));
             }
-            block.addEvents(event);
         }
         batchIndexes
                 .keySet()
                 .forEach(batch -> block.addBatches(batch.toBuilder().clearKeyHistory()));
-        return block.build();
+        return block;
     }
 
     private static void recordEpoch(Certificate certificate, Map<String, Long> lastEpochs) {

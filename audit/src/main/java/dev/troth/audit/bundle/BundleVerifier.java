@@ -3,35 +3,34 @@ package dev.troth.audit.bundle;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.round.RoundReplay;
-import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
-import dev.troth.ledger.hash.LeafHasher;
-import dev.troth.ledger.hash.MerkleTree;
+import dev.troth.ledger.event.BlockEvents;
+import dev.troth.ledger.event.EventTree;
 import dev.troth.ledger.stream.VerifiedBatch;
 import dev.troth.ledger.stream.VerifiedMessage;
 import dev.troth.proto.AuditBundle;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.BundleBlock;
-import dev.troth.proto.BundleEvent;
+import dev.troth.proto.BundleCause;
 import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import dev.troth.proto.MessageLocation;
+import dev.troth.proto.RunProof;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 
-/** Verifies a bundle with the federation file alone: its certificates, its hash chain, its messages and its decisions. */
+/** Verifies a bundle with the federation file alone: its certificates, its events, its messages and its decisions. */
 public final class BundleVerifier {
     private final String roundId;
     private final List<VerifiedRound.CertifiedEvent> events = new ArrayList<>();
     private final Map<MessageLocation, StreamMessage> causes = new HashMap<>();
     private final Map<String, Long> lastSequenceBySender = new HashMap<>();
     private Event previousEvent = Event.getDefaultInstance();
-    private ByteString previousHash = ByteString.EMPTY;
 
     private BundleVerifier(String roundId) {
         this.roundId = roundId;
@@ -68,30 +67,41 @@ public final class BundleVerifier {
             throw new VerificationException(
                     subject + " is not later than the one at height " + previousEvent.getHeight());
         }
-        if (block.getEventsCount() == 0) {
+        if (block.getRunsCount() == 0) {
             throw new VerificationException(subject + " lists no event");
         }
-        BitSet usedBatches = new BitSet();
-        for (BundleEvent entry : block.getEventsList()) {
-            Event event = appendEvent(entry, header);
-            if (event.getRound().hasCause()) {
-                verifyCause(entry, event, certificates.batches());
-                usedBatches.set(entry.getBatchIndex());
-            } else if (entry.hasCause() || entry.getBatchIndex() != 0) {
-                throw createFailure(event, "has a message attached, but no cause");
+        Iterator<BundleCause> remainingCauses = block.getCausesList().iterator();
+        for (RunProof run : block.getRunsList()) {
+            for (Event event : verifyRun(run, header)) {
+                appendEvent(event, header);
+                if (event.getRound().hasCause()) {
+                    verifyCause(remainingCauses, event, certificates.batches());
+                }
             }
         }
-        if (usedBatches.cardinality() != block.getBatchesCount()) {
-            throw new VerificationException(subject + " lists a batch that caused no event");
-        }
-        if (!MerkleTree.computeRoot(previousHash, block.getLastEventProof()).equals(header.getEventsRoot())) {
-            throw createFailure(previousEvent, "does not hash to the events_root at height " + header.getHeight());
+        long usedBatchCount = block.getCausesList().stream()
+                .map(BundleCause::getBatchIndex)
+                .distinct()
+                .count();
+        if (remainingCauses.hasNext() || usedBatchCount != block.getBatchesCount()) {
+            throw new VerificationException(subject + " lists a message or a batch that caused no event");
         }
     }
 
-    private Event appendEvent(BundleEvent entry, BlockHeader header) throws VerificationException {
+    private static List<Event> verifyRun(RunProof run, BlockHeader header) throws VerificationException {
+        if (!EventTree.computeRoot(run).equals(header.getEventsRoot())) {
+            throw new VerificationException(
+                    "an event run does not hash to the events_root at height " + header.getHeight());
+        }
+        List<Event> runEvents = BlockEvents.parseRun(run.getRun(), header.getHeight(), header.getTimeMillis());
+        if (runEvents.isEmpty()) {
+            throw new VerificationException("an event run at height " + header.getHeight() + " is empty");
+        }
+        return runEvents;
+    }
+
+    private void appendEvent(Event event, BlockHeader header) throws VerificationException {
         long expectedSequence = previousEvent.getSequence() + 1;
-        Event event = Protobufs.parse(Event.parser(), entry.getEvent(), "event " + expectedSequence);
         if (!event.hasRound() || !event.getActorId().equals(roundId)) {
             throw createFailure(event, "is not an event of round " + roundId);
         }
@@ -99,24 +109,22 @@ public final class BundleVerifier {
             throw createFailure(
                     event, "is where event " + expectedSequence + " belongs: an event is missing or out of order");
         }
-        if (!event.getPreviousHash().equals(previousHash) || event.getPreviousHeight() != previousEvent.getHeight()) {
-            throw createFailure(event, "does not continue the hash chain of the event before it");
-        }
-        if (event.getHeight() != header.getHeight() || event.getTimeMillis() != header.getTimeMillis()) {
+        if (event.getPreviousHeight() != previousEvent.getHeight()) {
             throw createFailure(
-                    event, "does not have the height and time of the block at height " + header.getHeight());
+                    event,
+                    "follows an event at height " + event.getPreviousHeight() + ", not " + previousEvent.getHeight());
         }
         events.add(new VerifiedRound.CertifiedEvent(event, header));
         previousEvent = event;
-        previousHash = LeafHasher.hashDisclosedLeaf(entry.getSalt(), entry.getEvent());
-        return event;
     }
 
-    private void verifyCause(BundleEvent entry, Event event, List<VerifiedBatch> batches) throws VerificationException {
-        if (!entry.hasCause() || entry.getBatchIndex() < 0 || entry.getBatchIndex() >= batches.size()) {
+    private void verifyCause(Iterator<BundleCause> remainingCauses, Event event, List<VerifiedBatch> batches)
+            throws VerificationException {
+        BundleCause entry = remainingCauses.hasNext() ? remainingCauses.next() : null;
+        if (entry == null || entry.getBatchIndex() < 0 || entry.getBatchIndex() >= batches.size()) {
             throw createFailure(event, "lacks the proof of the message that caused it");
         }
-        VerifiedMessage message = batches.get(entry.getBatchIndex()).verifyMessage(entry.getCause());
+        VerifiedMessage message = batches.get(entry.getBatchIndex()).verifyMessage(entry.getMessage());
         MessageLocation cause = event.getRound().getCause();
         if (!message.sender().equals(cause.getSender())
                 || !message.receiver().equals(Identifiers.getOrganizationId(roundId))

@@ -199,7 +199,7 @@ public final class ArchiveReplay {
         boolean isCheckpoint = block.getCheckpoint() != null;
         return new Result(
                 block.getChainState(),
-                result.eventCount() + block.getOutput().events().size(),
+                result.eventCount() + block.getOutput().events().getCount(),
                 result.checkpointCount() + (isCheckpoint ? 1 : 0),
                 isCheckpoint ? block.getHeader().getStateDigest() : result.stateDigest());
     }

@@ -14,24 +14,25 @@ import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.LocalDisk;
-import dev.troth.ledger.hash.LeafHasher;
-import dev.troth.ledger.hash.MerkleTree;
+import dev.troth.ledger.event.BlockEvents;
+import dev.troth.ledger.event.EventTree;
+import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.AuditBundle;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.BundleBlock;
-import dev.troth.proto.BundleEvent;
 import dev.troth.proto.BundleKeyHistory;
 import dev.troth.proto.Certificate;
-import dev.troth.proto.Event;
+import dev.troth.proto.EventRun;
+import dev.troth.proto.EventRuns;
 import dev.troth.proto.Federation;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RunProof;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,10 +109,19 @@ class BundleVerifierTest {
     @Test
     void rejectsTheRemovalOfAnyEvent() {
         for (int blockIndex = 0; blockIndex < bundle.getBlocksCount(); blockIndex++) {
-            for (int index = 0; index < bundle.getBlocks(blockIndex).getEventsCount(); index++) {
-                AuditBundle.Builder altered = bundle.toBuilder();
-                altered.getBlocksBuilder(blockIndex).removeEvents(index);
-                assertRejected(altered, "");
+            for (int runIndex = 0; runIndex < bundle.getBlocks(blockIndex).getRunsCount(); runIndex++) {
+                AuditBundle.Builder withoutRun = bundle.toBuilder();
+                withoutRun.getBlocksBuilder(blockIndex).removeRuns(runIndex);
+                assertRejected(withoutRun, "");
+                EventRun run = parseRun(bundle.getBlocks(blockIndex).getRuns(runIndex));
+                for (int index = 0; index < run.getRoundCount(); index++) {
+                    AuditBundle.Builder withoutEvent = bundle.toBuilder();
+                    withoutEvent
+                            .getBlocksBuilder(blockIndex)
+                            .getRunsBuilder(runIndex)
+                            .setRun(run.toBuilder().removeRound(index).build().toByteString());
+                    assertRejected(withoutEvent, "events_root");
+                }
             }
         }
     }
@@ -132,10 +142,10 @@ class BundleVerifierTest {
     void rejectsReorderedEventsAndBlocks() {
         for (int blockIndex = 0; blockIndex < bundle.getBlocksCount(); blockIndex++) {
             BundleBlock block = bundle.getBlocks(blockIndex);
-            for (int index = 1; index < block.getEventsCount(); index++) {
+            for (int index = 1; index < block.getRunsCount(); index++) {
                 var swapped = block.toBuilder()
-                        .setEvents(index - 1, block.getEvents(index))
-                        .setEvents(index, block.getEvents(index - 1));
+                        .setRuns(index - 1, block.getRuns(index))
+                        .setRuns(index, block.getRuns(index - 1));
                 assertRejected(bundle.toBuilder().setBlocks(blockIndex, swapped), "out of order");
             }
         }
@@ -198,35 +208,31 @@ class BundleVerifierTest {
     @Test
     void rejectsAWrongOutcomeThatTheHomeCertified() throws Exception {
         int blockIndex = 0;
-        while (bundle.getBlocks(blockIndex).getEventsList().stream()
-                .noneMatch(entry -> parseEvent(entry).getRound().hasDecided())) {
+        while (bundle.getBlocks(blockIndex).getRunsList().stream().noneMatch(BundleVerifierTest::hasDecision)) {
             blockIndex++;
         }
         AuditBundle.Builder forged = bundle.toBuilder()
                 .clearBlocks()
                 .addAllBlocks(bundle.getBlocksList().subList(blockIndex, bundle.getBlocksCount()));
         BundleBlock.Builder block = forged.getBlocksBuilder(0);
-        while (!parseLastEvent(block.build()).getRound().hasDecided()) {
-            block.removeEvents(block.getEventsCount() - 1);
-        }
-        Event.Builder event = parseLastEvent(block.build()).toBuilder();
-        event.getRoundBuilder().getDecidedBuilder().getSummaryBuilder().setCommittedKw(150);
-        BundleEvent.Builder entry = block.getEventsBuilder(block.getEventsCount() - 1)
-                .setEvent(event.build().toByteString());
-        ByteString root = MerkleTree.computeRoot(
-                LeafHasher.hashDisclosedLeaf(entry.getSalt(), entry.getEvent()), block.getLastEventProof());
+        RunProof.Builder proof = block.getRunsBuilderList().stream()
+                .filter(candidate -> hasDecision(candidate.build()))
+                .findFirst()
+                .orElseThrow();
+        EventRun.Builder run = parseRun(proof.build()).toBuilder();
+        run.getRoundBuilderList().stream()
+                .filter(RoundEvent.Builder::hasDecided)
+                .forEach(event -> event.getDecidedBuilder().getSummaryBuilder().setCommittedKw(150));
+        proof.setRun(run.build().toByteString());
+        EventRuns.Builder runs = EventRuns.newBuilder();
+        block.getRunsList().forEach(kept -> runs.addRuns(parseRun(kept)));
+        EventTree tree = new BlockEvents(runs.build().toByteString(), 0, 0).buildTree(Hashes.ZERO);
+        block.clearRuns().addAllRuns(tree.proveRuns(FINALIZED_ROUND));
         BlockHeader header = Certificates.getTrustedHeader(block.getCertificate()).toBuilder()
-                .setEventsRoot(root)
+                .setEventsRoot(tree.getRoot())
                 .build();
         block.setCertificate(HISTORY.a.certify(
                 header.toByteString(), HISTORY.a.getChainState().getKeySet()));
-        Set<Integer> usedBatches = new HashSet<>();
-        block.getEventsList().stream()
-                .filter(BundleEvent::hasCause)
-                .forEach(kept -> usedBatches.add(kept.getBatchIndex()));
-        while (block.getBatchesCount() > usedBatches.size()) {
-            block.removeBatches(block.getBatchesCount() - 1);
-        }
 
         assertRejected(forged, "kind=DECIDED of round a:evening-peak does not re-execute");
     }
@@ -249,12 +255,12 @@ class BundleVerifierTest {
         return certificates;
     }
 
-    private static Event parseLastEvent(BundleBlock block) {
-        return parseEvent(block.getEventsList().getLast());
+    private static boolean hasDecision(RunProof run) {
+        return parseRun(run).getRoundList().stream().anyMatch(RoundEvent::hasDecided);
     }
 
-    private static Event parseEvent(BundleEvent entry) {
-        return Protobufs.parseTrusted(Event.parser(), entry.getEvent(), "event");
+    private static EventRun parseRun(RunProof run) {
+        return Protobufs.parseTrusted(EventRun.parser(), run.getRun(), "run");
     }
 
     private static VerifiedRound verifyRound(String roundId) throws VerificationException {

@@ -153,8 +153,8 @@ class CrossLogAuditTest {
                     organization::readBlock,
                     lastHeight,
                     new MemoryStateStore(),
-                    block -> block.getOutput().events().forEach(logged -> {
-                        Event.Builder event = logged.event().toBuilder();
+                    block -> block.getOutput().events().list().forEach(logged -> {
+                        Event.Builder event = logged.toBuilder();
                         faults.getOrDefault(id, _ -> {}).accept(event);
                         log.addEvent(event.build());
                     }));

@@ -8,6 +8,7 @@ import dev.troth.audit.ScriptedFederation;
 import dev.troth.audit.ScriptedOrganization;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
@@ -34,7 +35,8 @@ class ArchiveReplayTest {
                     .isEqualTo(organization.getChainState().getHeaderHash());
             assertThat(result.eventCount())
                     .isEqualTo(organization.getBlocks().stream()
-                            .mapToLong(ArchivedBlock::getEventsCount)
+                            .mapToLong(block ->
+                                    BlockEvents.fromArchive(block).list().size())
                             .sum());
             assertThat(result.stateDigest()).hasSize(Hashes.SIZE).isNotEqualTo(Hashes.ZERO);
         }
@@ -63,7 +65,7 @@ class ArchiveReplayTest {
 
     @Test
     void rejectsAnArchivedEventThatTheBlockDoesNotProduce() {
-        blocks.set(2, blocks.get(2).toBuilder().setEvents(0, ByteString.EMPTY).build());
+        blocks.set(2, blocks.get(2).toBuilder().clearEvents().build());
         assertRejected("differs from the archived block at height 3 in: events");
     }
 

@@ -21,7 +21,7 @@ final class CrossCheckCommand extends ReplayingCommand {
         for (BlockArchive archive : openArchives(null)) {
             OrganizationLog log = new OrganizationLog();
             ArchiveReplay.Result result = replayArchive(
-                    archive, block -> block.getOutput().events().forEach(logged -> log.addEvent(logged.event())));
+                    archive, block -> block.getOutput().events().list().forEach(log::addEvent));
             audit.addLog(log, result.chainState(), archive::read);
         }
         CrossLogAudit.Report report = audit.check(federation.readFederation());

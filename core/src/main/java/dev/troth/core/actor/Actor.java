@@ -9,7 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * An entity whose state is the fold of its own numbered, hash-chained event log. Code that decides reads an actor and
+ * An entity whose state is the fold of its own numbered event log. Code that decides reads an actor and
  * returns events; only a subclass's {@code applyEvent} changes it.
  */
 public abstract class Actor {
@@ -17,7 +17,7 @@ public abstract class Actor {
 
     // Maintained by EventLog.
     long lastSequence;
-    EventHash lastHash;
+
     long lastHeight;
 
     // Maintained by ActorTable.
@@ -30,7 +30,7 @@ public abstract class Actor {
     protected Actor(String id, LogHead log) {
         this.id = id;
         this.lastSequence = log.getSequence();
-        this.lastHash = EventHash.of(log.getHash());
+
         this.lastHeight = log.getHeight();
     }
 
@@ -43,16 +43,12 @@ public abstract class Actor {
         return lastHeight;
     }
 
-    /** Captures the end of the log. The result is available once the executing block is encoded. */
     protected final Supplier<LogHead> captureLogHead() {
-        long sequence = lastSequence;
-        EventHash hash = lastHash;
-        long height = lastHeight;
-        return () -> LogHead.newBuilder()
-                .setSequence(sequence)
-                .setHash(hash.get())
-                .setHeight(height)
+        LogHead log = LogHead.newBuilder()
+                .setSequence(lastSequence)
+                .setHeight(lastHeight)
                 .build();
+        return () -> log;
     }
 
     /** Returns whether the actor may leave memory once it is stored. A retired actor never becomes live again. */

@@ -1,14 +1,24 @@
 package dev.troth.core.actor;
 
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.List;
+import com.google.protobuf.MessageLite;
+import dev.troth.ledger.event.BlockEvents;
+import dev.troth.proto.Event;
+import dev.troth.proto.EventRun;
+import dev.troth.proto.EventRuns;
+import org.jspecify.annotations.Nullable;
 
-/** Numbers the events of the block that is executing, and supplies that block's time. */
+/**
+ * Numbers and serializes the events of the block that is executing, and supplies that block's time. An event is written
+ * at once, while its content is in the processor's cache.
+ */
 public final class EventLog {
+    private final WireWriter output = new WireWriter();
     private long height;
     private long timeMillis;
-    private List<EventBatch.Entry> entries = new ArrayList<>();
+    /** The actor of the open {@link EventRun}, if there is one. */
+    private @Nullable Actor runActor;
+
+    private int runMark;
 
     public void beginBlock(long blockHeight, long blockTimeMillis) {
         height = blockHeight;
@@ -24,18 +34,45 @@ public final class EventLog {
     }
 
     /** Appends the next event of {@code actor}, and returns its sequence number. */
-    public long append(Actor actor, EventBody body) {
-        EventHash hash = new EventHash();
-        entries.add(new EventBatch.Entry(
-                actor.getId(), ++actor.lastSequence, actor.lastHash, actor.lastHeight, body, hash));
-        actor.lastHash = hash;
-        actor.lastHeight = height;
+    public long append(Actor actor, Event.KindCase kind, MessageLite body) {
+        numberEvent(actor);
+        output.writeMessage(kind.getNumber(), body);
         return actor.lastSequence;
     }
 
-    public EventBatch endBlock(ByteString saltSeed) {
-        EventBatch batch = new EventBatch(height, timeMillis, saltSeed, entries);
-        entries = new ArrayList<>();
-        return batch;
+    /** As above. {@code body} must not append an event itself. */
+    public long append(Actor actor, Event.KindCase kind, WireBody body) {
+        numberEvent(actor);
+        int mark = output.beginMessage(kind.getNumber());
+        body.writeFields(output);
+        output.endMessage(mark);
+        return actor.lastSequence;
+    }
+
+    public BlockEvents endBlock() {
+        endRun();
+        BlockEvents events = new BlockEvents(output.toByteString(), height, timeMillis);
+        output.clear();
+        return events;
+    }
+
+    private void numberEvent(Actor actor) {
+        actor.lastSequence++;
+        if (actor != runActor) {
+            endRun();
+            runActor = actor;
+            runMark = output.beginMessage(EventRuns.RUNS_FIELD_NUMBER);
+            output.writeString(EventRun.ACTOR_ID_FIELD_NUMBER, actor.getId());
+            output.writeLong(EventRun.FIRST_SEQUENCE_FIELD_NUMBER, actor.lastSequence);
+            output.writeLong(EventRun.PREVIOUS_HEIGHT_FIELD_NUMBER, actor.lastHeight);
+            actor.lastHeight = height;
+        }
+    }
+
+    private void endRun() {
+        if (runActor != null) {
+            output.endMessage(runMark);
+            runActor = null;
+        }
     }
 }

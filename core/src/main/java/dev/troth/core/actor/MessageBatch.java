@@ -1,33 +1,26 @@
 package dev.troth.core.actor;
 
-import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
-
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.stream.OutgoingMessages;
-import dev.troth.proto.StreamMessage;
-import java.util.List;
-import java.util.function.Supplier;
 
-/** The {@link OutgoingMessages} of one block and receiver, before they are built and serialized. */
+/**
+ * The {@link OutgoingMessages} of one block and receiver, without an object for each message.
+ *
+ * @param ranges the start and the end of each message in {@code bytes}, which all batches of the block share
+ */
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
 public record MessageBatch(
-        String receiver, long firstSequence, List<Supplier<StreamMessage>> messages, long acknowledgedCount) {
-    public OutgoingMessages encode() {
-        var encoded = new PackedBytes.Builder(messages.size(), 64 * messages.size());
-        boolean urgent = false;
-        for (Supplier<StreamMessage> source : messages) {
-            StreamMessage message = source.get();
-            encoded.add(message);
-            urgent |= isUrgent(message);
-        }
-        return new OutgoingMessages(receiver, firstSequence, encoded.build(), acknowledgedCount, urgent);
-    }
+        String receiver, long firstSequence, byte[] bytes, int[] ranges, long acknowledgedCount, boolean urgent) {
 
-    private static boolean isUrgent(StreamMessage message) {
-        return switch (message.getKindCase()) {
-            case ANNOUNCE, EFFECT_REPORT -> false;
-            case OUTCOME -> message.getOutcome().getDispositions().getNumbersCount() > 0;
-            case CONTROL -> message.getControl() != STREAM_CONTROL_ACKNOWLEDGE;
-            default -> true;
-        };
+    public OutgoingMessages encode() {
+        int byteCount = 0;
+        for (int index = 0; index < ranges.length; index += 2) {
+            byteCount += ranges[index + 1] - ranges[index];
+        }
+        var messages = new PackedBytes.Builder(ranges.length / 2, byteCount);
+        for (int index = 0; index < ranges.length; index += 2) {
+            messages.add(bytes, ranges[index], ranges[index + 1] - ranges[index]);
+        }
+        return new OutgoingMessages(receiver, firstSequence, messages.build(), acknowledgedCount, urgent);
     }
 }

@@ -2,18 +2,22 @@ package dev.troth.core.actor;
 
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
 
+import com.google.protobuf.ByteString;
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.proto.StreamControl;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.StreamRow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +32,43 @@ public final class Streams {
         long sentCount;
         long receivedCount;
         long acknowledgeAtMillis = TimerQueue.NEVER;
-        List<Supplier<StreamMessage>> batch = new ArrayList<>();
+
+        // The messages of the executing block: the start and the end of each in the output.
+        int[] ranges = new int[2];
+        int rangesEnd;
+        boolean urgent;
+
+        void addMessage(int start, int end, boolean isUrgent) {
+            if (rangesEnd == ranges.length) {
+                ranges = Arrays.copyOf(ranges, ranges.length * 2);
+            }
+            ranges[rangesEnd++] = start;
+            ranges[rangesEnd++] = end;
+            urgent |= isUrgent;
+            sentCount++;
+        }
+
+        MessageBatch takeBatch(String receiver, byte[] output) {
+            MessageBatch batch = new MessageBatch(
+                    receiver,
+                    sentCount - rangesEnd / 2,
+                    output,
+                    Arrays.copyOf(ranges, rangesEnd),
+                    receivedCount,
+                    urgent);
+            rangesEnd = 0;
+            urgent = false;
+            acknowledgeAtMillis = TimerQueue.NEVER;
+            return batch;
+        }
     }
 
     private final String organizationId;
     private final NavigableMap<String, Peer> peers = new TreeMap<>();
+    /** The same entries as {@link #peers}, for the lookup that each message needs. */
+    private final Map<String, Peer> peersById = new HashMap<>();
+
+    private final WireWriter output = new WireWriter();
     private final Deque<InboundMessage> localMessages = new ArrayDeque<>();
 
     public Streams(String organizationId, List<StreamRow> rows) {
@@ -46,19 +82,29 @@ public final class Streams {
     }
 
     public void send(String receiver, String roundId, StreamMessage message) {
-        send(receiver, roundId, () -> message);
+        int start = output.getSize();
+        output.writeFields(message);
+        addMessage(receiver, roundId, start, message);
     }
 
-    /** Builds a message to another organization off the fold thread, so {@code source} must read immutable values. */
-    public void send(String receiver, String roundId, Supplier<StreamMessage> source) {
-        Peer peer = getPeer(receiver);
-        peer.sentCount++;
+    /** Sends an urgent message without building it. A message to this organization is parsed again. */
+    public void send(String receiver, String roundId, WireBody message) {
+        int start = output.getSize();
+        message.writeFields(output);
         if (receiver.equals(organizationId)) {
-            StreamMessage message = source.get();
-            localMessages.addLast(new InboundMessage(organizationId, peer.receivedCount++, roundId, message));
-            peer.batch.add(() -> message);
+            ByteString bytes = ByteString.copyFrom(output.getBuffer(), start, output.getSize() - start);
+            addMessage(receiver, roundId, start, Protobufs.parseTrusted(StreamMessage.parser(), bytes, "own message"));
         } else {
-            peer.batch.add(source);
+            getPeer(receiver).addMessage(start, output.getSize(), true);
+        }
+    }
+
+    /** Sends one message to each of {@code receivers}, and serializes it once. */
+    public void broadcast(Iterable<String> receivers, String roundId, StreamMessage message) {
+        int start = output.getSize();
+        output.writeFields(message);
+        for (String receiver : receivers) {
+            addMessage(receiver, roundId, start, message);
         }
     }
 
@@ -97,17 +143,17 @@ public final class Streams {
 
     /** Returns the block's batches, ascending by receiver, with any acknowledgements that are due. */
     public List<MessageBatch> endBlock(long nowMillis) {
-        List<MessageBatch> outgoing = new ArrayList<>();
         peers.forEach((receiver, peer) -> {
-            if (peer.batch.isEmpty() && peer.acknowledgeAtMillis <= nowMillis) {
+            if (peer.rangesEnd == 0 && peer.acknowledgeAtMillis <= nowMillis) {
                 sendControl(receiver, STREAM_CONTROL_ACKNOWLEDGE);
             }
-            if (!peer.batch.isEmpty()) {
-                long firstSequence = peer.sentCount - peer.batch.size();
-                outgoing.add(new MessageBatch(receiver, firstSequence, peer.batch, peer.receivedCount));
-                peer.batch = new ArrayList<>();
-
-                peer.acknowledgeAtMillis = TimerQueue.NEVER;
+        });
+        byte[] bytes = Arrays.copyOf(output.getBuffer(), output.getSize());
+        output.clear();
+        List<MessageBatch> outgoing = new ArrayList<>();
+        peers.forEach((receiver, peer) -> {
+            if (peer.rangesEnd > 0) {
+                outgoing.add(peer.takeBatch(receiver, bytes));
             }
         });
         return outgoing;
@@ -128,7 +174,31 @@ public final class Streams {
         return rows;
     }
 
+    /** Adds {@code message}, which is the output from {@code start} on. */
+    private void addMessage(String receiver, String roundId, int start, StreamMessage message) {
+        Peer peer = getPeer(receiver);
+        peer.addMessage(start, output.getSize(), isUrgent(message));
+        if (receiver.equals(organizationId)) {
+            localMessages.addLast(new InboundMessage(organizationId, peer.receivedCount++, roundId, message));
+        }
+    }
+
+    private static boolean isUrgent(StreamMessage message) {
+        return switch (message.getKindCase()) {
+            case ANNOUNCE, EFFECT_REPORT -> false;
+            case OUTCOME -> message.getOutcome().getDispositions().getNumbersCount() > 0;
+            case CONTROL -> message.getControl() != STREAM_CONTROL_ACKNOWLEDGE;
+            default -> true;
+        };
+    }
+
     private Peer getPeer(String peerId) {
-        return peers.computeIfAbsent(peerId, _ -> new Peer());
+        Peer peer = peersById.get(peerId);
+        if (peer == null) {
+            peer = new Peer();
+            peers.put(peerId, peer);
+            peersById.put(peerId, peer);
+        }
+        return peer;
     }
 }

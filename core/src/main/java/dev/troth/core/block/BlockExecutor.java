@@ -69,7 +69,7 @@ public final class BlockExecutor {
         return new FoldedBlock(block.verified, machine.execute(block.input));
     }
 
-    /** Serializes the block's events and messages, and extends each actor's hash chain. */
+    /** Splits the block's serialized messages. */
     public ExecutedBlock encode(FoldedBlock block) {
         return new ExecutedBlock(block.input, block.output.encode());
     }

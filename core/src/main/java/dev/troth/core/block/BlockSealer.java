@@ -3,10 +3,8 @@ package dev.troth.core.block;
 import com.google.protobuf.ByteString;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.view.BlockOutput;
-import dev.troth.core.view.LoggedEvent;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.hash.Hashes;
-import dev.troth.ledger.hash.MerkleTree;
 import dev.troth.ledger.stream.Outbox;
 import dev.troth.ledger.stream.StreamHeads;
 import dev.troth.proto.Block;
@@ -76,8 +74,9 @@ final class BlockSealer {
                 .setTimeMillis(output.timeMillis())
                 .setRulesVersion(executed.getBlock().getRulesVersion())
                 .setInputsHash(executed.input.inputsHash())
-                .setEventsRoot(
-                        MerkleTree.build(output.events(), LoggedEvent::leafHash).getRoot())
+                .setEventsRoot(output.events()
+                        .buildTree(executed.getBlock().getSaltSeed())
+                        .getRoot())
                 .setStreamsRoot(heads.getRoot());
         if (executed.getBlock().getCheckpoint()) {
             header.setStateDigest(stateDigest.get());

@@ -96,13 +96,13 @@ public final class SealedBlock {
 
     public ArchivedBlock toArchived(Certificate certificate) {
         checkCertificate(certificate);
-        ArchivedBlock.Builder archived = ArchivedBlock.newBuilder()
+        return ArchivedBlock.newBuilder()
                 .setBlock(executed.input.bytes())
                 .setCertificate(certificate)
+                .setEvents(getOutput().events().getBytes())
                 .addAllOutgoing(getOutgoing())
-                .addAllRejectedSliceIndexes(executed.input.listRejectedSliceIndexes());
-        getOutput().events().forEach(event -> archived.addEvents(event.bytes()));
-        return archived.build();
+                .addAllRejectedSliceIndexes(executed.input.listRejectedSliceIndexes())
+                .build();
     }
 
     /** {@code ownKeyHistory} has the certificate that ends each of this organization's earlier key epochs. */

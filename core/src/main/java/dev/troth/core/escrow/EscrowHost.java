@@ -1,7 +1,6 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.actor.ActorTable;
-import dev.troth.core.actor.EventBody;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.actor.TimerQueue;
@@ -13,6 +12,7 @@ import dev.troth.core.store.StateReader;
 import dev.troth.core.view.PledgeView;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
 import dev.troth.proto.LockState;
 import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.PledgeRecord;
@@ -201,7 +201,7 @@ public final class EscrowHost {
     /** Records {@code resource_put}, {@code resource_put_refused} or {@code refused}, which change no recorded pledge. */
     void recordEvent(ResourceActor resource, EscrowEvent.Builder builder) {
         EscrowEvent event = builder.build();
-        appendEvent(resource, envelope -> envelope.setEscrow(event));
+        appendEvent(resource, event);
         if (event.hasResourcePut()) {
             resource.applyPut(event.getResourcePut());
             requestLockPass(resource);
@@ -216,7 +216,7 @@ public final class EscrowHost {
     }
 
     OwnPledge recordNewPledge(ResourceActor resource, Participation round, String name, PledgeEvent.Recorded event) {
-        long sequence = appendEvent(resource, new PledgeEvent.Body(round.getId(), name, event));
+        long sequence = appendEvent(resource, event.toProto(round.getId(), name));
         OwnPledge pledge = resource.applyRecorded(round, name, event, sequence);
         requestLockPass(resource);
         rounds.markChanged(round);
@@ -229,7 +229,7 @@ public final class EscrowHost {
     void recordEvent(OwnPledge pledge, PledgeEvent event) {
         ResourceActor resource = getResource(pledge);
         LockState previousState = pledge.getLockState();
-        appendEvent(resource, new PledgeEvent.Body(pledge.getRound().getId(), pledge.getName(), event));
+        appendEvent(resource, event.toProto(pledge.getRound().getId(), pledge.getName()));
         // Also before the event, which may remove the last request: the resource's timer must then be cancelled.
         requestLockPass(resource);
         resource.applyEvent(pledge, event, log.getHeight());
@@ -244,9 +244,9 @@ public final class EscrowHost {
         }
     }
 
-    private long appendEvent(ResourceActor resource, EventBody body) {
+    private long appendEvent(ResourceActor resource, EscrowEvent event) {
         resources.markChanged(resource);
-        return log.append(resource, body);
+        return log.append(resource, Event.KindCase.ESCROW, event);
     }
 
     private void requestLockPass(ResourceActor resource) {

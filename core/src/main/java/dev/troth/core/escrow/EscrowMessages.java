@@ -46,7 +46,7 @@ final class EscrowMessages {
         streams.send(
                 round.getHomeId(),
                 round.getId(),
-                () -> StreamMessage.newBuilder()
+                StreamMessage.newBuilder()
                         .setRoundName(roundName)
                         .setOffer(Offer.newBuilder()
                                 .setName(name)

@@ -10,6 +10,7 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.ClosingObserved;
 import dev.troth.proto.DecidedRoundRow;
+import dev.troth.proto.Event;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.RoundTerms;
@@ -140,7 +141,7 @@ public final class ParticipationHost {
 
     private void recordEvent(Participation round, InboundMessage cause, ParticipationEvent.Builder event) {
         ParticipationEvent logged = event.setSequence(cause.sequence()).build();
-        log.append(round, envelope -> envelope.setParticipation(logged));
+        log.append(round, Event.KindCase.PARTICIPATION, logged);
         round.applyEvent(logged, log.getHeight());
         rounds.markChanged(round);
     }

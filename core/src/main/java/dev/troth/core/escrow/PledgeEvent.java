@@ -1,12 +1,9 @@
 package dev.troth.core.escrow;
 
-import dev.troth.core.actor.EventBody;
-import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EscrowEvent;
-import dev.troth.proto.Event;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.PledgeAnswered;
 import dev.troth.proto.PledgeRecorded;
@@ -26,25 +23,10 @@ sealed interface PledgeEvent {
     /** Sets the {@code kind} of {@code event}, whose {@code round_id} and {@code pledge_name} are set. */
     void setKind(EscrowEvent.Builder event);
 
-    /** An event with the pledge that it names. */
-    record Body(String roundId, String pledgeName, PledgeEvent event) implements EventBody {
-        @Override
-        public void setKind(Event.Builder envelope) {
-            EscrowEvent.Builder escrow =
-                    EscrowEvent.newBuilder().setRoundId(roundId).setPledgeName(pledgeName);
-            event.setKind(escrow);
-            envelope.setEscrow(escrow);
-        }
-
-        @Override
-        public void prefetch(Prefetcher prefetcher) {
-            prefetcher.touch(roundId);
-            prefetcher.touch(pledgeName);
-            if (event instanceof Recorded recorded) {
-                prefetcher.touch(recorded.terms().getResource());
-                prefetcher.touch(recorded.window().getStartMillis());
-            }
-        }
+    default EscrowEvent toProto(String roundId, String pledgeName) {
+        EscrowEvent.Builder event = EscrowEvent.newBuilder().setRoundId(roundId).setPledgeName(pledgeName);
+        setKind(event);
+        return event.build();
     }
 
     record Recorded(PledgeTerms terms, String subject, Window window, int replacedIndex) implements PledgeEvent {

@@ -1,31 +1,31 @@
 package dev.troth.core.machine;
 
-import dev.troth.core.actor.EventBatch;
 import dev.troth.core.actor.MessageBatch;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.PledgeView;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.proto.KeySet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link BlockOutput} whose events and messages are not serialized yet. It shares no mutable state with the actors. */
+/** A {@link BlockOutput} whose messages are not split yet. It shares no mutable state with the actors. */
 public record FoldOutput(
         long timeMillis,
         List<List<CommandResult>> results,
-        EventBatch events,
+        BlockEvents events,
         List<MessageBatch> outgoing,
         List<PledgeView> answeredPledges,
         long nextTimerMillis,
         @Nullable KeySet nextKeySet,
         List<RowSource> changedState) {
-    /** Call it once per block, serially and in height order: each event holds the hash of an earlier one. */
+
     public BlockOutput encode() {
         return new BlockOutput(
                 timeMillis,
                 results,
-                events.encode(),
+                events,
                 outgoing.stream().map(MessageBatch::encode).toList(),
                 answeredPledges,
                 nextTimerMillis,

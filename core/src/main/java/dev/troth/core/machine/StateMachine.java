@@ -87,7 +87,7 @@ public final class StateMachine {
         return new FoldOutput(
                 timeMillis,
                 results,
-                actors.log.endBlock(input.block.getSaltSeed()),
+                actors.log.endBlock(),
                 outgoing,
                 actors.escrow.endBlock(),
                 getNextTimerMillis(),

@@ -18,6 +18,7 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandRefused;
+import dev.troth.proto.Event;
 import dev.troth.proto.Genesis;
 import dev.troth.proto.InvalidMessage;
 import dev.troth.proto.KeySet;
@@ -195,7 +196,7 @@ public final class OrganizationHost {
 
     private void recordEvent(OrganizationEvent.Builder event) {
         OrganizationEvent logged = event.build();
-        log.append(actor, envelope -> envelope.setOrganization(logged));
+        log.append(actor, Event.KindCase.ORGANIZATION, logged);
         actor.applyEvent(logged);
     }
 

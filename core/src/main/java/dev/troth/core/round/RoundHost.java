@@ -21,6 +21,7 @@ import dev.troth.core.store.StateReader;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.Event;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeAnswer;
@@ -226,7 +227,7 @@ public final class RoundHost {
     }
 
     private void recordEvent(RoundActor round, RoundEvent event) {
-        log.append(round, new RoundEventBody(event));
+        log.append(round, Event.KindCase.ROUND, event);
         runningGraceCount -= round.isGraceRunning() ? 1 : 0;
         round.applyEvent(event, log.getTimeMillis());
         runningGraceCount += round.isGraceRunning() ? 1 : 0;

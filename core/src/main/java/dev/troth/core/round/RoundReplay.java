@@ -27,7 +27,7 @@ public final class RoundReplay {
 
     /**
      * Decides each event again from the state before it and its input, and compares the result with the log. The caller
-     * verifies the log's hash chain and the certificates of the inbound messages.
+     * verifies the log's proofs and the certificates of the inbound messages.
      *
      * @param events the round actor's log from its first event
      * @param inboundMessages returns the message at a location, or null if there is none

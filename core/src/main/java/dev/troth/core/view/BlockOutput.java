@@ -1,6 +1,7 @@
 package dev.troth.core.view;
 
 import dev.troth.core.store.RowSource;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.KeySet;
 import java.util.List;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record BlockOutput(
         long timeMillis,
         List<List<CommandResult>> results,
-        List<LoggedEvent> events,
+        BlockEvents events,
         List<OutgoingMessages> outgoing,
         List<PledgeView> answeredPledges,
         long nextTimerMillis,

@@ -338,8 +338,8 @@ class ClosingTest extends Scenario {
                 federation.getOrganization("home").executeBlock(DEADLINE, List.of(), List.of(retries), false);
 
         // The limit is 2,000 plus 4 for each of 1,000 commands, and an empty round costs 10.
-        assertThat(output.events())
-                .filteredOn(logged -> logged.event().getRound().hasDecided())
+        assertThat(output.events().list())
+                .filteredOn(event -> event.getRound().hasDecided())
                 .hasSize(600);
     }
 

@@ -15,7 +15,6 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.view.CommandResult;
-import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.ApiError;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +50,7 @@ class RoundLimitTest {
         openRound(host, "settled");
         openRound(host, "open");
         settleRound(host, "settled");
-        log.endBlock(Hashes.ZERO).encode();
+        log.endBlock();
         List<RowSource> sources = new ArrayList<>();
         host.getTable().captureChanges(1, sources);
         List<EncodedRow> rows = new ArrayList<>();

@@ -97,7 +97,7 @@ final class TestOrganization {
             restarted = StateMachine.load(restartedStore);
             assertThat(restarted.getNextTimerMillis()).isEqualTo(output.nextTimerMillis());
         }
-        output.events().forEach(logged -> events.add(logged.event()));
+        events.addAll(output.events().list());
         for (OutgoingMessages batch : output.outgoing()) {
             List<StreamMessage> stream = sent.computeIfAbsent(batch.receiver(), _ -> new ArrayList<>());
             assertThat(batch.firstSequence()).isEqualTo(stream.size());
@@ -158,7 +158,7 @@ final class TestOrganization {
         List<List<Object>> answered = output.answeredPledges().stream()
                 .map(TestOrganization::describePledge)
                 .toList();
-        return List.of(output.events(), output.outgoing(), results, answered, output.nextTimerMillis());
+        return List.of(output.events().getBytes(), output.outgoing(), results, answered, output.nextTimerMillis());
     }
 
     private static List<Object> describePledge(PledgeView pledge) {

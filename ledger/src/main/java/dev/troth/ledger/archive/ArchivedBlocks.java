@@ -3,7 +3,7 @@ package dev.troth.ledger.archive;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
-import dev.troth.ledger.hash.EventHasher;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.hash.LeafHasher;
 import dev.troth.ledger.hash.MerkleTree;
@@ -28,8 +28,9 @@ public final class ArchivedBlocks {
     public static void verifyContent(ArchivedBlock archived, BlockHeader header) throws VerificationException {
         checkHash(Hashes.hashInputs(archived.getBlock()), header.getInputsHash(), "inputs_hash", header);
         Block block = Protobufs.parse(Block.parser(), archived.getBlock(), "the block");
-        MerkleTree events = new EventHasher(block.getSaltSeed()).buildTree(archived.getEventsList());
-        checkHash(events.getRoot(), header.getEventsRoot(), "events_root", header);
+        BlockEvents events = new BlockEvents(archived.getEvents(), header.getHeight(), header.getTimeMillis());
+        events.checkLayout();
+        checkHash(events.buildTree(block.getSaltSeed()).getRoot(), header.getEventsRoot(), "events_root", header);
         for (OutgoingBatch outgoing : archived.getOutgoingList()) {
             MessageBatch batch = outgoing.getBatch();
             Batches.validate(batch);

@@ -36,12 +36,12 @@ public final class LeafHasher {
         return ByteString.copyFrom(saltPair, deriveSalt(index), SALT_SIZE);
     }
 
-    public ByteString hashLeaf(int index, ByteString data) {
-        return beginLeaf(index).put(data).finish();
-    }
-
     public MerkleTree buildTree(List<ByteString> leaves) {
-        return buildTree(PackedBytes.copyOf(leaves));
+        byte[] nodes = MerkleTree.allocateNodes(leaves.size());
+        for (int index = 0; index < leaves.size(); index++) {
+            beginLeaf(index).put(leaves.get(index)).finish(nodes, index * Hashes.SIZE);
+        }
+        return new MerkleTree(nodes, leaves.size(), hasher);
     }
 
     public MerkleTree buildTree(PackedBytes leaves) {

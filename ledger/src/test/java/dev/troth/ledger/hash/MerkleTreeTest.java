@@ -36,12 +36,12 @@ class MerkleTreeTest {
     }
 
     @Test
-    void bindsEachProofToItsIndexAndLeafCount() {
+    void bindsEachProofToItsIndexAndLeafCount() throws VerificationException {
         List<ByteString> leaves = createLeaves(7);
         LeafHasher hasher = new LeafHasher(SEED);
         MerkleTree tree = hasher.buildTree(leaves);
         for (int index = 0; index < leaves.size(); index++) {
-            ByteString leafHash = hasher.hashLeaf(index, leaves.get(index));
+            ByteString leafHash = LeafHasher.hashDisclosedLeaf(hasher.getSalt(index), leaves.get(index));
             for (int claimedCount = -1; claimedCount <= 16; claimedCount++) {
                 for (int claimedIndex = -1; claimedIndex <= 16; claimedIndex++) {
                     MerkleProof proof = tree.getProof(index).toBuilder()

@@ -7,11 +7,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
-import dev.troth.core.view.LoggedEvent;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.history.Projection;
 import dev.troth.proto.Caller;
+import dev.troth.proto.Event;
 import dev.troth.proto.OrganizationEvent;
 import dev.troth.proto.RegisterToken;
 import dev.troth.proto.Token;
@@ -67,11 +67,7 @@ final class TokenTable implements Projection {
 
     @Override
     public void onCertified(CertifiedBlock block) {
-        for (LoggedEvent logged : block.output().events()) {
-            if (logged.event().hasOrganization()) {
-                apply(logged.event().getOrganization());
-            }
-        }
+        block.output().events().list(Event.KindCase.ORGANIZATION).forEach(event -> apply(event.getOrganization()));
     }
 
     @Override

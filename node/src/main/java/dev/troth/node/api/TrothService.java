@@ -9,7 +9,6 @@ import dev.troth.core.block.ChainState;
 import dev.troth.core.validation.Limits;
 import dev.troth.core.validation.Validation;
 import dev.troth.core.view.CommandResult;
-import dev.troth.core.view.LoggedEvent;
 import dev.troth.node.api.feed.EffectFeed;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.replica.Replica;
@@ -282,8 +281,7 @@ public final class TrothService {
     private void onCertified(CertifiedBlock block) {
         pledges.onCertified(block);
         OutcomeBatch.Builder applied = OutcomeBatch.newBuilder();
-        for (LoggedEvent logged : block.output().events()) {
-            Event event = logged.event();
+        for (Event event : block.output().events().list()) {
             if (event.hasParticipation()) {
                 roundWaiters.signal(event.getActorId());
                 if (event.getParticipation().hasOutcomeApplied()) {

@@ -4,8 +4,8 @@ import static dev.troth.testkit.checker.Check.CORRECT_ANSWERS;
 import static dev.troth.testkit.checker.Check.EXACTLY_ONCE;
 import static dev.troth.testkit.checker.Check.ONE_OUTCOME;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Event;
@@ -44,8 +44,7 @@ final class OrganizationModel {
 
     void apply(BlockHeader header, ArchivedBlock block) throws InvalidProtocolBufferException {
         BlockContext context = new BlockContext(header, block);
-        for (ByteString bytes : block.getEventsList()) {
-            Event event = Event.parseFrom(bytes);
+        for (Event event : BlockEvents.fromArchive(block).list()) {
             checkEventSequence(event);
             switch (event.getKindCase()) {
                 case ROUND -> applyRoundEvent(event.getActorId(), event.getRound(), header.getTimeMillis());

@@ -154,7 +154,7 @@ public final class ExecutorBenchmark {
                 costs.measureStage("store", () -> store.write(rows));
                 storedHeight = checkpoint.getHeight();
             }
-            return sealed.getOutput().events().size();
+            return sealed.getOutput().events().getCount();
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.troth.core.block;
 import com.google.protobuf.ByteString;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.ledger.PackedBytes;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Block;
@@ -57,7 +58,7 @@ public final class ScriptedChain {
         var output = new BlockOutput(
                 block.getTimeMillis(),
                 List.of(),
-                List.of(),
+                new BlockEvents(ByteString.EMPTY, verified.height(), block.getTimeMillis()),
                 outgoing,
                 List.of(),
                 Long.MAX_VALUE,

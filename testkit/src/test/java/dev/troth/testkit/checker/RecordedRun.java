@@ -2,14 +2,15 @@ package dev.troth.testkit.checker;
 
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
-import com.google.protobuf.ByteString;
-import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.Event;
+import dev.troth.proto.EventRun;
+import dev.troth.proto.EventRuns;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeTerms;
@@ -113,8 +114,7 @@ final class RecordedRun {
 
     Event findEvent(String organizationId, Predicate<Event> filter) {
         return logs.get(organizationId).stream()
-                .flatMap(block -> block.getEventsList().stream())
-                .map(RecordedRun::parseEvent)
+                .flatMap(block -> BlockEvents.fromArchive(block).list().stream())
                 .filter(filter)
                 .findFirst()
                 .orElseThrow();
@@ -133,16 +133,23 @@ final class RecordedRun {
         Event target = findEvent(organizationId, filter);
         Map<String, Long> eventCounts = new HashMap<>();
         logs.get(organizationId).replaceAll(block -> {
-            ArchivedBlock.Builder edited = block.toBuilder().clearEvents();
-            for (ByteString bytes : block.getEventsList()) {
-                Event original = parseEvent(bytes);
+            EventRuns.Builder edited = EventRuns.newBuilder();
+            for (Event original : BlockEvents.fromArchive(block).list()) {
                 for (Event event : original.equals(target) ? replacement.apply(original) : List.of(original)) {
                     long sequence = eventCounts.merge(event.getKindCase() + event.getActorId(), 1L, Long::sum);
-                    edited.addEvents(
-                            event.toBuilder().setSequence(sequence).build().toByteString());
+                    EventRun.Builder run = edited.addRunsBuilder()
+                            .setActorId(event.getActorId())
+                            .setFirstSequence(sequence)
+                            .setPreviousHeight(event.getPreviousHeight());
+                    switch (event.getKindCase()) {
+                        case ROUND -> run.addRound(event.getRound());
+                        case ESCROW -> run.addEscrow(event.getEscrow());
+                        case PARTICIPATION -> run.addParticipation(event.getParticipation());
+                        default -> run.addOrganization(event.getOrganization());
+                    }
                 }
             }
-            return edited.build();
+            return block.toBuilder().setEvents(edited.build().toByteString()).build();
         });
     }
 
@@ -250,9 +257,5 @@ final class RecordedRun {
 
     private static Condition requirePledge(String pledgeId) {
         return Condition.newBuilder().setRequiresPledge(pledgeId).build();
-    }
-
-    private static Event parseEvent(ByteString bytes) {
-        return Protobufs.parseTrusted(Event.parser(), bytes, "event");
     }
 }

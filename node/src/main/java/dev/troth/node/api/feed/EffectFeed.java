@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
-import dev.troth.core.view.LoggedEvent;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.history.Projection;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -73,14 +73,14 @@ public final class EffectFeed implements Projection {
 
     @Override
     public void onCertified(CertifiedBlock block) {
-        append(block.height(), block.output().events());
+        append(block.height(), block.output().events().list(Event.KindCase.ESCROW));
     }
 
-    synchronized void append(long blockHeight, List<LoggedEvent> events) {
+    synchronized void append(long blockHeight, List<Event> events) {
         height = blockHeight;
         EffectSegment segment = segments.getLast();
-        for (LoggedEvent logged : events) {
-            EscrowEvent event = logged.event().getEscrow();
+        for (Event logged : events) {
+            EscrowEvent event = logged.getEscrow();
             if (event.hasEffectIssued()) {
                 segment.add(event.getEffectIssued());
             }

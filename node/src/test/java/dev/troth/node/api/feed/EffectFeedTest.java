@@ -2,11 +2,9 @@ package dev.troth.node.api.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
-import dev.troth.core.view.LoggedEvent;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
@@ -105,12 +103,11 @@ class EffectFeedTest {
         return Effect.newBuilder().setId(id).setResource(resourceId).build();
     }
 
-    private static List<LoggedEvent> toEvents(List<Effect> effects) {
+    private static List<Event> toEvents(List<Effect> effects) {
         return effects.stream()
                 .map(effect -> Event.newBuilder()
                         .setEscrow(EscrowEvent.newBuilder().setEffectIssued(effect))
                         .build())
-                .map(event -> new LoggedEvent(event, event.toByteString(), ByteString.EMPTY))
                 .toList();
     }
 

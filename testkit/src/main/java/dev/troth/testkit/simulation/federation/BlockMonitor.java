@@ -60,7 +60,7 @@ final class BlockMonitor implements BlockListener {
         }
         headers.add(block.sealed().getHeaderBytes());
         context.incrementCounter("block");
-        block.output().events().forEach(logged -> observeEvent(logged.event()));
+        block.output().events().list().forEach(this::observeEvent);
     }
 
     /** Returns the header of every block that any replica of the organization has published, from height 1. */

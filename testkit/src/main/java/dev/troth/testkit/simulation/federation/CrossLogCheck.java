@@ -43,7 +43,7 @@ record CrossLogCheck(RunContext context, Federation federation) {
                     readBlock,
                     blocks.size(),
                     new MemoryStateStore(),
-                    block -> block.getOutput().events().forEach(logged -> facts.addEvent(logged.event())));
+                    block -> block.getOutput().events().list().forEach(facts::addEvent));
             audit.addLog(facts, result.chainState(), readBlock);
         } catch (VerificationException e) {
             throw context.createFailure("the archive of " + log.organizationId() + " does not replay", e);

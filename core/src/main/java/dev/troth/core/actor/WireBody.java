@@ -1,0 +1,8 @@
+package dev.troth.core.actor;
+
+/** The fields of a frequent event or message. It is called at once, so it may read mutable state. */
+@FunctionalInterface
+public interface WireBody {
+    /** Writes the fields in ascending order, exactly as the generated class would. */
+    void writeFields(WireWriter output);
+}

@@ -1,0 +1,180 @@
+package dev.troth.core.actor;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.WireFormat;
+import dev.troth.ledger.InvariantViolation;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Appends Protocol Buffers fields to a growable buffer. {@link CodedOutputStream} needs the size of a nested message
+ * before its content, and therefore an object for it. This class fills the size in afterwards, so the fold allocates
+ * nothing for an event or a message. Not thread-safe.
+ */
+public final class WireWriter {
+    private static final int INITIAL_CAPACITY = 256;
+    /** {@link #clear} releases a larger buffer, so that one huge block does not occupy memory for good. */
+    private static final int MAX_RETAINED_CAPACITY = 4 << 20;
+
+    private static final int MAX_VARINT_SIZE = 10;
+    private static final int TAG_TYPE_BITS = 3;
+
+    private byte[] buffer = new byte[INITIAL_CAPACITY];
+    private int size;
+
+    /** Writes an integer, enum or boolean field, unless it has its default value. */
+    public void writeLong(int field, long value) {
+        if (value != 0) {
+            writePresentLong(field, value);
+        }
+    }
+
+    /** Writes a {@code sint64} field, unless it is 0. */
+    public void writeSignedLong(int field, long value) {
+        writeLong(field, CodedOutputStream.encodeZigZag64(value));
+    }
+
+    /** Writes an integer field even if it is 0, as a member of a oneof and an optional field require. */
+    public void writePresentLong(int field, long value) {
+        writeTag(field, WireFormat.WIRETYPE_VARINT);
+        writeRawVarint(value);
+    }
+
+    /** Writes a string field, unless it is empty. */
+    public void writeString(int field, String value) {
+        if (!value.isEmpty()) {
+            int mark = beginMessage(field);
+            writeUtf8(value);
+            endMessage(mark);
+        }
+    }
+
+    /** Writes a bytes field or a serialized message, even if it is empty. */
+    public void writeBytes(int field, ByteString value) {
+        writeLength(field, value.size());
+        value.copyTo(buffer, size);
+        size += value.size();
+    }
+
+    /** Writes a bytes field or a serialized message, even if it is empty. */
+    public void writeBytes(int field, byte[] source, int offset, int length) {
+        writeLength(field, length);
+        writeRawBytes(source, offset, length);
+    }
+
+    public void writeMessage(int field, MessageLite message) {
+        writeLength(field, message.getSerializedSize());
+        writeFields(message);
+    }
+
+    /** Writes the fields of {@code message} with no tag or length before them. */
+    public void writeFields(MessageLite message) {
+        int length = message.getSerializedSize();
+        reserve(length);
+        try {
+            message.writeTo(CodedOutputStream.newInstance(buffer, size, length));
+        } catch (IOException e) {
+            throw new InvariantViolation("a message is longer than its serializedSize=" + length, e);
+        }
+        size += length;
+    }
+
+    /** Starts a nested message or a packed field, and returns the argument of the matching {@link #endMessage}. */
+    public int beginMessage(int field) {
+        writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        writeRawVarint(0);
+        return size;
+    }
+
+    /** Ends the innermost open message. If it has 128 bytes or more, its content moves to make room for its length. */
+    public void endMessage(int mark) {
+        int length = size - mark;
+        int extraSize = CodedOutputStream.computeUInt32SizeNoTag(length) - 1;
+        if (extraSize > 0) {
+            reserve(extraSize);
+            System.arraycopy(buffer, mark, buffer, mark + extraSize, length);
+            size += extraSize;
+        }
+        putVarint(mark - 1, length);
+    }
+
+    public void writeRawVarint(long value) {
+        reserve(MAX_VARINT_SIZE);
+        size = putVarint(size, value);
+    }
+
+    public void writeRawBytes(byte[] source, int offset, int length) {
+        reserve(length);
+        System.arraycopy(source, offset, buffer, size, length);
+        size += length;
+    }
+
+    public int getSize() {
+        return size;
+    }
+
+    /** Returns the array whose first {@link #getSize} bytes are the output. The next write may replace it. */
+    public byte[] getBuffer() {
+        return buffer;
+    }
+
+    /** Returns a copy of the output. */
+    public ByteString toByteString() {
+        return ByteString.copyFrom(buffer, 0, size);
+    }
+
+    public void clear() {
+        size = 0;
+        if (buffer.length > MAX_RETAINED_CAPACITY) {
+            buffer = new byte[INITIAL_CAPACITY];
+        }
+    }
+
+    private void writeTag(int field, int wireType) {
+        writeRawVarint((field << TAG_TYPE_BITS) | wireType);
+    }
+
+    private void writeLength(int field, int length) {
+        writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        writeRawVarint(length);
+        reserve(length);
+    }
+
+    /** Identifiers are ASCII, and are copied without the temporary array of {@link String#getBytes}. */
+    private void writeUtf8(String value) {
+        int length = value.length();
+        reserve(length);
+        int allBits = 0;
+        for (int index = 0; index < length; index++) {
+            char character = value.charAt(index);
+            allBits |= character;
+            buffer[size + index] = (byte) character;
+        }
+        if (allBits < 0x80) {
+            size += length;
+        } else {
+            byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
+            writeRawBytes(encoded, 0, encoded.length);
+        }
+    }
+
+    /** Returns the position after the varint. */
+    private int putVarint(int start, long value) {
+        int position = start;
+        long remaining = value;
+        for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
+            buffer[position++] = (byte) (remaining | 0x80);
+        }
+        buffer[position] = (byte) remaining;
+        return position + 1;
+    }
+
+    private void reserve(int length) {
+        if (length > buffer.length - size) {
+            buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, length), buffer.length * 2));
+        }
+    }
+}
