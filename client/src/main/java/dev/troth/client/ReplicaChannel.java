@@ -16,10 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The connection to one replica, with the calls that are open on it. */
 final class ReplicaChannel {
     private static final int MAX_RESPONSE_BYTES = 256 << 20;
-    /**
-     * A fixed window turns off gRPC's window auto-tuning. If the tuner resizes the window during a large response,
-     * Vert.x 5.2 can stop writing to that stream, and the call never ends. See journal/load-generator.md.
-     */
+    /** Fixed, because auto-tuning sends a ping whenever data arrives. It holds the largest page. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
     private static final Metadata.Key<String> AUTHORIZATION =

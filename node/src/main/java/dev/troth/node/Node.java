@@ -1,6 +1,5 @@
 package dev.troth.node;
 
-import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.api.server.ApiServer;
 import dev.troth.node.process.ProcessEnvironment;
@@ -17,11 +16,8 @@ import java.lang.invoke.MethodHandles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,13 +46,13 @@ public final class Node {
                 Files.readString(configFile.resolveSibling(config.getTlsCertificateFile())),
                 Files.readString(configFile.resolveSibling(config.getTlsKeyFile())));
         Path keyDirectory = configFile.resolveSibling(config.getSigningKeyDirectory());
-        CompletableFuture<?> signatureLibrary = CompletableFuture.runAsync(() -> readSigningKeys(keyDirectory));
+        CompletableFuture<?> signatureLibrary = CompletableFuture.runAsync(() -> SigningKeyFiles.readAll(keyDirectory));
         ReplicaConfig replicaConfig = new ReplicaConfig(
                 Json.readFile(configFile.resolveSibling(config.getFederationFile()), Federation.newBuilder())
                         .build(),
                 config.getOrganizationId(),
                 config.getReplicaId(),
-                () -> readSigningKeys(keyDirectory),
+                () -> SigningKeyFiles.readAll(keyDirectory),
                 config.getAdminToken(),
                 Duration.ofMillis(Math.max(0, config.getMinBlockIntervalMillis())));
         ProcessEnvironment environment = new ProcessEnvironment(
@@ -90,19 +86,6 @@ public final class Node {
         } catch (UncheckedIOException exception) {
             environment.halt(exception);
             throw exception;
-        }
-    }
-
-    private static List<SigningKey> readSigningKeys(Path directory) {
-        try (Stream<Path> files = Files.list(directory)) {
-            List<SigningKey> keys = new ArrayList<>();
-            for (Path file :
-                    files.filter(path -> path.toString().endsWith(".pem")).toList()) {
-                keys.add(SigningKey.fromPem(Files.readString(file)));
-            }
-            return keys;
-        } catch (IOException exception) {
-            throw new UncheckedIOException("Cannot read signing_key_directory=" + directory, exception);
         }
     }
 }

@@ -7,6 +7,7 @@ import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
 import dev.troth.cli.common.StatusText;
 import dev.troth.client.TrothClient;
+import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.ConfigFiles;
 import dev.troth.node.deployment.OrganizationDirectory;
@@ -16,6 +17,7 @@ import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.Member;
 import dev.troth.proto.NodeConfig;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.protocol.json.InputErrors;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -166,6 +168,13 @@ public final class ReplicaCommand {
         @Option(names = "--reason", paramLabel = "TEXT", required = true, description = "Logged for auditors.")
         String reason = "";
 
+        @Option(
+                names = "--replica-directory",
+                paramLabel = "DIRECTORY",
+                description = "Holds the replica's node.json and keys. Default: the one in the cluster directory.")
+        @Nullable
+        Path replicaDirectory;
+
         @Override
         protected Reference getSubject() {
             return replica;
@@ -173,20 +182,36 @@ public final class ReplicaCommand {
 
         @Override
         protected int execute(TrothClient client) {
-            String replicaId = resolveOwnName(replica);
-            String url;
-            try (var group = new ReplicaGroup(connection, getOrganizationId())) {
-                url = group.findUrl(replicaId);
-            }
+            ReplicaDirectory directory = findDirectory(resolveOwnName(replica));
             try (TrothClient direct = connection
                     .createBuilder(getOrganizationId())
-                    .setUrls(List.of(url))
+                    .setUrls(List.of(directory.readMember().getUrl()))
                     .build()) {
-                ReplicaStatus status = await(direct.declareDiskIntact(
-                        DeclareDiskIntactRequest.newBuilder().setReason(reason).build()));
+                ReplicaStatus status = await(direct.declareDiskIntact(DeclareDiskIntactRequest.newBuilder()
+                        .setReason(reason)
+                        .setSignature(directory.readSigningKey().signDiskIntact(reason))
+                        .build()));
                 StatusText.print(List.of(status), json, getOut());
                 return ExitStatus.SUCCESS;
             }
+        }
+
+        private ReplicaDirectory findDirectory(String replicaId) {
+            Cluster cluster = connection.openCluster();
+            Path path = replicaDirectory == null && cluster != null
+                    ? cluster.getDirectory().resolve(getOrganizationId()).resolve(replicaId)
+                    : replicaDirectory;
+            if (path == null) {
+                throw InputErrors.create("give --replica-directory: the declaration is signed with the replica's key");
+            }
+            var directory = new ReplicaDirectory(path);
+            NodeConfig config = directory.readConfig();
+            if (!config.getOrganizationId().equals(getOrganizationId())
+                    || !config.getReplicaId().equals(replicaId)) {
+                throw InputErrors.create(path + " belongs to " + config.getOrganizationId() + ":"
+                        + config.getReplicaId() + ", not to " + resolveId(replica));
+            }
+            return directory;
         }
     }
 }

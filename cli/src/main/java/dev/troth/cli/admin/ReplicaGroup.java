@@ -69,17 +69,6 @@ final class ReplicaGroup implements AutoCloseable {
         return new View(keySet, statuses);
     }
 
-    /** Does not rely on the key set: a recovering replica may report one from before it was added. */
-    String findUrl(String replicaId) {
-        Map<String, ReplicaStatus> statusesByUrl = fetchStatuses();
-        return statusesByUrl.entrySet().stream()
-                .filter(entry -> entry.getValue().getReplicaId().equals(replicaId))
-                .map(Map.Entry::getKey)
-                .findFirst()
-                .orElseThrow(() ->
-                        InputErrors.create("replica=" + replicaId + " answers at none of " + statusesByUrl.keySet()));
-    }
-
     /** Returns the first view that meets {@code condition}, or the last one when {@code timeout} elapses. */
     View pollUntil(Predicate<View> condition, Duration timeout) {
         long startNanos = System.nanoTime();

@@ -21,8 +21,16 @@ public final class StatusText {
         var table = new Table("REPLICA", "ROLE", "READY", "HEIGHT", "EPOCH", "PEERS", "DETAIL");
         for (ReplicaStatus status : statuses) {
             String replica = status.getOrganizationId() + ":" + status.getReplicaId();
-            if (status.getRole() == ReplicaRole.REPLICA_ROLE_UNSPECIFIED) {
-                table.addRow(replica, "DOWN", "no", "", "", "", status.getWaitReason());
+            if (!status.hasKeySet()) {
+                boolean down = status.getRole() == ReplicaRole.REPLICA_ROLE_UNSPECIFIED;
+                table.addRow(
+                        replica,
+                        down ? "DOWN" : formatEnum(status.getRole()),
+                        "no",
+                        "",
+                        "",
+                        "",
+                        status.getWaitReason());
                 continue;
             }
             List<String> unreachableIds = status.getPeersList().stream()

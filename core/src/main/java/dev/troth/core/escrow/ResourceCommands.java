@@ -39,7 +39,9 @@ public final class ResourceCommands {
             }
         }
         long version = resource == null ? 0 : resource.getVersion();
-        boolean isRepeat = resource != null && terms.equals(resource.getTerms());
+        boolean isUnchanged = resource != null && terms.equals(resource.getTerms());
+        // A put at the current version takes that version even if it changes nothing, so a delayed put cannot.
+        boolean isRepeat = isUnchanged && !(request.hasIfVersion() && request.getIfVersion() == version);
         if (request.hasIfVersion() && request.getIfVersion() != version && !isRepeat) {
             return Refusals.refuse(
                     ErrorCode.ERROR_CODE_INVALID_STATE,
@@ -52,7 +54,7 @@ public final class ResourceCommands {
             escrow.addResource(resource);
         }
         if (!isRepeat) {
-            ApiError refusal = Admission.checkTerms(resource, terms, escrow.getTimeMillis());
+            ApiError refusal = isUnchanged ? null : Admission.checkTerms(resource, terms, escrow.getTimeMillis());
             if (refusal != null) {
                 escrow.recordEvent(
                         resource,

@@ -33,6 +33,8 @@ final class Signatures {
 
     static final ByteString RELAY_GRANT_CONTEXT = ByteString.copyFromUtf8("troth.v1.RelayGrant\0");
 
+    static final ByteString DISK_INTACT_CONTEXT = ByteString.copyFromUtf8("troth.v1.DeclareDiskIntact\0");
+
     private static final int SIGNATURE_SIZE = 64;
     private static final String ALGORITHM = "Ed25519";
     private static final ByteString X509_PREFIX = ByteString.fromHex("302a300506032b6570032100");

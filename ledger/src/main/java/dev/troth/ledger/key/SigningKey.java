@@ -74,4 +74,14 @@ public final class SigningKey {
     public static boolean isValidRelayGrant(ByteString publicKey, ByteString grantBytes, ByteString signature) {
         return Signatures.isValid(publicKey, Signatures.RELAY_GRANT_CONTEXT.concat(grantBytes), signature);
     }
+
+    /** Signs the reason of a {@code DeclareDiskIntactRequest}, which proves access to the replica's host. */
+    public synchronized ByteString signDiskIntact(String reason) {
+        return Signatures.sign(signer, Signatures.DISK_INTACT_CONTEXT.concat(ByteString.copyFromUtf8(reason)));
+    }
+
+    public static boolean isValidDiskIntact(ByteString publicKey, String reason, ByteString signature) {
+        return Signatures.isValid(
+                publicKey, Signatures.DISK_INTACT_CONTEXT.concat(ByteString.copyFromUtf8(reason)), signature);
+    }
 }

@@ -5,6 +5,7 @@ import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Token;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -78,7 +79,18 @@ final class AccessControl {
         });
     }
 
-    void requireNotRevoked(Caller caller) {
+    /** For a request that reads no state: until the replica has caught up, its table may lack the token's revocation. */
+    void requireConfirmedToken(Caller caller) {
+        if (!replica.isCaughtUp()) {
+            ReplicaStatus status = replica.getStatus();
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "replica " + status.getReplicaId() + " is not ready: " + status.getWaitReason());
+        }
+        requireNotRevoked(caller);
+    }
+
+    private void requireNotRevoked(Caller caller) {
         if (tokens.isRevoked(caller.getTokenName())) {
             throw new ApiException(createRevokedError(caller.getTokenName()));
         }

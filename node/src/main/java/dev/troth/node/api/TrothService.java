@@ -9,6 +9,7 @@ import dev.troth.core.block.ChainState;
 import dev.troth.core.validation.Limits;
 import dev.troth.core.validation.Validation;
 import dev.troth.core.view.CommandResult;
+import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.feed.EffectFeed;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.replica.Replica;
@@ -23,6 +24,7 @@ import dev.troth.proto.Command;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.Effect;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Event;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.GetPledgeRequest;
@@ -52,6 +54,7 @@ import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.TokenSecrets;
 import dev.troth.protocol.json.InputErrors;
@@ -59,6 +62,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * The client API of one replica, with one method for each RPC of {@code api.proto}. Any thread may call it. A future
@@ -72,12 +76,14 @@ public final class TrothService {
 
     private final Environment environment;
     private final ReplicaService replica;
+    private final Supplier<List<SigningKey>> signingKeys;
     private final SerialExecutor executor;
     private final AdmissionControl admission = new AdmissionControl(ADMISSION_CAPACITY_BYTES);
     private final AdmissionControl bodyAdmission = new AdmissionControl(BODY_CAPACITY_BYTES);
     private final AccessControl access;
     private final WaitRegistry roundWaiters;
     private final PledgeDispatcher pledges;
+    private final ResourceWrites resourceWrites;
     private final StateReads stateReads;
     private final EffectReads effectReads;
     private final ArchiveReads archiveReads;
@@ -89,6 +95,7 @@ public final class TrothService {
     public TrothService(Environment environment, Replica replica) {
         this.environment = environment;
         this.replica = replica;
+        signingKeys = replica.getConfig().signingKeys();
         executor = environment.createExecutor("api");
         Executor queryExecutor = environment.createExecutor("api-query");
         TokenTable tokens =
@@ -98,6 +105,7 @@ public final class TrothService {
         roundWaiters = new WaitRegistry(environment, executor);
         ReceiptReader receipts = new ReceiptReader(replica, environment.createExecutor("api-receipts"));
         pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters);
+        resourceWrites = new ResourceWrites(environment, replica);
         stateReads = new StateReads(replica, queryExecutor, receipts, roundWaiters);
         effectReads = new EffectReads(replica, feed, queryExecutor, new WaitRegistry(environment, executor));
         archiveReads = new ArchiveReads(replica, environment.createExecutor("api-archive"));
@@ -127,9 +135,17 @@ public final class TrothService {
         return chain == null ? 0 : chain.getTimeMillis();
     }
 
+    /** For a caller in this process. */
     public CompletableFuture<Resource> putResource(Caller caller, PutResourceRequest request) {
-        return execute(caller, Permission.USE_RESOURCES, Command.newBuilder().setPutResource(request))
-                .thenApply(result -> ((CommandResult.OfResource) result).resource());
+        return putResource(caller, request, ClientProbe.IN_PROCESS);
+    }
+
+    public CompletableFuture<Resource> putResource(Caller caller, PutResourceRequest request, ClientProbe client) {
+        return access.runCommand(caller, Permission.USE_RESOURCES, REQUEST_COST + request.getSerializedSize(), () -> {
+                    requireValid(Command.newBuilder().setPutResource(request).build());
+                    return resourceWrites.put(caller, request, client);
+                })
+                .thenApply(result -> ((CommandResult.OfResource) requireAccepted(result)).resource());
     }
 
     public CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
@@ -210,10 +226,10 @@ public final class TrothService {
                 .thenApply(result -> ((CommandResult.OfToken) result).token());
     }
 
-    /** Answers even while the replica is not ready. It costs nothing, so an overloaded caller can still probe. */
+    /** Needs no quorum. It costs nothing, so an overloaded caller can still probe. */
     public CompletableFuture<ReplicaStatus> getStatus(Caller caller) {
         return Futures.call(() -> {
-            access.requireNotRevoked(caller);
+            access.requireConfirmedToken(caller);
             ReplicaStatus status = replica.getStatus();
             return CompletableFuture.completedFuture(status.toBuilder()
                     .setClockTimeMillis(getClockTimeMillis(status))
@@ -243,6 +259,14 @@ public final class TrothService {
             if (reason.isBlank() || reason.length() > Limits.MAX_TEXT_LENGTH) {
                 throw InputErrors.createMismatch("reason", "1 to " + Limits.MAX_TEXT_LENGTH + " characters", reason);
             }
+            if (signingKeys.get().stream()
+                    .noneMatch(
+                            key -> SigningKey.isValidDiskIntact(key.getPublicKey(), reason, request.getSignature()))) {
+                throw ApiErrors.createException(
+                        ErrorCode.ERROR_CODE_PERMISSION_DENIED,
+                        "signature is not by a key in this replica's signing_key_directory; run"
+                                + " `troth replica declare-disk-intact` on its host");
+            }
             return replica.declareDiskIntact(caller, reason).thenApply(_ -> replica.getStatus());
         });
     }
@@ -258,9 +282,10 @@ public final class TrothService {
         return access.runRead(caller, Permission.EXPORT, REQUEST_COST, () -> archiveReads.exportRound(request));
     }
 
-    /** Answers even while the replica is not ready, with what it knows then. */
+    /** Needs no quorum. */
     public CompletableFuture<MetricsSnapshot> readMetrics(Caller caller) {
         return access.runRead(caller, Permission.READ, REQUEST_COST, () -> {
+            access.requireConfirmedToken(caller);
             ReplicaStatus status = replica.getStatus();
             long nowMillis = getClockTimeMillis(status);
             return replica.read(true, queries -> MetricsSnapshot.Overdue.read(queries, nowMillis))
@@ -341,11 +366,13 @@ public final class TrothService {
     /** A refusal fails the future. */
     private CompletableFuture<CommandResult> submit(Caller caller, Command command) {
         requireValid(command);
-        return replica.submit(caller, List.of(command)).thenApply(results -> {
-            if (results.getFirst() instanceof CommandResult.Refused(ApiError error)) {
-                throw new ApiException(error);
-            }
-            return results.getFirst();
-        });
+        return replica.submit(caller, List.of(command)).thenApply(results -> requireAccepted(results.getFirst()));
+    }
+
+    private static CommandResult requireAccepted(CommandResult result) {
+        if (result instanceof CommandResult.Refused(ApiError error)) {
+            throw new ApiException(error);
+        }
+        return result;
     }
 }

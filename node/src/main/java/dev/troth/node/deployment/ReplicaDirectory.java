@@ -1,6 +1,7 @@
 package dev.troth.node.deployment;
 
 import dev.troth.ledger.key.SigningKey;
+import dev.troth.node.SigningKeyFiles;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.proto.Member;
 import dev.troth.proto.NodeConfig;
@@ -64,6 +65,14 @@ public record ReplicaDirectory(Path path) {
 
     public ReplicaAddress getAddress() {
         return ReplicaAddress.parse(URI.create(readMember().getUrl()).getAuthority());
+    }
+
+    /** Returns one of the replica's signing keys. */
+    public SigningKey readSigningKey() {
+        Path keyDirectory = path.resolve(readConfig().getSigningKeyDirectory());
+        return SigningKeyFiles.readAll(keyDirectory).stream()
+                .findFirst()
+                .orElseThrow(() -> new DeploymentException("signing_key_directory=" + keyDirectory + " holds no key"));
     }
 
     /** Stores a new signing key beside the existing ones. The replica uses it once a key set names it. */

@@ -1,6 +1,7 @@
 package dev.troth.node.deployment;
 
 import dev.troth.proto.ApiError;
+import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.json.Json;
 import java.io.ByteArrayInputStream;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class StatusClient implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final int HTTP_OK = 200;
+    private static final int HTTP_UNAVAILABLE = 503;
 
     private final HttpClient client;
 
@@ -45,18 +47,12 @@ public final class StatusClient implements AutoCloseable {
                 .timeout(REQUEST_TIMEOUT)
                 .build();
         return client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-                .thenApply(response -> response.statusCode() == HTTP_OK
-                        ? Json.parse(response.body(), ReplicaStatus.newBuilder())
-                                .build()
-                        : createFailure(
-                                url,
-                                Json.parse(response.body(), ApiError.newBuilder())
-                                        .getMessage()))
+                .thenApply(response -> parseStatus(url, response))
                 .exceptionally(
                         error -> createFailure(url, error instanceof CompletionException ? error.getCause() : error));
     }
 
-    /** Returns {@code status} if that replica gave it, and otherwise a status that reports the replica as down. */
+    /** Returns {@code status} if that replica gave it, and otherwise a status that reports the replica as down or recovering. */
     public static ReplicaStatus attributeStatus(ReplicaStatus status, String organizationId, String replicaId) {
         if (status.getOrganizationId().equals(organizationId)
                 && status.getReplicaId().equals(replicaId)) {
@@ -65,11 +61,26 @@ public final class StatusClient implements AutoCloseable {
         return ReplicaStatus.newBuilder()
                 .setOrganizationId(organizationId)
                 .setReplicaId(replicaId)
+                .setRole(status.getReplicaId().isEmpty() ? status.getRole() : ReplicaRole.REPLICA_ROLE_UNSPECIFIED)
                 .setWaitReason(
                         status.getReplicaId().isEmpty()
                                 ? status.getWaitReason()
                                 : "its URL is served by " + status.getOrganizationId() + ":" + status.getReplicaId())
                 .build();
+    }
+
+    /** A replica that has not caught up cannot check a token, and tells only what it waits for. */
+    private static ReplicaStatus parseStatus(String url, HttpResponse<byte[]> response) {
+        if (response.statusCode() == HTTP_OK) {
+            return Json.parse(response.body(), ReplicaStatus.newBuilder()).build();
+        }
+        String message = Json.parse(response.body(), ApiError.newBuilder()).getMessage();
+        return response.statusCode() == HTTP_UNAVAILABLE
+                ? ReplicaStatus.newBuilder()
+                        .setRole(ReplicaRole.REPLICA_ROLE_RECOVERING)
+                        .setWaitReason(message)
+                        .build()
+                : createFailure(url, message);
     }
 
     private static ReplicaStatus createFailure(String url, @Nullable Object cause) {

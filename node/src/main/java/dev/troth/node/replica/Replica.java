@@ -214,6 +214,11 @@ public final class Replica implements ReplicaService {
     }
 
     @Override
+    public boolean isCaughtUp() {
+        return readiness.isCaughtUp();
+    }
+
+    @Override
     public boolean isReachable(String organizationId) {
         return organizationId.equals(config.organizationId()) || peers.isReachable(organizationId);
     }

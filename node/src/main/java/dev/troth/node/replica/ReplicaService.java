@@ -38,6 +38,9 @@ public interface ReplicaService {
 
     ReplicaStatus getStatus();
 
+    /** Returns false while commands and reads are refused because this replica's state may be old. */
+    boolean isCaughtUp();
+
     /** Returns false only if {@code organizationId} is known to be unreachable. */
     boolean isReachable(String organizationId);
 

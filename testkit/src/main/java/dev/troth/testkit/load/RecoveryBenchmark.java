@@ -10,6 +10,7 @@ import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RoundTerms;
@@ -126,7 +127,10 @@ public final class RecoveryBenchmark implements AutoCloseable {
         long startNanos = System.nanoTime();
         cluster.launch(replicas);
         // Polling keeps the client's reconnection backoff out of the result.
-        waitUntil("the API", () -> monitor.fetchStatuses(replicas).stream().anyMatch(ReplicaStatus::hasKeySet));
+        waitUntil(
+                "the API",
+                () -> monitor.fetchStatuses(replicas).stream()
+                        .anyMatch(status -> status.getRole() != ReplicaRole.REPLICA_ROLE_UNSPECIFIED));
         double listeningMillis = getElapsedMillis(startNanos);
         waitUntil("readiness", () -> monitor.fetchStatuses(replicas).stream().anyMatch(ReplicaStatus::getReady));
         double readyMillis = getElapsedMillis(startNanos);

@@ -53,6 +53,7 @@ public final class ApiServer implements AutoCloseable {
                         .setFileCachingEnabled(false)));
         PrometheusMetrics metrics = new PrometheusMetrics();
         Supplier<Deployable> listener = () -> _ -> vertx.createHttpServer(options)
+                .connectionHandler(WritabilityRecheck::install)
                 .requestHandler(createHandler(vertx, service, metrics))
                 .listen();
         try {

@@ -70,7 +70,9 @@ final class GrpcRoutes {
         addAuthenticated(
                 endpoint.route().rpc().getName(),
                 (GrpcCall<Message> call, Caller caller) -> call.readSingle(
-                        parser, request -> call.reply(endpoint.call(service, metrics, caller, () -> request))));
+                        parser,
+                        request -> call.reply(
+                                endpoint.call(service, metrics, caller, call.createProbe(), () -> request))));
     }
 
     private void addStreams() {

@@ -3,6 +3,7 @@ package dev.troth.node.api.server;
 import com.google.protobuf.Message;
 import dev.troth.node.api.ApiLimits;
 import dev.troth.node.api.BodyAccount;
+import dev.troth.node.api.ClientProbe;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
@@ -56,6 +57,7 @@ final class HttpCall {
                                 service,
                                 metrics,
                                 caller,
+                                createProbe(),
                                 () -> parseRequest(
                                                 route,
                                                 endpoint.requestPrototype().newBuilderForType(),
@@ -84,6 +86,10 @@ final class HttpCall {
                 snapshot -> sendFromWorker(
                         200, PrometheusMetrics.CONTENT_TYPE, () -> Buffer.buffer(metrics.scrape(snapshot))),
                 this::sendError));
+    }
+
+    private ClientProbe createProbe() {
+        return new ConnectionProbe(context, request, routing.response()::closed);
     }
 
     /** No body is read before its sender is authenticated. */

@@ -1,7 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
 import dev.troth.ledger.key.KeySets;
-import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.ReplicaRole;
@@ -178,13 +177,11 @@ final class Reconfigurations {
             if (!budget.hasLostData(dead)) {
                 return;
             }
-            var request = DeclareDiskIntactRequest.newBuilder()
-                    .setReason("a member is dead")
-                    .build();
             for (SimulatedReplica replica : organization.getReplicas()) {
                 if (!budget.hasLostData(replica)
                         && replica.getStatus().getRole() == ReplicaRole.REPLICA_ROLE_RECOVERING) {
                     context.recordStep("operator.declare_disk_intact", replica);
+                    var request = replica.signDiskIntact("a member is dead");
                     replica.call(service -> service.declareDiskIntact(SimulatedOrganization.ADMIN, request), _ -> {});
                 }
             }

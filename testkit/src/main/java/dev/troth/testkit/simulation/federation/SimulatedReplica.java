@@ -4,6 +4,7 @@ import dev.troth.node.api.TrothService;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
+import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.ApiErrors;
@@ -104,6 +105,14 @@ final class SimulatedReplica {
     /** Requires a running process. */
     BlockHistory getHistory() {
         return Objects.requireNonNull(program).replica().getHistory();
+    }
+
+    /** Does what an operator on this replica's host can do. */
+    DeclareDiskIntactRequest signDiskIntact(String reason) {
+        return DeclareDiskIntactRequest.newBuilder()
+                .setReason(reason)
+                .setSignature(config.signingKeys().get().getFirst().signDiskIntact(reason))
+                .build();
     }
 
     /** Runs {@code task} in the process, if there is one. */

@@ -4,13 +4,14 @@ import static dev.troth.testkit.simulation.federation.SimulatedOrganization.ADMI
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.node.api.ClientProbe;
 import dev.troth.node.api.MetricsSnapshot;
 import dev.troth.node.api.PledgeIntake;
 import dev.troth.node.api.ResponseStream;
-import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowHolder;
@@ -24,7 +25,9 @@ import dev.troth.proto.PledgeResult;
 import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -37,6 +40,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -177,11 +181,8 @@ class ApiScenarioTest extends TwoOrganizationScenario {
                 .toList();
         restarts.getFirst().run();
 
-        // These three are the only answers that a replica may give before it has caught up, which `call` forbids.
-        TrothService recovering = getReplica(0).getService();
-        Caller caller = await(recovering.authenticate(keptSecret));
-        assertThat(await(recovering.getStatus(caller)).getReady()).isFalse();
-        assertThat(await(recovering.readMetrics(caller)).overdue()).isNull();
+        // This is the only answer that a replica may give before it has caught up, which `call` forbids.
+        Caller caller = await(getReplica(0).getService().authenticate(keptSecret));
         var staleRead = ListRoundsRequest.newBuilder().setStale(true).build();
         assertRefused(
                 getReplica(0), service -> service.listRounds(caller, staleRead), ErrorCode.ERROR_CODE_UNAVAILABLE);
@@ -215,6 +216,88 @@ class ApiScenarioTest extends TwoOrganizationScenario {
 
         assertThatThrownBy(() -> await(read)).hasMessageContaining("revoked");
         assertThatThrownBy(() -> await(command)).hasMessageContaining("revoked");
+    }
+
+    @Test
+    void recoveringReplicaGrantsNothingToATokenWithoutItsSigningKey() {
+        String secret = createToken("leaver");
+        for (int index = 0; index < 3; index++) {
+            simulation.runFor(Duration.ofSeconds(10));
+            createToken("filler-" + index);
+        }
+        SimulatedReplica recovering = findFollower();
+        Runnable restart = recovering.beginOutage(SimulatedMachine::crash);
+        SimulatedReplica leader = participant.findLeader();
+        call(
+                leader,
+                service -> service.revokeToken(
+                        ADMIN, RevokeTokenRequest.newBuilder().setName("leaver").build()));
+        SimulatedReplica dead = participant.getReplicas().stream()
+                .filter(replica -> !replica.equals(recovering) && !replica.equals(leader))
+                .findFirst()
+                .orElseThrow();
+        dead.decommission();
+        restart.run();
+        simulation.runFor(Duration.ofSeconds(5));
+        Caller leaver = await(recovering.getService().authenticate(secret));
+
+        assertRefused(recovering, service -> service.getStatus(leaver), ErrorCode.ERROR_CODE_UNAVAILABLE);
+        assertRefused(recovering, service -> service.readMetrics(leaver), ErrorCode.ERROR_CODE_UNAVAILABLE);
+        DeclareDiskIntactRequest signed = recovering.signDiskIntact("rebooted");
+        for (DeclareDiskIntactRequest invalid : List.of(
+                signed.toBuilder().clearSignature().build(),
+                signed.toBuilder().setReason("another reason").build(),
+                dead.signDiskIntact("rebooted"))) {
+            assertRefused(
+                    recovering,
+                    service -> service.declareDiskIntact(leaver, invalid),
+                    ErrorCode.ERROR_CODE_PERMISSION_DENIED);
+        }
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(recovering.getStatus().getRole()).isEqualTo(ReplicaRole.REPLICA_ROLE_RECOVERING);
+
+        var _ = send(recovering, service -> service.declareDiskIntact(ADMIN, signed));
+        simulation.runUntil("it is ready", () -> recovering.getStatus().getReady(), Duration.ofSeconds(30));
+        assertRefused(recovering, service -> service.getStatus(leaver), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
+    }
+
+    /** At 1,000 kW, the later put leaves the terms as they were. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 1_000})
+    void putThatTimedOutCannotOverwriteALaterOne(int laterCapacityKw) {
+        SimulatedReplica follower = findFollower();
+        SimulatedReplica leader = participant.findLeader();
+        var earlier = PutResourceRequest.newBuilder()
+                .setName("plant")
+                .setTerms(ResourceTerms.newBuilder().setCapacityKw(40))
+                .build();
+        // The client's first confirmation is delayed, and by the second it has given up.
+        CompletableFuture<Boolean> firstConfirmation = new CompletableFuture<>();
+        ClientProbe client =
+                () -> firstConfirmation.isDone() ? CompletableFuture.completedFuture(false) : firstConfirmation;
+        var delayed = send(follower, service -> service.putResource(ADMIN, earlier, client));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        call(leader, putResource("plant", ResourceTerms.newBuilder().setCapacityKw(laterCapacityKw)));
+        follower.execute(_ -> firstConfirmation.complete(true));
+
+        assertThatThrownBy(() -> await(delayed)).hasMessageContaining("this request changed nothing");
+        var read = GetResourceRequest.newBuilder().setName("plant").build();
+        assertThat(call(leader, service -> service.getResource(ADMIN, read))
+                        .getTerms()
+                        .getCapacityKw())
+                .isEqualTo(laterCapacityKw);
+    }
+
+    @Test
+    void concurrentPutsWithoutAVersionAllSucceed() {
+        var puts = IntStream.rangeClosed(1, 9)
+                .mapToObj(index -> send(
+                        getReplica(index % 3),
+                        putResource("plant", ResourceTerms.newBuilder().setCapacityKw(index))))
+                .toList();
+
+        assertThat(puts).extracting(put -> await(put).getVersion()).doesNotHaveDuplicates();
     }
 
     @Test

@@ -1,0 +1,48 @@
+package dev.troth.node.api.server;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2RemoteFlowController;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
+
+/**
+ * Restores a notification that Netty's HTTP/2 flow controller loses, and without which Vert.x never writes the rest of a
+ * response.
+ *
+ * <p>A stream is writable only while its channel is. Bytes that wait for TLS make the channel unwritable at once, but
+ * that event is delivered later. If the controller evaluates a stream in between, and the channel has drained by the
+ * time of the event, the controller sees no change and leaves the stream marked unwritable. A client causes this when
+ * it enlarges its window during a large response. See journal/http2-writability.md.
+ */
+final class WritabilityRecheck extends ChannelInboundHandlerAdapter {
+    private final Http2Connection connection;
+
+    private WritabilityRecheck(Http2Connection connection) {
+        this.connection = connection;
+    }
+
+    /** Does nothing to an HTTP/1.1 connection. */
+    static void install(HttpConnection httpConnection) {
+        ChannelHandlerContext context = ((ConnectionBase) httpConnection).channelHandlerContext();
+        if (context.handler() instanceof Http2ConnectionHandler http2) {
+            context.pipeline().addBefore(context.name(), null, new WritabilityRecheck(http2.connection()));
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) throws Http2Exception {
+        context.fireChannelWritabilityChanged();
+        if (context.channel().isWritable()) {
+            Http2RemoteFlowController controller = connection.remote().flowController();
+            // An increment of 0 changes no window, and makes the controller evaluate the stream again.
+            connection.forEachActiveStream(stream -> {
+                controller.incrementWindowSize(stream, 0);
+                return true;
+            });
+        }
+    }
+}
