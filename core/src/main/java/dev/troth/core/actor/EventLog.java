@@ -58,7 +58,7 @@ public final class EventLog {
 
     private void numberEvent(Actor actor) {
         actor.lastSequence++;
-        if (actor != runActor) {
+        if (!actor.equals(runActor)) {
             endRun();
             runActor = actor;
             runMark = output.beginMessage(EventRuns.RUNS_FIELD_NUMBER);
