@@ -6,7 +6,6 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.hash.LeafHasher;
-import dev.troth.ledger.hash.MerkleTree;
 import dev.troth.ledger.stream.Batches;
 import dev.troth.ledger.stream.StreamHeads;
 import dev.troth.proto.ArchivedBlock;
@@ -28,17 +27,30 @@ public final class ArchivedBlocks {
     public static void verifyContent(ArchivedBlock archived, BlockHeader header) throws VerificationException {
         checkHash(Hashes.hashInputs(archived.getBlock()), header.getInputsHash(), "inputs_hash", header);
         Block block = Protobufs.parse(Block.parser(), archived.getBlock(), "the block");
-        BlockEvents events = new BlockEvents(archived.getEvents(), header.getHeight(), header.getTimeMillis());
-        events.checkLayout();
-        checkHash(events.buildTree(block.getSaltSeed()).getRoot(), header.getEventsRoot(), "events_root", header);
+        checkHash(
+                computeEventsRoot(archived, header, block.getSaltSeed()),
+                header.getEventsRoot(),
+                "events_root",
+                header);
         for (OutgoingBatch outgoing : archived.getOutgoingList()) {
-            MessageBatch batch = outgoing.getBatch();
-            Batches.validate(batch);
-            MerkleTree messages = new LeafHasher(batch.getSaltSeed()).buildTree(Batches.getMessages(batch));
-            checkHash(messages.getRoot(), outgoing.getMessagesRoot(), "messages_root", header);
+            checkHash(computeMessagesRoot(outgoing.getBatch()), outgoing.getMessagesRoot(), "messages_root", header);
         }
         checkHash(
                 new StreamHeads(archived.getOutgoingList()).getRoot(), header.getStreamsRoot(), "streams_root", header);
+    }
+
+    static ByteString computeEventsRoot(ArchivedBlock archived, BlockHeader header, ByteString saltSeed)
+            throws VerificationException {
+        BlockEvents events = new BlockEvents(archived.getEvents(), header.getHeight(), header.getTimeMillis());
+        events.checkLayout();
+        return events.buildTree(saltSeed).getRoot();
+    }
+
+    static ByteString computeMessagesRoot(MessageBatch batch) throws VerificationException {
+        Batches.validate(batch);
+        return new LeafHasher(batch.getSaltSeed())
+                .buildTree(Batches.getMessages(batch))
+                .getRoot();
     }
 
     private static void checkHash(ByteString computed, ByteString expected, String field, BlockHeader header)

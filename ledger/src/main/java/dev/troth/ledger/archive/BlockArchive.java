@@ -22,10 +22,14 @@ public final class BlockArchive implements AutoCloseable {
     /** The archive's subdirectory of a replica's data directory. */
     public static final String DIRECTORY_NAME = "archive";
 
+    /** Blocks share a record until it has this many bytes, uncompressed. Reading one block decompresses all of them. */
+    public static final int FULL_RECORD_SIZE = 32 << 10;
+
     private static final int BLOCKS_PER_SEGMENT = 16_384;
 
     private final Disk disk;
     private final int blocksPerSegment;
+    private final RecordWriter writer = new RecordWriter();
 
     /** Opening a file creates it, so readers look here first. */
     private final Set<String> fileNames = ConcurrentHashMap.newKeySet();
@@ -88,12 +92,19 @@ public final class BlockArchive implements AutoCloseable {
     }
 
     /** Appends the block at the next height. It is durable after {@link #sync}. */
-    public synchronized void append(ArchivedBlock block) {
-        long nextHeight = height + 1;
-        checkHeight(block, nextHeight);
-        moveTailTo(nextHeight);
-        appendToTail(nextHeight, block);
-        height = nextHeight;
+    public void append(ArchivedBlock block) {
+        appendAll(List.of(block));
+    }
+
+    /** Appends blocks at the next heights. Small ones share a record, and so take less space and fewer writes. */
+    public synchronized void appendAll(List<ArchivedBlock> blocks) {
+        for (int start = 0; start < blocks.size(); ) {
+            moveTailTo(height + 1);
+            List<ArchivedBlock> recordBlocks = selectRecordBlocks(blocks.subList(start, blocks.size()));
+            appendToTail(height + 1, recordBlocks);
+            height += recordBlocks.size();
+            start += recordBlocks.size();
+        }
     }
 
     /** Makes every block appended before this call durable. */
@@ -140,13 +151,13 @@ public final class BlockArchive implements AutoCloseable {
         // Recovery must not truncate a torn record that precedes the repair, so none may be unsynced.
         sync();
         if (segment.equals(tailIndex.getSegment())) {
-            appendToTail(blockHeight, block);
+            appendToTail(blockHeight, List.of(block));
             sync();
             return;
         }
         try (DiskFile file = createFile(segment.getLogName())) {
             SegmentIndex index = rebuildIndex(file, segment);
-            index.add(Records.write(file, file.getSize(), blockHeight, syncedHeight, block));
+            index.add(writer.write(file, file.getSize(), blockHeight, syncedHeight, List.of(block)));
             file.sync();
             writeIndex(index);
             disk.syncDirectory();
@@ -189,8 +200,22 @@ public final class BlockArchive implements AutoCloseable {
         return index;
     }
 
-    private void appendToTail(long blockHeight, ArchivedBlock block) {
-        RecordHeader header = Records.write(getTailFile(), tailEndPosition, blockHeight, syncedHeight, block);
+    /** Returns the prefix of {@code blocks} that forms the next record. */
+    private List<ArchivedBlock> selectRecordBlocks(List<ArchivedBlock> blocks) {
+        int maxCount = Math.min(blocks.size(), RecordHeader.MAX_BLOCK_COUNT);
+        int count = 0;
+        long size = 0;
+        while (count < maxCount
+                && size < FULL_RECORD_SIZE
+                && tailIndex.getSegment().containsHeight(height + 1 + count)) {
+            checkHeight(blocks.get(count), height + 1 + count);
+            size += blocks.get(count++).getSerializedSize();
+        }
+        return blocks.subList(0, count);
+    }
+
+    private void appendToTail(long firstHeight, List<ArchivedBlock> blocks) {
+        RecordHeader header = writer.write(getTailFile(), tailEndPosition, firstHeight, syncedHeight, blocks);
         tailIndex.add(header);
         tailEndPosition = header.getEndPosition();
     }

@@ -11,8 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param syncedHeight every block up to this height was durable when this record was written
  */
 record RecordHeader(
-        long position, long height, long syncedHeight, int compressedSize, int uncompressedSize, int payloadChecksum) {
-    static final int SIZE = 36;
+        long position,
+        long firstHeight,
+        int blockCount,
+        long syncedHeight,
+        int compressedSize,
+        int uncompressedSize,
+        int payloadChecksum) {
+    static final int SIZE = 40;
+    static final int MAX_BLOCK_COUNT = 64;
 
     /** "TRB1". The digit is the format version. */
     private static final int MAGIC = 0x54524231;
@@ -28,8 +35,16 @@ record RecordHeader(
         }
         ByteBuffer fields = bytes.slice(offset + Integer.BYTES, CHECKSUM_OFFSET - Integer.BYTES);
         var header = new RecordHeader(
-                position, fields.getLong(), fields.getLong(), fields.getInt(), fields.getInt(), fields.getInt());
-        boolean sizesValid = header.compressedSize > 0
+                position,
+                fields.getLong(),
+                fields.getInt(),
+                fields.getLong(),
+                fields.getInt(),
+                fields.getInt(),
+                fields.getInt());
+        boolean sizesValid = header.blockCount > 0
+                && header.blockCount <= MAX_BLOCK_COUNT
+                && header.compressedSize > 0
                 && header.uncompressedSize >= 0
                 && header.uncompressedSize <= header.compressedSize * MAX_LZ4_RATIO;
         return sizesValid ? header : null;
@@ -39,12 +54,17 @@ record RecordHeader(
     void encode(ByteBuffer bytes) {
         bytes.slice(0, SIZE)
                 .putInt(MAGIC)
-                .putLong(height)
+                .putLong(firstHeight)
+                .putInt(blockCount)
                 .putLong(syncedHeight)
                 .putInt(compressedSize)
                 .putInt(uncompressedSize)
                 .putInt(payloadChecksum);
         bytes.putInt(CHECKSUM_OFFSET, computeChecksum(bytes, 0, position));
+    }
+
+    boolean containsHeight(long height) {
+        return height >= firstHeight && height - firstHeight < blockCount;
     }
 
     long getEndPosition() {

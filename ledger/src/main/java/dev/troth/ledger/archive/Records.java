@@ -1,7 +1,6 @@
 package dev.troth.ledger.archive;
 
 import com.google.protobuf.UnsafeByteOperations;
-import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.proto.ArchivedBlock;
@@ -9,43 +8,25 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
-import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 import org.jspecify.annotations.Nullable;
 
-/** Writes, reads and scans the records of a segment file. A record is a header and an LZ4-compressed block. */
+/** Reads and scans the records of a segment file. A record is a header and an LZ4-compressed {@link RecordPayload}. */
 final class Records {
-    private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+
     private static final LZ4SafeDecompressor DECOMPRESSOR =
             LZ4Factory.fastestInstance().safeDecompressor();
     private static final int SEARCH_CHUNK_SIZE = 64 * 1024;
 
     private Records() {}
 
-    static RecordHeader write(DiskFile file, long position, long height, long syncedHeight, ArchivedBlock block) {
-        byte[] uncompressed = block.toByteArray();
-        byte[] bytes = new byte[RecordHeader.SIZE + COMPRESSOR.maxCompressedLength(uncompressed.length)];
-        int size = COMPRESSOR.compress(uncompressed, 0, uncompressed.length, bytes, RecordHeader.SIZE);
-        var header = new RecordHeader(
-                position,
-                height,
-                syncedHeight,
-                size,
-                uncompressed.length,
-                computeChecksum(bytes, RecordHeader.SIZE, size));
-        ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, RecordHeader.SIZE + size);
-        header.encode(buffer);
-        file.write(position, buffer);
-        return header;
-    }
-
     /** Returns the block at {@code position}, or null unless an intact record for {@code height} starts there. */
     static @Nullable ArchivedBlock read(DiskFile file, long position, long height) {
         long fileSize = file.getSize();
         RecordHeader header = position < 0 || position >= fileSize ? null : readHeader(file, position);
-        if (header == null || header.height() != height || header.getEndPosition() > fileSize) {
+        if (header == null || !header.containsHeight(height) || header.getEndPosition() > fileSize) {
             return null;
         }
         byte[] compressed = new byte[header.compressedSize()];
@@ -56,8 +37,8 @@ final class Records {
         try {
             byte[] bytes = new byte[header.uncompressedSize()];
             int size = DECOMPRESSOR.decompress(compressed, bytes);
-            return Protobufs.parse(
-                    ArchivedBlock.parser(), UnsafeByteOperations.unsafeWrap(bytes, 0, size), "the block");
+            return RecordPayload.decodeBlock(
+                    UnsafeByteOperations.unsafeWrap(bytes, 0, size), (int) (height - header.firstHeight()));
         } catch (LZ4Exception | VerificationException e) {
             return null;
         }
@@ -103,7 +84,7 @@ final class Records {
         return null;
     }
 
-    private static int computeChecksum(byte[] bytes, int offset, int size) {
+    static int computeChecksum(byte[] bytes, int offset, int size) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, offset, size);
         return (int) checksum.getValue();

@@ -32,8 +32,10 @@ final class SegmentIndex {
     }
 
     synchronized void add(RecordHeader header) {
-        if (segment.containsHeight(header.height())) {
-            int slot = segment.getSlot(header.height());
+        for (long height = header.firstHeight();
+                header.containsHeight(height) && segment.containsHeight(height);
+                height++) {
+            int slot = segment.getSlot(height);
             if (slot >= positions.length) {
                 positions = Arrays.copyOf(positions, Math.min(2 * (slot + 1), segment.blockCount()));
             }

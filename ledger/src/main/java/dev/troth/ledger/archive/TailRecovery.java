@@ -16,14 +16,14 @@ import java.util.List;
 record TailRecovery(SegmentIndex index, long height, long endPosition) {
     static TailRecovery scan(DiskFile file, Segment segment) {
         List<RecordHeader> headers = new ArrayList<>(Records.scan(file));
-        headers.removeIf(header -> !segment.containsHeight(header.height()));
+        headers.removeIf(header -> !segment.containsHeight(header.firstHeight()));
         long syncedHeight = headers.stream()
                 .mapToLong(RecordHeader::syncedHeight)
                 .filter(segment::containsHeight)
                 .max()
                 .orElse(segment.firstHeight() - 1);
         long height = findLastIntactHeight(file, new SegmentIndex(segment, headers), syncedHeight);
-        headers.removeIf(header -> header.height() > height);
+        headers.removeIf(header -> header.firstHeight() > height);
         long endPosition = headers.isEmpty() ? 0 : Math.min(headers.getLast().getEndPosition(), file.getSize());
         return new TailRecovery(new SegmentIndex(segment, headers), height, endPosition);
     }

@@ -13,11 +13,11 @@ import dev.troth.proto.MessageBatch;
 import dev.troth.proto.StreamHead;
 
 /** The hashes that tie a batch to its stream, and a stream to a block header. */
-final class StreamHashes {
+public final class StreamHashes {
     private StreamHashes() {}
 
     /** A receiver learns this seed, so it must disclose neither the block's seed nor that of another receiver. */
-    static ByteString deriveBatchSeed(ByteString blockSaltSeed, String receiver) {
+    public static ByteString deriveBatchSeed(ByteString blockSaltSeed, String receiver) {
         return new Hasher()
                 .begin(HashDomain.BATCH_SEED)
                 .putWithLength(blockSaltSeed)

@@ -10,6 +10,7 @@ import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.OutgoingBatch;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,6 +39,45 @@ class BlockArchiveTest {
             appendThrough(height);
             assertThat(listCorruptHeights(height)).isEmpty();
         }
+    }
+
+    @Test
+    void storesSmallBlocksTogetherAndWithoutTheirDerivedHashes() throws IOException {
+        try (BlockArchive archive = openArchive()) {
+            archive.appendAll(BLOCKS.subList(0, 1));
+            archive.appendAll(BLOCKS.subList(1, 14));
+        }
+
+        assertThat(listCorruptHeights(14)).isEmpty();
+        BlockHeader header = Certificates.getTrustedHeader(BLOCKS.get(4).getCertificate());
+        assertThat(Files.readString(getLogFile(5), StandardCharsets.ISO_8859_1))
+                .containsOnlyOnce("TRB1")
+                .doesNotContain(header.getEventsRoot().toString(StandardCharsets.ISO_8859_1));
+    }
+
+    @Test
+    void keepsTheHashesOfABlockWhoseContentDoesNotDetermineThem() {
+        ArchivedBlock block = BLOCKS.getFirst().toBuilder().clearEvents().build();
+        try (BlockArchive archive = openArchive()) {
+            archive.append(block);
+
+            assertThat(archive.read(1)).isEqualTo(block);
+        }
+    }
+
+    @Test
+    void repairsEachBlockOfACorruptRecord() throws IOException {
+        try (BlockArchive archive = openArchive()) {
+            archive.appendAll(BLOCKS.subList(0, 3));
+        }
+        appendThrough(4);
+        flipByte(getLogFile(1), 100);
+
+        assertThat(listCorruptHeights(4)).containsExactly(1L, 2L, 3L);
+        repair(List.of(2L));
+        assertThat(listCorruptHeights(4)).containsExactly(1L, 3L);
+        repair(List.of(1L, 3L));
+        assertThat(listCorruptHeights(4)).isEmpty();
     }
 
     @Test
@@ -174,7 +214,11 @@ class BlockArchiveTest {
                         "events_root", block.toBuilder().clearEvents(),
                         "messages_root",
                                 block.toBuilder()
-                                        .setOutgoing(0, outgoing.toBuilder().clearBatch()),
+                                        .setOutgoing(
+                                                0,
+                                                outgoing.toBuilder()
+                                                        .setBatch(outgoing.getBatch().toBuilder()
+                                                                .clearSaltSeed())),
                         "streams_root", block.toBuilder().clearOutgoing())
                 .forEach((field, altered) -> assertThatThrownBy(
                                 () -> ArchivedBlocks.verifyContent(altered.build(), header))

@@ -10,6 +10,7 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * log holds a block until the archive has synced it, so neither the write nor the sync delays the block's results.
  */
 final class ArchivedHistory implements BlockHistory {
+    private record QueuedBlock(long height, ArchivedBlock block, Runnable onWritten) {}
+
     private static final Duration SYNC_INTERVAL = Duration.ofMillis(250);
     private static final int RECENT_CERTIFICATE_COUNT = 2048;
 
@@ -32,6 +35,10 @@ final class ArchivedHistory implements BlockHistory {
     private final Map<Long, Certificate> recentCertificates = new ConcurrentHashMap<>();
     private final Map<Long, Certificate> epochEndCertificates = new ConcurrentHashMap<>();
     private volatile @Nullable ChainState chainState;
+
+    // The archive executor's state.
+    private final List<QueuedBlock> queuedBlocks = new ArrayList<>();
+    private long queuedBytes;
     private long durableHeight = -1;
 
     /** {@code onDurable} is told, on {@code executor}, the height up to which the archive survives power loss. */
@@ -58,7 +65,10 @@ final class ArchivedHistory implements BlockHistory {
         executor.repeat(SYNC_INTERVAL, this::sync);
     }
 
-    /** Called on the publish executor. {@code onWritten} then runs on the archive executor. */
+    /**
+     * Called on the publish executor. {@code onWritten} runs on the archive executor, once there are enough blocks for a
+     * record or at the next sync.
+     */
     void append(CertifiedBlock block, Runnable onWritten) {
         long height = block.height();
         unwrittenBlocks.put(height, block.archived());
@@ -68,18 +78,19 @@ final class ArchivedHistory implements BlockHistory {
             epochEndCertificates.put(height, block.certificate());
         }
         chainState = block.sealed().getChainState();
+        QueuedBlock queued = new QueuedBlock(height, block.archived(), onWritten);
         executor.execute(() -> {
-            // After a restart, the blocks between the checkpoint and the end of the archive are already there.
-            if (height > archive.getHeight()) {
-                archive.append(block.archived());
+            queuedBlocks.add(queued);
+            queuedBytes += queued.block().getSerializedSize();
+            if (queuedBytes >= BlockArchive.FULL_RECORD_SIZE) {
+                writeQueuedBlocks();
             }
-            unwrittenBlocks.remove(height);
-            onWritten.run();
         });
     }
 
-    /** Makes every written block durable. Call it on the archive executor. */
+    /** Makes every appended block durable. Call it on the archive executor. */
     void sync() {
+        writeQueuedBlocks();
         long height = archive.getHeight();
         if (height > durableHeight) {
             archive.sync();
@@ -148,6 +159,21 @@ final class ArchivedHistory implements BlockHistory {
             return unwritten;
         }
         return repair.readOrReport(height);
+    }
+
+    private void writeQueuedBlocks() {
+        // After a restart, the blocks between the checkpoint and the end of the archive are already there.
+        archive.appendAll(queuedBlocks.stream()
+                .filter(queued -> queued.height() > archive.getHeight())
+                .map(QueuedBlock::block)
+                .toList());
+        List<QueuedBlock> written = List.copyOf(queuedBlocks);
+        queuedBlocks.clear();
+        queuedBytes = 0;
+        for (QueuedBlock queued : written) {
+            unwrittenBlocks.remove(queued.height());
+            queued.onWritten().run();
+        }
     }
 
     private @Nullable Certificate findEpochEndCertificate(long height) {

@@ -32,7 +32,7 @@ final class BlockProposer {
     private static final long MAX_COMMAND_BYTES = 256 << 10;
 
     private static final long MAX_SLICE_BYTES = 256 << 10;
-    private static final int SALT_SEED_BYTES = 32;
+    private static final int SALT_SEED_BYTES = 16;
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
     private static final Duration MAX_SLEEP = Duration.ofMillis(100);
     private static final Duration HANDOVER_DELAY = Duration.ofSeconds(1);

@@ -12,6 +12,7 @@ import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.node.store.RocksStateStore;
+import dev.troth.proto.ArchivedBlock;
 import dev.troth.testkit.workload.Traffic;
 import dev.troth.testkit.workload.Workload;
 import dev.troth.testkit.workload.Workloads;
@@ -19,6 +20,7 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -132,6 +134,9 @@ public final class ExecutorBenchmark {
         private final StateStore store;
         private final BlockArchive archive;
         private final BlockExecutor executor;
+        private final List<ArchivedBlock> unwrittenBlocks = new ArrayList<>();
+        private long unwrittenBytes;
+        private long height;
         private long storedHeight;
 
         Pass(StateStore store, BlockArchive archive) {
@@ -142,12 +147,12 @@ public final class ExecutorBenchmark {
 
         /** Returns the number of events. Archiving fails unless the header is the recorded one. */
         int executeBlock(RecordedOrganization.RecordedBlock block, StageCosts costs) {
-            PreparedBlock prepared = costs.measureStage(
-                    "prepare", () -> executor.prepare(archive.getHeight() + 1, block.bytes(), storedHeight));
+            PreparedBlock prepared =
+                    costs.measureStage("prepare", () -> executor.prepare(++height, block.bytes(), storedHeight));
             FoldedBlock folded = costs.measureStage("fold", () -> executor.execute(prepared));
             ExecutedBlock executed = costs.measureStage("encode", () -> executor.encode(folded));
             SealedBlock sealed = costs.measureStage("seal", () -> executor.seal(executed));
-            costs.measureStage("archive", () -> archive.append(sealed.toArchived(block.certificate())));
+            costs.measureStage("archive", () -> archiveBlock(sealed.toArchived(block.certificate())));
             Checkpoint checkpoint = sealed.getCheckpoint();
             if (checkpoint != null) {
                 var rows = costs.measureStage("rows", checkpoint::getRows);
@@ -155,6 +160,16 @@ public final class ExecutorBenchmark {
                 storedHeight = checkpoint.getHeight();
             }
             return sealed.getOutput().events().getCount();
+        }
+
+        private void archiveBlock(ArchivedBlock block) {
+            unwrittenBlocks.add(block);
+            unwrittenBytes += block.getSerializedSize();
+            if (unwrittenBytes >= BlockArchive.FULL_RECORD_SIZE) {
+                archive.appendAll(unwrittenBlocks);
+                unwrittenBlocks.clear();
+                unwrittenBytes = 0;
+            }
         }
     }
 }
