@@ -12,7 +12,7 @@ import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.TemporaryCluster;
-import dev.troth.testkit.load.Benchmark;
+import dev.troth.testkit.load.BenchmarkSeries;
 import dev.troth.testkit.load.LoadOptions;
 import dev.troth.testkit.workload.Traffic;
 import dev.troth.testkit.workload.Workload;
@@ -31,6 +31,7 @@ import picocli.CommandLine.Spec;
 /** Runs the workload of a subclass on a temporary or an existing cluster. */
 abstract class WorkloadCommand implements Callable<Integer> {
     private static final int DEFAULT_ORGANIZATION_COUNT = 4;
+    private static final int MAX_RUN_COUNT = 20;
     private static final List<String> NEW_CLUSTER_OPTIONS =
             List.of("--organizations", "--replicas", "--heap", "--jvm-option", "--min-block-interval");
 
@@ -63,6 +64,13 @@ abstract class WorkloadCommand implements Callable<Integer> {
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
     long seed = 1;
+
+    @Option(
+            names = "--runs",
+            paramLabel = "N",
+            description =
+                    "Repeat with consecutive seeds and no further ramp, and check all runs at the end. Default: 1.")
+    int runCount = 1;
 
     @Option(names = "--round-size", paramLabel = "N", description = "The mean number of pledges a round. Default: 40.")
     int meanRoundSize = 40;
@@ -100,31 +108,40 @@ abstract class WorkloadCommand implements Callable<Integer> {
     }
 
     private int runOn(Cluster cluster, boolean temporary) {
-        Duration ramp = Duration.ofSeconds(requireInRange("--ramp", rampSeconds, 0, MAX_SECONDS));
-        Workload workload = createWorkload(new Traffic(
+        requireInRange("--runs", runCount, 1, MAX_RUN_COUNT);
+        Workload workload = createWorkload(createTraffic(cluster, 0));
+        LoadOptions options =
+                senderOptions.toLoadOptions(grid, runCount * workload.pledges().size());
+        if (temporary) {
+            printProgress("starting " + cluster.getReplicas().size() + " replicas in " + cluster.getDirectory());
+            cluster.start();
+        }
+        List<JsonObject> reports;
+        try (BenchmarkSeries series = new BenchmarkSeries(cluster, options, this::printProgress)) {
+            boolean drained = series.runWorkload(workload);
+            for (int runIndex = 1; drained && runIndex < runCount; runIndex++) {
+                drained = series.runWorkload(createWorkload(createTraffic(cluster, runIndex)));
+            }
+            reports = series.checkRuns();
+        } finally {
+            if (temporary) {
+                printFailedReplicas(cluster);
+            }
+        }
+        reports.forEach(report -> spec.commandLine().getOut().println(report.encode()));
+        return reports.getLast().getBoolean("correct") ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+    }
+
+    private Traffic createTraffic(Cluster cluster, int runIndex) {
+        Duration ramp = Duration.ofSeconds(runIndex == 0 ? requireInRange("--ramp", rampSeconds, 0, MAX_SECONDS) : 0);
+        return new Traffic(
                 cluster.getOrganizations().stream().map(ClusterOrganization::id).toList(),
                 getPledgesPerSecond(),
                 requireInRange("--round-size", meanRoundSize, 2, 50_000),
                 ramp.plusSeconds(requireInRange("--warmup", warmupSeconds, 0, MAX_SECONDS)),
                 ramp,
                 grid,
-                seed));
-        LoadOptions options =
-                senderOptions.toLoadOptions(grid, workload.pledges().size());
-        if (temporary) {
-            printProgress("starting " + cluster.getReplicas().size() + " replicas in " + cluster.getDirectory());
-            cluster.start();
-        }
-        JsonObject report;
-        try {
-            report = new Benchmark(cluster, workload, options, this::printProgress).run();
-        } finally {
-            if (temporary) {
-                printFailedReplicas(cluster);
-            }
-        }
-        spec.commandLine().getOut().println(report.encode());
-        return report.getBoolean("correct") ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+                seed + runIndex);
     }
 
     /** The logs of a temporary cluster are about to be deleted. */

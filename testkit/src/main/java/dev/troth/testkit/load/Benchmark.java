@@ -2,25 +2,27 @@ package dev.troth.testkit.load;
 
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
-import dev.troth.testkit.checker.CheckReport;
-import dev.troth.testkit.checker.HistoryChecker;
 import dev.troth.testkit.history.History;
 import dev.troth.testkit.workload.Workload;
-import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
-/** Runs one workload against a running cluster, from set-up to the checker's verdict. */
-public final class Benchmark {
+/** Measures one workload on a running cluster, and records what its clients saw. */
+final class Benchmark {
     /** Lets the last announcements reach every organization before the first pledge. */
     private static final Duration SETUP_MARGIN = Duration.ofSeconds(2);
 
-    /** A run that refuses its load is correct, but its latency means nothing. */
-    private static final double MIN_ACKNOWLEDGED_PERCENT = 99.9;
+    /** @param local whether every replica ran on this host */
+    record Result(
+            JsonObject report,
+            boolean drained,
+            long missingReceiptCount,
+            long lastDeadlineMillis,
+            boolean local,
+            RunVerifier verifier) {}
 
     private final Cluster cluster;
     private final Workload workload;
@@ -29,10 +31,10 @@ public final class Benchmark {
     private final List<String> organizationIds;
     private final RequestFactory requests;
     private final UsageMonitor usage;
-    private final History history = new History();
+    private final History history;
 
-    /** {@code progress} receives lines of text, from several threads. */
-    public Benchmark(Cluster cluster, Workload workload, LoadOptions options, Consumer<String> progress) {
+    Benchmark(Cluster cluster, Workload workload, LoadOptions options, History history, Consumer<String> progress) {
+        this.history = history;
         this.cluster = cluster;
         this.workload = workload;
         this.options = options;
@@ -44,24 +46,21 @@ public final class Benchmark {
         this.usage = new UsageMonitor(cluster);
     }
 
-    /** Returns the report that docs/testing.md describes. Its {@code correct} field is the verdict. */
-    public JsonObject run() {
+    Result run(ClusterClients clients, boolean opensLongLivedRounds) {
         if (!workload.faults().isEmpty() && !usage.isLocal()) {
             throw new IllegalArgumentException("injecting faults needs every replica to be running on this host");
         }
-        try (ClusterClients clients = new ClusterClients(cluster, options.connectionCount())) {
-            Provisioner provisioner = new Provisioner(workload, requests, clients, history);
-            progress.accept("creating " + workload.resources().size() + " resources");
-            Duration requestInterval = provisioner.createResources();
-            List<String> tokens = provisioner.createTokens(
-                    options.agentTokens() && options.transport() != LoadOptions.Transport.STREAM);
-            if (options.openRoundCount() > 0) {
-                progress.accept("opening " + options.openRoundCount() + " long-lived rounds");
-                requestInterval = provisioner.openLongLivedRounds(options.openRoundCount());
-            }
-            try (PledgeSender sender = createSender(clients, tokens)) {
-                return runLoad(clients, provisioner, sender, getSetupTime(provisioner, requestInterval));
-            }
+        Provisioner provisioner = new Provisioner(workload, requests, clients, history);
+        progress.accept("creating " + workload.resources().size() + " resources");
+        Duration requestInterval = provisioner.createResources();
+        List<String> tokens =
+                provisioner.createTokens(options.agentTokens() && options.transport() != LoadOptions.Transport.STREAM);
+        if (opensLongLivedRounds && options.openRoundCount() > 0) {
+            progress.accept("opening " + options.openRoundCount() + " long-lived rounds");
+            requestInterval = provisioner.openLongLivedRounds(options.openRoundCount());
+        }
+        try (PledgeSender sender = createSender(clients, tokens)) {
+            return runLoad(clients, provisioner, sender, getSetupTime(provisioner, requestInterval));
         }
     }
 
@@ -81,8 +80,7 @@ public final class Benchmark {
         };
     }
 
-    private JsonObject runLoad(
-            ClusterClients clients, Provisioner provisioner, PledgeSender sender, Duration setupTime) {
+    private Result runLoad(ClusterClients clients, Provisioner provisioner, PledgeSender sender, Duration setupTime) {
         long initialStoredBytes = UsageMonitor.measureStoredBytes(cluster);
         System.gc(); // Promotes the workload now, instead of during the measurement.
         progress.accept(
@@ -97,46 +95,18 @@ public final class Benchmark {
                 describeMeasurement(measurement, UsageMonitor.measureStoredBytes(cluster) - initialStoredBytes);
         // The check can take minutes or fail to read a log, which must not lose the measurement.
         progress.accept("unchecked report: " + report.encode());
-        List<String> violations = new ArrayList<>();
-        if (measurement.pledges().getMissingReceiptCount() > 0) {
-            violations.add("missing_receipt");
-        }
+        RunVerifier verifier = new RunVerifier(workload, requests, clients, measurement.pledges(), history);
         if (measurement.drained()) {
             progress.accept("resending pledges and sampling reads");
-            RunVerifier verifier = new RunVerifier(workload, requests, clients, measurement.pledges(), history);
             verifier.collectObservations(sender);
-            progress.accept("checking the history");
-            verify(verifier, clock.toEpochMillis(workload.getLastDeadlineNanos()), report, violations);
-        } else {
-            violations.add("drain_timeout");
         }
-        boolean valid =
-                violations.isEmpty() && report.getDouble("timely_acknowledged_percent") >= MIN_ACKNOWLEDGED_PERCENT;
-        return report.put("valid", valid)
-                .put("correct", violations.isEmpty())
-                .put("violations", new JsonArray(violations));
-    }
-
-    private void verify(RunVerifier verifier, long settledByMillis, JsonObject report, List<String> violations) {
-        long startNanos = System.nanoTime();
-        HistoryChecker checker = new HistoryChecker(cluster.getFederation()).withSettledBy(settledByMillis);
-        CheckReport check = verifier.checkHistory(options.replay() ? checker.withReplay() : checker);
-        progress.accept(check.toString());
-        check.violationCounts()
-                .keySet()
-                .forEach(failed -> violations.add(failed.name().toLowerCase(Locale.ROOT)));
-        List<String> unavailableReplicas = verifier.getUnavailableReplicas();
-        unavailableReplicas.forEach(progress);
-        // On other hosts, faults are injected from outside, and a replica may be down on purpose.
-        if (usage.isLocal() && !unavailableReplicas.isEmpty()) {
-            violations.add("replica_unavailable");
-        }
-        report.put("unavailable_replicas", unavailableReplicas.size())
-                .put("checked_pledges", check.pledgeCount())
-                .put("checked_blocks", check.blockCount())
-                .put("checked_receipts", check.receiptCount())
-                .put("replayed", options.replay())
-                .put("check_s", Math.round((System.nanoTime() - startNanos) / 1e8) / 10.0);
+        return new Result(
+                report,
+                measurement.drained(),
+                measurement.pledges().getMissingReceiptCount(),
+                clock.toEpochMillis(workload.getLastDeadlineNanos()),
+                usage.isLocal(),
+                verifier);
     }
 
     private JsonObject describeMeasurement(Measurement measurement, long storedBytes) {

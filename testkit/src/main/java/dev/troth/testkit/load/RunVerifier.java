@@ -50,16 +50,17 @@ final class RunVerifier {
         this.history = history;
     }
 
-    /** Completes the history. */
+    /** Adds this run's replies, resends and reads to the history. */
     void collectObservations(PledgeSender sender) {
         history.recordSeries(workload.pledges().size(), this::createReply);
         resendPledges(sender);
         waitUntilQuiescent();
         readRounds();
-        IntStream.range(0, clients.getOrganizationCount()).parallel().forEach(this::readEffects);
     }
 
+    /** Call it after the last run on the cluster, because it reads each effect feed to its end. */
     CheckReport checkHistory(HistoryChecker checker) {
+        IntStream.range(0, clients.getOrganizationCount()).parallel().forEach(this::readEffects);
         // Each replica's last block is read before the full logs, so that it cannot be ahead of them.
         List<ReplicaLog> lastBlocks = readLastBlocks();
         List<ReplicaLog> logs = new ArrayList<>();

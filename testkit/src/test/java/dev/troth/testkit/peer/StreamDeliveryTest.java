@@ -24,6 +24,32 @@ class StreamDeliveryTest {
     }
 
     @Test
+    void joinsSlicesThatWaitForOneBlock() {
+        receiver.acceptsSlices = false;
+        for (int index = 0; index < 3; index++) {
+            sender.sendMessage(receiver);
+            federation.runForMillis(50);
+        }
+
+        assertThat(receiver.leader.streams.takeSlices(1 << 20)).singleElement().returns(3, Slice::getBatchesCount);
+    }
+
+    @Test
+    void catchesUpWithSlicesOfSeveralKeyEpochsThatArrivedDuringAPause() {
+        receiver.leader.machine.pause();
+        for (int index = 0; index < 40; index++) {
+            if (index % 15 == 10) {
+                sender.rotateKeys();
+            }
+            sender.sendMessage(receiver);
+            federation.runForMillis(5);
+        }
+        receiver.leader.machine.resume();
+
+        assertThat(federation.awaitDeliveryMillis(sender, receiver)).isLessThan(40);
+    }
+
+    @Test
     void spreadsReceiversOverTheSendersReplicas() {
         List<ScriptedReplica> servers = federation.groups.stream()
                 .skip(1)
