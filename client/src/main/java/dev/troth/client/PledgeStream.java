@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class PledgeStream implements AutoCloseable {
     private static final int MAX_BATCH_PLEDGES = 1000;
     private static final int MAX_BATCH_BYTES = 256 << 10;
-    /** At most one partial batch leaves in this interval. A pledge on an idle stream leaves at once. */
-    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     /** An estimate of the heap that a pending pledge uses beyond its encoded size. */
@@ -62,6 +60,7 @@ public final class PledgeStream implements AutoCloseable {
     private final ArrayDeque<PendingPledge> unsent = new ArrayDeque<>();
     private final Queue<PendingPledge> backingOff =
             new PriorityQueue<>(Comparator.comparingLong(pledge -> pledge.resendAtNanos));
+    private final BatchPacer pacer = new BatchPacer(System.nanoTime());
     private @Nullable Session session;
     private int sessionFailureCount;
     private long reconnectAtNanos = System.nanoTime();
@@ -120,7 +119,8 @@ public final class PledgeStream implements AutoCloseable {
                 long nowNanos = System.nanoTime();
                 collectUnsent(nowNanos);
                 expirePledges(nowNanos);
-                awaitWork(sendBatches(nowNanos));
+                sendBatches(nowNanos);
+                awaitWork();
             }
         } finally {
             closed = true;
@@ -134,9 +134,10 @@ public final class PledgeStream implements AutoCloseable {
         }
     }
 
-    private void awaitWork(boolean sentBatch) {
-        if (sentBatch) {
-            LockSupport.parkNanos(BATCH_INTERVAL_NANOS);
+    private void awaitWork() {
+        long remainingNanos = pacer.getRemainingNanos(System.nanoTime());
+        if (remainingNanos > 0 || hasSendablePledges(System.nanoTime())) {
+            LockSupport.parkNanos(remainingNanos);
             return;
         }
         // While pledges wait for flow control, a new one is no reason to wake up.
@@ -169,19 +170,19 @@ public final class PledgeStream implements AutoCloseable {
         }
     }
 
-    private boolean sendBatches(long nowNanos) {
-        if (unsent.isEmpty() || nowNanos - reconnectAtNanos < 0) {
-            return false;
+    private void sendBatches(long nowNanos) {
+        boolean partialBatchAllowed = pacer.getRemainingNanos(nowNanos) == 0;
+        while (hasSendablePledges(nowNanos) && (partialBatchAllowed || unsent.size() >= MAX_BATCH_PLEDGES)) {
+            if (session == null) {
+                session = new Session(pool.getCurrent());
+            } else {
+                pacer.addBatch(nowNanos, session.sendBatch());
+            }
         }
-        if (session == null) {
-            session = new Session(pool.getCurrent());
-        }
-        boolean sentBatch = false;
-        while (!unsent.isEmpty() && session.call.isReady()) {
-            session.sendBatch();
-            sentBatch = true;
-        }
-        return sentBatch;
+    }
+
+    private boolean hasSendablePledges(long nowNanos) {
+        return !unsent.isEmpty() && nowNanos - reconnectAtNanos >= 0 && (session == null || session.call.isReady());
     }
 
     private void expire(PendingPledge pledge) {
@@ -257,10 +258,11 @@ public final class PledgeStream implements AutoCloseable {
 
         Session(ReplicaChannel channel) {
             this.channel = channel;
-            this.call = channel.startCall(TrothGrpc.getStreamPledgesMethod(), token, this);
+            this.call = channel.startDirectCall(TrothGrpc.getStreamPledgesMethod(), token, this);
         }
 
-        void sendBatch() {
+        /** Returns the number of pledges sent. */
+        int sendBatch() {
             var batch = PledgeBatch.newBuilder();
             int batchBytes = 0;
             do {
@@ -273,6 +275,7 @@ public final class PledgeStream implements AutoCloseable {
                     && batch.getPledgesCount() < MAX_BATCH_PLEDGES
                     && batchBytes + unsent.getFirst().request.getSerializedSize() <= MAX_BATCH_BYTES);
             call.send(batch.build());
+            return batch.getPledgesCount();
         }
 
         @Override

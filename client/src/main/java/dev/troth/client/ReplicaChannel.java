@@ -49,10 +49,20 @@ final class ReplicaChannel {
 
     /** Starts a call that the failure detector watches and may cancel. */
     <Q, R> Call<Q, R> startCall(MethodDescriptor<Q, R> method, String token, Listener<R> listener) {
+        return startWatchedCall(method, watchedCallOptions, token, listener);
+    }
+
+    /** Like {@link #startCall}, but saves a thread hand-off: {@code listener} runs on the event loop, and must not block. */
+    <Q, R> Call<Q, R> startDirectCall(MethodDescriptor<Q, R> method, String token, Listener<R> listener) {
+        return startWatchedCall(method, watchedCallOptions.withExecutor(Runnable::run), token, listener);
+    }
+
+    private <Q, R> Call<Q, R> startWatchedCall(
+            MethodDescriptor<Q, R> method, CallOptions options, String token, Listener<R> listener) {
         if (openCalls.isEmpty()) {
             recordProgress();
         }
-        var call = new Call<>(channel.newCall(method, watchedCallOptions), listener);
+        var call = new Call<>(channel.newCall(method, options), listener);
         call.start(token, true);
         return call;
     }
