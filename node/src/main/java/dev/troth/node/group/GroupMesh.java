@@ -72,6 +72,16 @@ public final class GroupMesh implements GroupLinks {
         return keySet.getMembersList().stream().map(Member::getId).toList();
     }
 
+    /** Returns whether the latest key set lists {@code memberId}. */
+    public boolean isMember(String memberId) {
+        for (Member member : keySet.getMembersList()) {
+            if (member.getId().equals(memberId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether a message to {@code targetId} could be sent now. A caller uses it to skip encoding one. */
     public boolean isConnected(String targetId) {
         OutboundLink link = outboundLinks.get(targetId);
@@ -116,9 +126,8 @@ public final class GroupMesh implements GroupLinks {
     /** Also sends to former members that are still connected: they vote until the Raft group has removed them. */
     @Override
     public void broadcast(GroupChannel channel, ByteString message) {
-        List<String> memberIds = getMemberIds(keySet);
         for (String targetId : outboundLinks.keySet()) {
-            if (memberIds.contains(targetId) || inboundConnections.containsKey(targetId)) {
+            if (isMember(targetId) || inboundConnections.containsKey(targetId)) {
                 send(targetId, channel, message);
             }
         }

@@ -22,6 +22,9 @@ final class CertificatePrefetcher {
     /** A replica that is further behind executes each block as soon as it arrives, and gains nothing. */
     private static final int MAX_PENDING_BLOCKS = 4;
 
+    /** Verifying one slice costs about as much as waking a thread for it. */
+    private static final int MIN_SLICE_COUNT = 2;
+
     private final PeerContext context;
     private final Executor executor;
     private final Semaphore permits = new Semaphore(MAX_PENDING_BLOCKS);
@@ -33,7 +36,7 @@ final class CertificatePrefetcher {
 
     void submitBlock(ByteString blockBytes) {
         List<ByteString> slices = findSlices(blockBytes);
-        if (!slices.isEmpty() && permits.tryAcquire()) {
+        if (slices.size() >= MIN_SLICE_COUNT && permits.tryAcquire()) {
             executor.execute(() -> {
                 // Execution starts at the first slice. If it starts early, the two threads share the work.
                 slices.reversed().forEach(this::verifySignatures);

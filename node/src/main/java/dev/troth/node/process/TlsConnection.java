@@ -119,7 +119,7 @@ final class TlsConnection implements Connection {
         channel = authenticated;
         var decoder = new LengthFieldBasedFrameDecoder(
                 LENGTH_BYTES + Network.MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
-        authenticated.pipeline().addAfter(TlsNetwork.TLS_HANDLER, "decoder", decoder);
+        authenticated.pipeline().addBefore(TlsNetwork.HANDSHAKE_HANDLER, "decoder", decoder);
         authenticated.pipeline().addAfter("decoder", "frames", new FrameHandler());
         authenticated.closeFuture().addListener(_ -> close());
         runOnEventLoop(this::flushFrames);

@@ -9,6 +9,7 @@ import dev.troth.proto.Federation;
 import dev.troth.protocol.HostPort;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,6 +24,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -35,6 +37,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -44,13 +47,15 @@ import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Connections over TCP and mutual TLS 1.3, with epoll and BoringSSL. */
+/**
+ * Connections over TCP and mutual TLS 1.3, with epoll and BoringSSL. One event loop serves the replica's own organization
+ * and another serves all others, so a broadcast to the group wakes one thread, and never waits behind slices.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel, which is reported.
 final class TlsNetwork implements Network, AutoCloseable {
-    static final String TLS_HANDLER = "tls";
+    static final String HANDSHAKE_HANDLER = "handshake";
 
     private static final Logger LOG = LoggerFactory.getLogger(TlsNetwork.class);
-    private static final int EVENT_LOOP_COUNT = 2;
 
     /** Short, because the kernel's SYN backoff would otherwise delay reconnection after a partition heals. */
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
@@ -75,7 +80,10 @@ final class TlsNetwork implements Network, AutoCloseable {
     private final Consumer<Throwable> failureHandler;
     private final SslContext serverContext;
     private final SslContext clientContext;
+    private final String ownOrganizationId;
     private final EventLoopGroup eventLoops;
+    private final EventLoop groupLoop;
+    private final EventLoop peerLoop;
 
     TlsNetwork(TlsIdentity identity, String listenAddress, Consumer<Throwable> failureHandler) {
         this.listenAddress = listenAddress;
@@ -88,7 +96,10 @@ final class TlsNetwork implements Network, AutoCloseable {
         this.clientContext = buildContext(
                 SslContextBuilder.forClient().keyManager(key, certificate).endpointIdentificationAlgorithm(null));
         this.eventLoops = new MultiThreadIoEventLoopGroup(
-                EVENT_LOOP_COUNT, new DefaultThreadFactory("troth-network", true), EpollIoHandler.newFactory());
+                2, new DefaultThreadFactory("troth-network", true), EpollIoHandler.newFactory());
+        this.groupLoop = eventLoops.next();
+        this.peerLoop = eventLoops.next();
+        this.ownOrganizationId = readOrganizationId(certificate);
     }
 
     @Override
@@ -99,13 +110,11 @@ final class TlsNetwork implements Network, AutoCloseable {
     @Override
     public void listen(Function<Connection, Connection.Listener> acceptor) {
         ChannelFuture binding = new ServerBootstrap()
-                .group(eventLoops)
+                .group(peerLoop)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(createInitializer(
-                        serverContext,
-                        (channel, remote) -> new TlsConnection(remote, channel.eventLoop(), null, failureHandler)
-                                .accept(channel, acceptor)))
+                .childHandler(
+                        createInitializer(serverContext, (channel, remote) -> acceptChannel(channel, remote, acceptor)))
                 .bind(resolveAddress(listenAddress))
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -119,7 +128,7 @@ final class TlsNetwork implements Network, AutoCloseable {
     @Override
     public Connection connect(String organizationId, String replicaId, String address, Connection.Listener listener) {
         var expected = new ReplicaName(organizationId, replicaId);
-        EventLoop eventLoop = eventLoops.next();
+        EventLoop eventLoop = getEventLoop(expected);
         var connection = new TlsConnection(expected, eventLoop, listener, failureHandler);
         Bootstrap bootstrap = new Bootstrap()
                 .group(eventLoop)
@@ -158,6 +167,38 @@ final class TlsNetwork implements Network, AutoCloseable {
         eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
+    private EventLoop getEventLoop(ReplicaName remote) {
+        return remote.organizationId().equals(ownOrganizationId) ? groupLoop : peerLoop;
+    }
+
+    /** Only the handshake tells which event loop an inbound channel belongs on, so the channel may have to move. */
+    private void acceptChannel(
+            Channel channel, ReplicaName remote, Function<Connection, Connection.Listener> acceptor) {
+        EventLoop eventLoop = getEventLoop(remote);
+        var connection = new TlsConnection(remote, eventLoop, null, failureHandler);
+        if (eventLoop.inEventLoop()) {
+            connection.accept(channel, acceptor);
+            return;
+        }
+        var heldBytes = new ByteHolder();
+        channel.pipeline().addBefore(HANDSHAKE_HANDLER, null, heldBytes);
+        channel.deregister()
+                .addListener(_ -> eventLoop.register(channel).addListener(registration -> {
+                    if (registration.isSuccess() && channel.isActive()) {
+                        connection.accept(channel, acceptor);
+                        channel.pipeline().remove(heldBytes);
+                    }
+                }));
+    }
+
+    private static String readOrganizationId(X509Certificate certificate) {
+        try {
+            return ReplicaName.fromCertificate(certificate).organizationId();
+        } catch (CertificateException e) {
+            throw new IllegalArgumentException("cannot use the TLS certificate: " + e.getMessage(), e);
+        }
+    }
+
     private SslContext buildContext(SslContextBuilder builder) {
         try {
             return builder.sslProvider(SslProvider.OPENSSL)
@@ -185,10 +226,16 @@ final class TlsNetwork implements Network, AutoCloseable {
             protected void initChannel(Channel channel) {
                 channel.config().setOptions(SOCKET_OPTIONS);
                 channel.pipeline()
-                        .addLast(TLS_HANDLER, context.newHandler(channel.alloc()))
-                        .addLast(new HandshakeHandler(onAuthenticated));
+                        .addLast(context.newHandler(channel.alloc()))
+                        .addLast(HANDSHAKE_HANDLER, new HandshakeHandler(onAuthenticated));
             }
         };
+    }
+
+    /** Accumulates inbound bytes. Like every decoder, it passes them on when it is removed. */
+    private static final class ByteHolder extends ByteToMessageDecoder {
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {}
     }
 
     /** The last handler of a pipeline: reports the authenticated peer, and closes the channel on any error. */

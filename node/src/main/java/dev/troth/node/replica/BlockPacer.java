@@ -7,9 +7,7 @@ import java.util.Deque;
 
 /**
  * Decides when the leader may propose its next block. Each block has a fixed cost, so an idle organization proposes at
- * once, and a loaded one makes fewer, larger blocks. The interval is the longest of three: the configured minimum, one
- * that grows with the input rate, and half the time that blocks take to be certified, which grows when the replicas
- * lack CPU or have slow disks. The measurements are in journal/block-pacing.md.
+ * once, and a loaded one makes fewer, larger blocks. The measurements are in journal/block-pacing.md.
  */
 final class BlockPacer {
     private static final int MAX_UNCERTIFIED_COUNT = 4;
@@ -19,11 +17,11 @@ final class BlockPacer {
      */
     private static final int MAX_BACKLOGGED_UNCERTIFIED_COUNT = 8;
 
-    /** An acknowledgement waits for three blocks, and should take under 100 ms. */
-    private static final Duration MAX_RATE_INTERVAL = Duration.ofMillis(10);
+    /** About 40,000 commands a second. */
+    private static final long FULL_LOAD_BYTES_PER_SECOND = 4 << 20;
 
-    /** The input rate at which the interval reaches {@link #MAX_RATE_INTERVAL}: about 40,000 commands a second. */
-    private static final long HIGH_BYTES_PER_SECOND = 4 << 20;
+    /** An acknowledgement waits for three blocks, and should take under 100 ms. */
+    private static final long FULL_LOAD_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
     private static final long MAX_LATENCY_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
 
@@ -31,7 +29,7 @@ final class BlockPacer {
     private static final int LATENCY_SAMPLE_COUNT = 2 * MAX_UNCERTIFIED_COUNT + 1;
 
     private final long minIntervalNanos;
-    private final BatchInterval rateInterval;
+    private final LoadMeter meter;
     private final Deque<Long> proposalTimesNanos = new ArrayDeque<>();
     private final long[] latenciesNanos = new long[LATENCY_SAMPLE_COUNT];
     private int nextLatencyIndex;
@@ -40,7 +38,7 @@ final class BlockPacer {
 
     BlockPacer(Duration minInterval, long nowNanos) {
         this.minIntervalNanos = minInterval.toNanos();
-        this.rateInterval = new BatchInterval(MAX_RATE_INTERVAL, HIGH_BYTES_PER_SECOND, nowNanos);
+        this.meter = new LoadMeter(FULL_LOAD_BYTES_PER_SECOND, nowNanos);
         this.nextProposalNanos = nowNanos;
     }
 
@@ -55,9 +53,7 @@ final class BlockPacer {
     /** {@code full} means that inputs were left over, so waiting would not make the next block larger. */
     void onProposed(long nowNanos, int blockBytes, boolean full) {
         proposalTimesNanos.add(nowNanos);
-        rateInterval.addBatch(nowNanos, blockBytes);
-        long latencyIntervalNanos = Math.min(MAX_LATENCY_INTERVAL_NANOS, getMedianLatencyNanos() / 2);
-        long intervalNanos = Math.max(minIntervalNanos, Math.max(rateInterval.getNanos(), latencyIntervalNanos));
+        long intervalNanos = Math.max(minIntervalNanos, computeIntervalNanos(meter.recordBatch(nowNanos, blockBytes)));
         nextProposalNanos = nowNanos + (full ? 0 : intervalNanos);
         backlogged = full;
     }
@@ -68,6 +64,15 @@ final class BlockPacer {
             latenciesNanos[nextLatencyIndex] = nowNanos - proposalTimesNanos.removeFirst();
             nextLatencyIndex = (nextLatencyIndex + 1) % LATENCY_SAMPLE_COUNT;
         }
+    }
+
+    /**
+     * The interval grows with the load. It also follows the latency, which grows when the replicas lack CPU, but only
+     * until blocks are as large as at full load: beyond that, a larger block saves little and adds to the latency.
+     */
+    private long computeIntervalNanos(double load) {
+        double maxNanos = Math.min((double) MAX_LATENCY_INTERVAL_NANOS, FULL_LOAD_INTERVAL_NANOS / load);
+        return (long) Math.max(FULL_LOAD_INTERVAL_NANOS * load, Math.min(getMedianLatencyNanos() / 2.0, maxNanos));
     }
 
     private long getMedianLatencyNanos() {

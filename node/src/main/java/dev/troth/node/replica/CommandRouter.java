@@ -14,11 +14,11 @@ import dev.troth.proto.ForwardedBatches;
 import dev.troth.proto.RefusedBatches;
 import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * term is certified without the batch having appeared, the batch can never execute, so forwarding it again cannot
  * duplicate it. A leader change therefore costs a client time, but no error.
  *
- * <p>{@link #submit} is thread-safe; everything else runs on the publish executor.
+ * <p>{@link #submit} is thread-safe, and forwards on the caller's thread. Everything else runs on the publish executor,
+ * which completes the results outside the lock.
  */
 final class CommandRouter {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -39,14 +40,25 @@ final class CommandRouter {
     private static final long MAX_FORWARD_BYTES = 1 << 20;
     private static final long NOT_FORWARDED = -1;
 
+    /** About 10,000 commands a second. */
+    private static final long FULL_LOAD_BYTES_PER_SECOND = 1 << 20;
+
+    /** A frame costs as much CPU as tens of commands, so under load they wait this long to share one. */
+    private static final long FULL_LOAD_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+
     private final Environment environment;
     private final SerialExecutor executor;
+    private final String replicaId;
     private final BiConsumer<String, ForwardedBatches> forwarder;
     private final long origin;
     private final AtomicLong nextRequestNumber = new AtomicLong();
-    private final AtomicLong pendingBytes = new AtomicLong();
+
+    // Guarded by this.
     private final SequencedMap<Long, Request> requests = new LinkedHashMap<>();
-    private final List<Request> unforwardedRequests = new ArrayList<>();
+    private final SequencedSet<Request> unforwardedRequests = new LinkedHashSet<>();
+    private final LoadMeter meter;
+    private long pendingBytes;
+    private long nextForwardNanos;
     private boolean forwardScheduled;
     private long term;
     private long certifiedTerm;
@@ -67,19 +79,21 @@ final class CommandRouter {
     }
 
     /** {@code forwarder} delivers batches to the replica with the given id, which may be this one. */
-    CommandRouter(Environment environment, SerialExecutor executor, BiConsumer<String, ForwardedBatches> forwarder) {
+    CommandRouter(
+            Environment environment,
+            SerialExecutor executor,
+            String replicaId,
+            BiConsumer<String, ForwardedBatches> forwarder) {
         this.environment = environment;
         this.executor = executor;
         this.forwarder = forwarder;
+        this.replicaId = replicaId;
         this.origin = environment.getRandom().nextLong();
+        this.nextForwardNanos = environment.getMonotonicNanos();
+        this.meter = new LoadMeter(FULL_LOAD_BYTES_PER_SECOND, nextForwardNanos);
     }
 
     CompletableFuture<List<CommandResult>> submit(Caller caller, List<Command> commands) {
-        if (pendingBytes.get() >= MAX_PENDING_BYTES) {
-            return CompletableFuture.failedFuture(ApiErrors.createException(
-                    ErrorCode.ERROR_CODE_OVERLOADED,
-                    "this replica has reached its limit of " + MAX_PENDING_BYTES + " bytes of commands in progress"));
-        }
         long number = nextRequestNumber.getAndIncrement();
         ByteString batch = CommandBatch.newBuilder()
                 .setOrigin(origin)
@@ -88,16 +102,10 @@ final class CommandRouter {
                 .addAllCommands(commands)
                 .build()
                 .toByteString();
-        Request request = new Request(number, batch, environment.getMonotonicNanos() + TIMEOUT.toNanos());
-        pendingBytes.addAndGet(batch.size());
-        executor.execute(() -> {
-            requests.put(number, request);
-            scheduleForward(request);
-        });
-        return request.result;
+        return addRequest(number, batch);
     }
 
-    void onLeaderChanged(long newTerm, @Nullable String newLeaderId) {
+    synchronized void onLeaderChanged(long newTerm, @Nullable String newLeaderId) {
         term = newTerm;
         leaderId = newLeaderId;
         forwardRequests();
@@ -112,15 +120,7 @@ final class CommandRouter {
                 request.result.complete(certified.output().results().get(index));
             }
         }
-        if (block.getLeaderTerm() > certifiedTerm) {
-            certifiedTerm = block.getLeaderTerm();
-            for (Request request : requests.values()) {
-                if (request.forwardedTerm != NOT_FORWARDED && request.forwardedTerm < certifiedTerm) {
-                    request.forwardedTerm = NOT_FORWARDED;
-                    scheduleForward(request);
-                }
-            }
-        }
+        advanceCertifiedTerm(block.getLeaderTerm());
     }
 
     void onRefused(RefusedBatches refused) {
@@ -132,29 +132,62 @@ final class CommandRouter {
     }
 
     void expireRequests() {
-        long nowNanos = environment.getMonotonicNanos();
-        for (Map.Entry<Long, Request> oldest = requests.firstEntry();
-                oldest != null && nowNanos - oldest.getValue().deadlineNanos >= 0;
-                oldest = requests.firstEntry()) {
+        for (Request expired; (expired = findExpiredRequest()) != null; ) {
             failRequest(
-                    oldest.getKey(),
+                    expired.number,
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
                     "the command was not certified within " + TIMEOUT.toSeconds() + " s and may still take effect"
-                            + (leaderId == null ? "; this replica knows of no leader" : ""));
+                            + (isLeaderKnown() ? "" : "; this replica knows of no leader"));
         }
-        unforwardedRequests.removeIf(request -> request.result.isDone());
     }
 
-    /** Defers the forward behind the tasks that are already queued, so that concurrent requests share one message. */
-    private void scheduleForward(Request request) {
-        unforwardedRequests.add(request);
-        if (!forwardScheduled) {
-            forwardScheduled = true;
-            executor.execute(() -> {
-                forwardScheduled = false;
-                forwardRequests();
-            });
+    private synchronized CompletableFuture<List<CommandResult>> addRequest(long number, ByteString batch) {
+        if (pendingBytes >= MAX_PENDING_BYTES) {
+            return CompletableFuture.failedFuture(ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_OVERLOADED,
+                    "this replica has reached its limit of " + MAX_PENDING_BYTES + " bytes of commands in progress"));
         }
+        long nowNanos = environment.getMonotonicNanos();
+        Request request = new Request(number, batch, nowNanos + TIMEOUT.toNanos());
+        pendingBytes += batch.size();
+        requests.put(number, request);
+        unforwardedRequests.add(request);
+        long delayNanos = nextForwardNanos - nowNanos;
+        if (delayNanos <= 0 || replicaId.equals(leaderId)) {
+            forwardRequests();
+        } else if (!forwardScheduled) {
+            forwardScheduled = true;
+            executor.schedule(Duration.ofNanos(delayNanos), this::forwardAfterDelay);
+        }
+        return request.result;
+    }
+
+    private synchronized void advanceCertifiedTerm(long blockTerm) {
+        if (blockTerm <= certifiedTerm) {
+            return;
+        }
+        certifiedTerm = blockTerm;
+        for (Request request : requests.values()) {
+            if (request.forwardedTerm != NOT_FORWARDED && request.forwardedTerm < certifiedTerm) {
+                request.forwardedTerm = NOT_FORWARDED;
+                unforwardedRequests.add(request);
+            }
+        }
+        forwardRequests();
+    }
+
+    private synchronized @Nullable Request findExpiredRequest() {
+        Request oldest = requests.isEmpty() ? null : requests.firstEntry().getValue();
+        return oldest != null && environment.getMonotonicNanos() - oldest.deadlineNanos >= 0 ? oldest : null;
+    }
+
+    private synchronized boolean isLeaderKnown() {
+        return leaderId != null;
+    }
+
+    private synchronized void forwardAfterDelay() {
+        forwardScheduled = false;
+        forwardRequests();
     }
 
     private void forwardRequests() {
@@ -162,19 +195,20 @@ final class CommandRouter {
         if (leader == null || term < certifiedTerm) {
             return;
         }
-        int index = 0;
-        while (index < unforwardedRequests.size()) {
+        while (!unforwardedRequests.isEmpty()) {
             ForwardedBatches.Builder message =
                     ForwardedBatches.newBuilder().setTerm(term).setOrigin(origin);
-            for (long bytes = 0; index < unforwardedRequests.size() && bytes < MAX_FORWARD_BYTES; index++) {
-                Request request = unforwardedRequests.get(index);
+            long byteCount = 0;
+            while (!unforwardedRequests.isEmpty() && byteCount < MAX_FORWARD_BYTES) {
+                Request request = unforwardedRequests.removeFirst();
                 request.forwardedTerm = term;
                 message.addRequestNumbers(request.number).addBatches(request.batch);
-                bytes += request.batch.size();
+                byteCount += request.batch.size();
             }
+            long nowNanos = environment.getMonotonicNanos();
+            nextForwardNanos = nowNanos + (long) (FULL_LOAD_INTERVAL_NANOS * meter.recordBatch(nowNanos, byteCount));
             forwarder.accept(leader, message.build());
         }
-        unforwardedRequests.clear();
     }
 
     private void failRequest(long number, ErrorCode code, String message) {
@@ -184,10 +218,11 @@ final class CommandRouter {
         }
     }
 
-    private @Nullable Request removeRequest(long number) {
+    private synchronized @Nullable Request removeRequest(long number) {
         Request request = requests.remove(number);
         if (request != null) {
-            pendingBytes.addAndGet(-request.batch.size());
+            pendingBytes -= request.batch.size();
+            unforwardedRequests.remove(request);
         }
         return request;
     }

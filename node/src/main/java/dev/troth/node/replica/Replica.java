@@ -1,5 +1,6 @@
 package dev.troth.node.replica;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
@@ -112,7 +113,7 @@ public final class Replica implements ReplicaService {
                 environment, stages.propose(), config, log, clock, peers, executor, archive.getHeight());
         pipeline = new ExecutionPipeline(
                 stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, proposer::onSealed);
-        router = new CommandRouter(environment, stages.publish(), this::forwardCommands);
+        router = new CommandRouter(environment, stages.publish(), replicaId, this::forwardCommands);
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
         readiness = new Readiness(config, stages.publish(), log, clock, history, signer);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, readiness::isCaughtUp);
@@ -355,6 +356,11 @@ public final class Replica implements ReplicaService {
     }
 
     private final class LogListener implements ReplicatedLog.Listener {
+        @Override
+        public void onReceived(ByteString block) {
+            peers.verifyAhead(block);
+        }
+
         @Override
         public void onCommitted(long height) {
             pipeline.onCommitted(height);

@@ -98,7 +98,7 @@ final class GroupMember {
         String leaderId = participant == null ? null : participant.getLeaderId();
         KeySet keySet = mesh.getKeySet();
         String waitReason = "";
-        if (leaderId == null && !GroupMesh.getMemberIds(keySet).contains(replicaId)) {
+        if (leaderId == null && !mesh.isMember(replicaId)) {
             waitReason = "waiting for a key set change, because key epoch " + keySet.getEpoch() + " does not list "
                     + replicaId;
         } else if (!recovery.isRecovered()) {

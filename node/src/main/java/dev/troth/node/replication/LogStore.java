@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,7 @@ final class LogStore implements RaftStore {
     private final Deque<LoggedBlock> cachedBlocks = new ArrayDeque<>();
     private final long[] recentSyncNanos = new long[SYNC_SAMPLE_COUNT];
 
+    private LongSummaryStatistics recentSyncs = Arrays.stream(recentSyncNanos).summaryStatistics();
     private long cachedBytes;
     private long syncCount;
     private RaftVote vote;
@@ -82,14 +84,12 @@ final class LogStore implements RaftStore {
 
     /** Returns the shortest of the last few syncs, which one pause of the process does not affect. */
     long getMinSyncMicros() {
-        return TimeUnit.NANOSECONDS.toMicros(
-                Arrays.stream(recentSyncNanos).min().orElseThrow());
+        return TimeUnit.NANOSECONDS.toMicros(recentSyncs.getMin());
     }
 
     /** Returns the longest of the last few syncs, which shows at once that a disk has become slow. */
     long getMaxSyncMicros() {
-        return TimeUnit.NANOSECONDS.toMicros(
-                Arrays.stream(recentSyncNanos).max().orElseThrow());
+        return TimeUnit.NANOSECONDS.toMicros(recentSyncs.getMax());
     }
 
     /** Writes the vote. Call {@link #syncVote} before it has any effect outside this process. */
@@ -168,6 +168,7 @@ final class LogStore implements RaftStore {
                 long startNanos = environment.getMonotonicNanos();
                 log.sync();
                 recentSyncNanos[(int) (syncCount++ % SYNC_SAMPLE_COUNT)] = environment.getMonotonicNanos() - startNanos;
+                recentSyncs = Arrays.stream(recentSyncNanos).summaryStatistics();
             }
         });
         voteSynced = true;

@@ -8,6 +8,7 @@ import dev.troth.node.group.GroupMessages;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.RaftEntry;
 import dev.troth.proto.RaftEnvelope;
 import dev.troth.proto.RaftReplicaState;
 import dev.troth.proto.ReplicaRole;
@@ -60,10 +61,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         this.options = options;
         executor = new ObservedExecutor(environment.createExecutor("raft"), this::reportChanges);
         readHeights = new ReadHeights(environment, executor, mesh, replicaId, this::describeState);
-        register(
-                GroupChannel.RAFT,
-                RaftEnvelope.parser(),
-                (senderId, envelope) -> runIfParticipating(participant -> participant.receive(senderId, envelope)));
+        register(GroupChannel.RAFT, RaftEnvelope.parser(), this::receiveEnvelope);
         register(GroupChannel.READ_INDEX, StateProbe.parser(), this::receiveReadProbe);
         register(GroupChannel.RECOVERY, StateProbe.parser(), (senderId, probe) -> {
             if (member != null) {
@@ -147,6 +145,15 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 });
             }
         });
+    }
+
+    private void receiveEnvelope(String senderId, RaftEnvelope envelope) {
+        for (RaftEntry entry : envelope.getAppend().getEntriesList()) {
+            if (listener != null && entry.hasBlock()) {
+                listener.onReceived(entry.getBlock().getData());
+            }
+        }
+        runIfParticipating(participant -> participant.receive(senderId, envelope));
     }
 
     private void receiveReadProbe(String senderId, StateProbe probe) {

@@ -1,6 +1,7 @@
 package dev.troth.node.replication;
 
 import io.microraft.RaftEndpoint;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -10,8 +11,13 @@ record ReplicaEndpoint(String id) implements RaftEndpoint {
         return ids.stream().<RaftEndpoint>map(ReplicaEndpoint::new).toList();
     }
 
+    /** A loop, because it runs for every message, mostly with cold caches, where a stream costs several times as much. */
     static List<String> toIds(Collection<RaftEndpoint> endpoints) {
-        return endpoints.stream().map(ReplicaEndpoint::toId).toList();
+        List<String> ids = new ArrayList<>(endpoints.size());
+        for (RaftEndpoint endpoint : endpoints) {
+            ids.add(toId(endpoint));
+        }
+        return ids;
     }
 
     static String toId(RaftEndpoint endpoint) {

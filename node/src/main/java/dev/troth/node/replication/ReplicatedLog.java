@@ -48,6 +48,9 @@ public interface ReplicatedLog {
 
     /** Called serially on the log's own executor, which the listener must not block. */
     interface Listener {
+        /** A leader has sent {@code block}, which is not yet durable here and may never be committed. */
+        default void onReceived(ByteString block) {}
+
         /** Every block up to {@code height} is committed. Heights ascend, and may skip. */
         void onCommitted(long height);
 

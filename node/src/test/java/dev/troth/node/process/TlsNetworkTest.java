@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class TlsNetworkTest {
@@ -58,16 +60,19 @@ class TlsNetworkTest {
         assertThat(failures).isEmpty();
     }
 
-    @Test
-    void deliversFramesInOrderBetweenAuthenticatedReplicas() throws InterruptedException {
+    /** A connection from the server's own organization moves to another event loop after the handshake. */
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "south"})
+    void deliversFramesInOrderBetweenAuthenticatedReplicas(String organizationId) throws InterruptedException {
         List<String> frames = new ArrayList<>(List.of("", "x".repeat(20 << 20)));
         for (int index = 0; index < 20_000; index++) {
             frames.add("frame-" + index);
         }
-        Connection connection = createNetwork(SOUTH).connect("north", "replica-1", address, clientEvents);
+        Connection connection = createNetwork(organizationId.equals("north") ? NORTH : SOUTH)
+                .connect("north", "replica-1", address, clientEvents);
         frames.forEach(frame -> connection.send(ByteString.copyFromUtf8(frame)));
 
-        assertThat(serverEvents.takeEvents(1)).containsExactly("south/replica-1");
+        assertThat(serverEvents.takeEvents(1)).containsExactly(organizationId + "/replica-1");
         assertThat(serverEvents.takeEvents(frames.size()).equals(frames)).isTrue();
         assertThat(clientEvents.takeEvents(2)).containsExactly("opened", "greeting");
         connection.close();
