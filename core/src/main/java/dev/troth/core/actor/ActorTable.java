@@ -1,7 +1,9 @@
 package dev.troth.core.actor;
 
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.store.RowSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -16,10 +18,18 @@ import org.jspecify.annotations.Nullable;
  * read on demand. Callers cannot observe the difference, so a replica behaves the same whenever it last restarted.
  */
 public final class ActorTable<T extends Actor> {
+    private static final int MIN_SLOTS_PER_ACTOR = 8;
+
     private final Function<String, @Nullable T> retiredLoader;
     private final Map<String, T> resident = new HashMap<>();
     private final List<T> changed = new ArrayList<>();
     private final Set<T> evictionCandidates = new LinkedHashSet<>();
+
+    /**
+     * A direct-mapped cache of {@link #resident}, whose length is a power of two. A lookup in the map is a chain of five
+     * cache misses, which {@link #prefetchActors} could not split into steps.
+     */
+    private @Nullable Actor[] slots = new Actor[MIN_SLOTS_PER_ACTOR];
 
     public ActorTable(Function<String, @Nullable T> retiredLoader) {
         this.retiredLoader = retiredLoader;
@@ -27,6 +37,10 @@ public final class ActorTable<T extends Actor> {
 
     public void add(T actor) {
         resident.put(actor.getId(), actor);
+        if (slots.length < resident.size() * MIN_SLOTS_PER_ACTOR) {
+            slots = new Actor[2 * slots.length];
+        }
+        slots[getSlotIndex(actor.getId())] = actor;
     }
 
     /** Never reads the store, and therefore may miss a retired actor. */
@@ -34,14 +48,31 @@ public final class ActorTable<T extends Actor> {
         return resident.containsKey(id);
     }
 
-    /** For prefetching only: whether a retired actor is resident differs between replicas. */
-    public @Nullable T findResident(String id) {
-        return resident.get(id);
+    /**
+     * Prefetches the actors that have {@code ids}, and what finding them reads. Each loop follows one level of references,
+     * so that the processor overlaps its cache misses.
+     *
+     * @return for each id, probably its actor, but possibly null or another one
+     */
+    @SuppressWarnings("unchecked") // Only actors of type T are stored.
+    public List<@Nullable T> prefetchActors(@Nullable String[] ids, Prefetcher prefetcher) {
+        @Nullable Actor[] actors = new Actor[ids.length];
+        for (int index = 0; index < ids.length; index++) {
+            String id = ids[index];
+            actors[index] = id == null ? null : slots[getSlotIndex(id)];
+        }
+        for (Actor actor : actors) {
+            prefetcher.touch(actor == null ? 0 : actor.lastSequence);
+        }
+        for (Actor actor : actors) {
+            prefetcher.touch(actor == null ? "" : actor.getId());
+        }
+        return (List<@Nullable T>) Arrays.asList(actors);
     }
 
     /** Returns the actor, which stays in memory at least until the end of this block. */
     public @Nullable T find(String id) {
-        T actor = resident.get(id);
+        T actor = findResident(id);
         if (actor == null) {
             actor = retiredLoader.apply(id);
             if (actor != null) {
@@ -54,7 +85,7 @@ public final class ActorTable<T extends Actor> {
 
     /** Returns the actor for reading only, without retaining it. */
     public @Nullable T peek(String id) {
-        T actor = resident.get(id);
+        T actor = findResident(id);
         return actor != null ? actor : retiredLoader.apply(id);
     }
 
@@ -82,8 +113,28 @@ public final class ActorTable<T extends Actor> {
             T actor = candidates.next();
             if (!actor.changed && actor.capturedHeight <= storedHeight) {
                 resident.remove(actor.getId());
+                slots[getSlotIndex(actor.getId())] = null;
                 candidates.remove();
             }
         }
+    }
+
+    @SuppressWarnings("unchecked") // Only actors of type T are stored.
+    private @Nullable T findResident(String id) {
+        int slotIndex = getSlotIndex(id);
+        Actor cached = slots[slotIndex];
+        if (cached != null && cached.getId().equals(id)) {
+            return (T) cached;
+        }
+        T actor = resident.get(id);
+        if (actor != null) {
+            slots[slotIndex] = actor;
+        }
+        return actor;
+    }
+
+    /** Fibonacci hashing: consecutive names, which are common, get distinct slots. */
+    private int getSlotIndex(String id) {
+        return (id.hashCode() * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(slots.length - 1);
     }
 }

@@ -29,7 +29,7 @@ final class Dispatcher {
      * The timer work of an empty block, counted in pledges. Due timers beyond it wait for the next block, so thousands of
      * simultaneous deadlines do not starve new pledges. A round's evaluation is never split.
      */
-    private static final long BASE_TIMER_WORK = 2_000;
+    private static final long BASE_TIMER_WORK = 10_000;
 
     /** A round is evaluated a few times, so with less than this, large blocks would add timer work faster than they do it. */
     private static final long TIMER_WORK_PER_INPUT = 4;

@@ -1,11 +1,10 @@
 package dev.troth.core.machine;
 
-import dev.troth.core.actor.Actor;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.escrow.Participation;
-import dev.troth.core.round.RoundActor;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.SubmitPledgeRequest;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,21 +24,21 @@ final class InputPrefetcher {
         if (group.isEmpty()) {
             return;
         }
-        @Nullable Actor[] receivers = new Actor[group.size()];
+        @Nullable String[] homeRoundIds = new String[group.size()];
+        @Nullable String[] participationIds = new String[group.size()];
+        String[] senders = new String[group.size()];
+        String[] pledgeNames = new String[group.size()];
         for (int index = 0; index < group.size(); index++) {
             InboundMessage inbound = group.get(index).inbound();
-            if (inbound.message().hasOffer()) {
-                receivers[index] = actors.rounds.getTable().findResident(inbound.roundId());
-            } else if (inbound.message().hasPledgeAnswer()) {
-                receivers[index] = actors.participations.getTable().findResident(inbound.roundId());
-            }
+            (InputPreparer.isAddressedToHome(inbound.message()) ? homeRoundIds : participationIds)[index] =
+                    inbound.roundId();
+            senders[index] = inbound.sender();
+            pledgeNames[index] = inbound.message().getOffer().getName();
         }
-        for (int index = 0; index < group.size(); index++) {
-            InboundMessage inbound = group.get(index).inbound();
-            if (receivers[index] instanceof RoundActor round) {
-                round.prefetchOffer(
-                        inbound.sender(), inbound.message().getOffer().getName(), prefetcher);
-            } else if (receivers[index] instanceof Participation participation) {
+        actors.rounds.prefetchMessages(homeRoundIds, senders, pledgeNames, prefetcher);
+        for (Participation participation :
+                actors.participations.getTable().prefetchActors(participationIds, prefetcher)) {
+            if (participation != null) {
                 participation.prefetchAnswer(prefetcher);
             }
         }
@@ -53,28 +52,23 @@ final class InputPrefetcher {
         List<SubmitPledgeRequest> requests = group.stream()
                 .map(checked -> checked.command().getSubmitPledge())
                 .toList();
-        @Nullable Participation[] participations = new Participation[requests.size()];
+        String[] roundIds = new String[requests.size()];
+        Arrays.setAll(roundIds, index -> requests.get(index).getRoundId());
+        List<@Nullable Participation> participations =
+                actors.participations.getTable().prefetchActors(roundIds, prefetcher);
+        @Nullable String[] homeRoundIds = new String[requests.size()];
+        String[] senders = new String[requests.size()];
+        String[] pledgeNames = new String[requests.size()];
         for (int index = 0; index < requests.size(); index++) {
-            participations[index] = actors.participations
-                    .getTable()
-                    .findResident(requests.get(index).getRoundId());
-        }
-        @Nullable RoundActor[] localRounds = new RoundActor[requests.size()];
-        for (int index = 0; index < requests.size(); index++) {
-            Participation participation = participations[index];
+            Participation participation = participations.get(index);
             if (participation != null) {
                 participation.prefetchPledges(prefetcher);
-                if (participation.getHomeId().equals(actors.organizationId)) {
-                    localRounds[index] = actors.rounds.getTable().findResident(participation.getId());
-                }
+                homeRoundIds[index] = participation.getHomeId().equals(actors.organizationId) ? roundIds[index] : null;
             }
+            senders[index] = actors.organizationId;
+            pledgeNames[index] = requests.get(index).getName();
         }
-        for (int index = 0; index < requests.size(); index++) {
-            RoundActor round = localRounds[index];
-            if (round != null) {
-                round.prefetchOffer(actors.organizationId, requests.get(index).getName(), prefetcher);
-            }
-        }
+        actors.rounds.prefetchMessages(homeRoundIds, senders, pledgeNames, prefetcher);
         for (SubmitPledgeRequest request : requests) {
             actors.escrow.prefetchSubmission(request, prefetcher);
         }

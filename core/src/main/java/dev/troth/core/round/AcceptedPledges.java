@@ -2,6 +2,7 @@ package dev.troth.core.round;
 
 import static dev.troth.core.round.PledgeChunk.CAPACITY;
 
+import dev.troth.core.actor.WireWriter;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
@@ -100,6 +101,12 @@ final class AcceptedPledges {
         nameIndex = null;
     }
 
+    /** Prefetches the objects through which {@link #prefetchOffer} reaches the arrays. */
+    void prefetchHeaders(Prefetcher prefetcher) {
+        prefetcher.touch(nameIndex == null ? 0 : nameIndex.size());
+        prefetcher.touch(partialChunk == null ? 0 : partialChunk.size());
+    }
+
     /** Prefetches what {@link #findIndex} and {@link #addOffer} access. */
     void prefetchOffer(String organizationId, String name, Prefetcher prefetcher) {
         if (nameIndex != null) {
@@ -108,6 +115,11 @@ final class AcceptedPledges {
         if (partialChunk != null) {
             partialChunk.prefetchEnd(prefetcher);
         }
+    }
+
+    /** Appends the first {@code length} bytes of a serialized offer to {@code output}. */
+    void copyOffer(int index, int length, WireWriter output) {
+        getChunk(index).copyOffer(index % CAPACITY, length, output);
     }
 
     Offer parseOffer(int index) {

@@ -182,12 +182,12 @@ final class Closing {
 
     /** Returns the set to commit now: no firm pledge is left out for lack of an answer. */
     BitSet solveFinal() {
-        return solver.solve(PledgeSets.unite(firm, ready));
+        return solveSubset(PledgeSets.unite(firm, ready));
     }
 
     /** Returns the pledges whose conditions hold among the organizations that have answered in this attempt. */
     BitSet solveCarrying() {
-        return solver.solve(ready);
+        return solveSubset(ready);
     }
 
     BitSet getFirm() {
@@ -247,6 +247,11 @@ final class Closing {
                 .setRecalled(PledgeSets.encode(recalled))
                 .addAllTaken(takenByIndex.values())
                 .build();
+    }
+
+    /** Requires that no candidate is withdrawn or taken. Once every vote is in, this needs no solver. */
+    private BitSet solveSubset(BitSet candidates) {
+        return PledgeSets.subtract(getPossible(), candidates).isEmpty() ? getPossible() : solver.solve(candidates);
     }
 
     private void markReady(int index) {

@@ -67,12 +67,16 @@ final class ParticipantMessages {
         return event.build();
     }
 
+    /** Returns whether {@link #decideEvent} would give an event that accepts an offer. */
+    static boolean isAcceptableOffer(RoundActor round, InboundMessage inbound, long nowMillis) {
+        return inbound.message().hasOffer()
+                && round.getAudience().findIndex(inbound.sender()) != Audience.ABSENT
+                && checkOffer(round, inbound.sender(), inbound.message().getOffer(), nowMillis) == null;
+    }
+
     private static OfferAnswered answerOffer(RoundActor round, String sender, Offer offer, long nowMillis) {
         OfferAnswered.Builder answer = OfferAnswered.newBuilder().setOffer(offer);
-        ApiError refusal = checkOpen(round, nowMillis);
-        if (refusal == null) {
-            refusal = checkOffer(round, sender, offer);
-        }
+        ApiError refusal = checkOffer(round, sender, offer, nowMillis);
         return (refusal == null ? answer.setNumber(round.getPledges().size() + 1) : answer.setRefusal(refusal)).build();
     }
 
@@ -83,7 +87,11 @@ final class ParticipantMessages {
                 : null;
     }
 
-    private static @Nullable ApiError checkOffer(RoundActor round, String sender, Offer offer) {
+    private static @Nullable ApiError checkOffer(RoundActor round, String sender, Offer offer, long nowMillis) {
+        ApiError closed = checkOpen(round, nowMillis);
+        if (closed != null) {
+            return closed;
+        }
         AcceptedPledges pledges = round.getPledges();
         if (pledges.findIndex(sender, offer.getName()) != AcceptedPledges.ABSENT) {
             String pledgeId = Identifiers.join(sender, offer.getName());

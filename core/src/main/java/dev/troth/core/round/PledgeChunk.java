@@ -5,6 +5,7 @@ import static dev.troth.proto.Escrow.ESCROW_SHARED;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.troth.core.actor.WireWriter;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.Protobufs;
@@ -116,6 +117,11 @@ final class PledgeChunk {
     void prefetchEnd(Prefetcher prefetcher) {
         prefetcher.touch(entries[size * ENTRY_LENGTH]);
         prefetcher.touch(offers[Math.min(offerBytes, offers.length - 1)]);
+    }
+
+    /** Appends the first {@code length} bytes of a serialized offer to {@code output}. */
+    void copyOffer(int position, int length, WireWriter output) {
+        output.writeRawBytes(offers, getOfferStart(position), length);
     }
 
     Offer parseOffer(int position) {

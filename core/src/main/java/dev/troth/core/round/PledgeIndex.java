@@ -26,11 +26,18 @@ final class PledgeIndex {
     private long[] slots = new long[INITIAL_SLOT_COUNT];
 
     private @Nullable Map<String, Integer> overflow;
+    /** Repeats the length of {@link #slots}, so that a slot's address does not wait for the array's header. */
+    private int mask = INITIAL_SLOT_COUNT - 1;
+
     private int size;
 
     /** @param idByIndex returns the id of an added pledge; it is called only for equal hashes and for the overflow */
     PledgeIndex(IntFunction<String> idByIndex) {
         this.idByIndex = idByIndex;
+    }
+
+    int size() {
+        return size;
     }
 
     /** Returns the pledge's index, or {@link #ABSENT}. */
@@ -54,6 +61,7 @@ final class PledgeIndex {
         if (2 * ++size > slots.length) {
             long[] previous = slots;
             slots = new long[2 * previous.length];
+            mask = slots.length - 1;
             for (long slot : previous) {
                 if (slot != EMPTY) {
                     insertSlot(slot);
@@ -83,7 +91,7 @@ final class PledgeIndex {
 
     /** Uses the upper bits, which the multiplication mixes best. */
     private int getPosition(int hash, int probe) {
-        int mask = slots.length - 1;
+
         return ((hash >>> Integer.numberOfLeadingZeros(mask)) + probe) & mask;
     }
 

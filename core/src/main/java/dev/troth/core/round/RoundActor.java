@@ -7,7 +7,6 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.core.actor.Actor;
 import dev.troth.core.actor.TimerQueue;
-import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -84,7 +83,7 @@ public final class RoundActor extends Actor {
             case OPENED -> {} // The constructor applies it.
             case OFFER_ANSWERED -> {
                 if (event.getOfferAnswered().hasNumber()) {
-                    addPledge(
+                    acceptOffer(
                             event.getCause().getSender(),
                             event.getOfferAnswered().getOffer());
                 }
@@ -140,9 +139,17 @@ public final class RoundActor extends Actor {
         }
     }
 
-    /** Prefetches what deciding and applying an offer reads. */
-    public void prefetchOffer(String sender, String pledgeName, Prefetcher prefetcher) {
-        pledges.prefetchOffer(sender, pledgeName, prefetcher);
+    /** Applies the event that accepts {@code offer}, and returns the pledge's index. */
+    int acceptOffer(String organizationId, Offer offer) {
+        int index = pledges.addOffer(audience.findIndex(organizationId), offer);
+        pledgedKw += pledges.getCountedKw(index);
+        String replacedId = offer.getTerms().getReplaces();
+        if (!replacedId.isEmpty()) {
+            withdrawPledge(
+                    pledges.findIndex(organizationId, Identifiers.getName(replacedId)),
+                    Identifiers.join(organizationId, offer.getName()));
+        }
+        return index;
     }
 
     /** Records that the inputs so far lead to no further event. This affects scheduling only, never a decision. */
@@ -266,16 +273,6 @@ public final class RoundActor extends Actor {
                 Table.LIVE_ROUND,
                 Table.RETIRED_ROUND));
         pledges.captureFullChunks(sources);
-    }
-
-    private void addPledge(String organizationId, Offer offer) {
-        pledgedKw += pledges.getCountedKw(pledges.addOffer(audience.findIndex(organizationId), offer));
-        String replacedId = offer.getTerms().getReplaces();
-        if (!replacedId.isEmpty()) {
-            withdrawPledge(
-                    pledges.findIndex(organizationId, Identifiers.getName(replacedId)),
-                    Identifiers.join(organizationId, offer.getName()));
-        }
     }
 
     /** Takes an empty {@code successorId} for a withdrawal without a replacement. */

@@ -16,12 +16,15 @@ import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Event;
+import dev.troth.proto.Offer;
+import dev.troth.proto.OfferAnswered;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeAnswer;
@@ -162,10 +165,51 @@ public final class RoundHost {
         if (round == null) {
             throw new InvalidMessageException("round " + inbound.roundId() + " does not exist");
         }
+        if (ParticipantMessages.isAcceptableOffer(round, inbound, log.getTimeMillis())) {
+            acceptOffer(round, inbound);
+            return;
+        }
         RoundEvent event = ParticipantMessages.decideEvent(round, inbound, log.getTimeMillis());
-        if (event != null) {
-            recordEvent(round, event);
+        if (event == null) {
+            return;
+        }
+        recordEvent(round, event);
+        if (event.hasApplied() && round.getSettlement().isComplete()) {
+            // Settling takes constant time, so it does not wait behind the timers of other rounds.
+            evaluateRound(round, /* discontinuityMillis= */ 0);
+        } else {
             timers.schedule(round, round.getDueMillis());
+        }
+    }
+
+    /**
+     * Prefetches what handling one message for each round reads.
+     *
+     * @param roundIds an element may be null, or name no round
+     * @param senders parallel to {@code roundIds}
+     * @param pledgeNames parallel to {@code roundIds}; empty for another message than an offer
+     */
+    public void prefetchMessages(
+            @Nullable String[] roundIds, String[] senders, String[] pledgeNames, Prefetcher prefetcher) {
+        List<@Nullable RoundActor> found = rounds.prefetchActors(roundIds, prefetcher);
+        @Nullable AcceptedPledges[] pledges = new AcceptedPledges[roundIds.length];
+        for (int index = 0; index < pledges.length; index++) {
+            RoundActor round = found.get(index);
+            if (round != null) {
+                pledges[index] = round.getPledges();
+                prefetcher.touch(round.getPledges().size());
+            }
+        }
+        for (AcceptedPledges roundPledges : pledges) {
+            if (roundPledges != null) {
+                roundPledges.prefetchHeaders(prefetcher);
+            }
+        }
+        for (int index = 0; index < pledges.length; index++) {
+            AcceptedPledges roundPledges = pledges[index];
+            if (roundPledges != null) {
+                roundPledges.prefetchOffer(senders[index], pledgeNames[index], prefetcher);
+            }
         }
     }
 
@@ -191,17 +235,10 @@ public final class RoundHost {
 
     /** Evaluates due rounds until their cost reaches {@code workLimit}, and returns that cost. */
     public long fireTimers(long workLimit, long discontinuityMillis) {
-        long nowMillis = log.getTimeMillis();
         long work = 0;
         RoundActor round;
-        while (work < workLimit && (round = timers.pollDue(nowMillis)) != null) {
-            RoundEvent event;
-            while ((event = RoundEvaluation.decideNextEvent(round, nowMillis, discontinuityMillis)) != null) {
-                recordEvent(round, event);
-            }
-            round.completeEvaluation();
-            rounds.markChanged(round);
-            timers.schedule(round, round.getDueMillis());
+        while (work < workLimit && (round = timers.pollDue(log.getTimeMillis())) != null) {
+            evaluateRound(round, discontinuityMillis);
             work += EVALUATION_COST + round.getPledges().size();
         }
         return work;
@@ -222,6 +259,49 @@ public final class RoundHost {
         return List.copyOf(audience);
     }
 
+    private void evaluateRound(RoundActor round, long discontinuityMillis) {
+        RoundEvent event;
+        while ((event = RoundEvaluation.decideNextEvent(round, log.getTimeMillis(), discontinuityMillis)) != null) {
+            recordEvent(round, event);
+        }
+        round.completeEvaluation();
+        rounds.markChanged(round);
+        timers.schedule(round, round.getDueMillis());
+    }
+
+    /** Has the effect of {@link #recordEvent} with the event that accepts the offer. */
+    private void acceptOffer(RoundActor round, InboundMessage inbound) {
+        Offer offer = inbound.message().getOffer();
+        int index = round.acceptOffer(inbound.sender(), offer);
+        rounds.markChanged(round);
+        Acceptance acceptance = new Acceptance(round, inbound, index, log.getTimeMillis());
+        log.append(round, Event.KindCase.ROUND, acceptance::writeEvent);
+        if (inbound.sender().equals(organizationId)) {
+            // This organization needs the answer as an object, and building one is cheaper than parsing it.
+            OfferAnswered answered = OfferAnswered.newBuilder()
+                    .setOffer(offer)
+                    .setNumber(index + 1)
+                    .build();
+            createMessages(round).sendAnswer(organizationId, answered, log.getTimeMillis());
+        } else {
+            streams.send(inbound.sender(), inbound.roundId(), acceptance::writeAnswer);
+        }
+    }
+
+    private RoundMessages createMessages(RoundActor round) {
+        return new RoundMessages(round, new RoundMessages.Sink() {
+            @Override
+            public void send(String receiver, StreamMessage message) {
+                streams.send(receiver, round.getId(), message);
+            }
+
+            @Override
+            public void broadcast(List<String> receivers, StreamMessage message) {
+                streams.broadcast(receivers, round.getId(), message);
+            }
+        });
+    }
+
     private RoundActor restoreRound(RoundRow row) {
         return new RoundActor(row, audiences.decodeAudience(row.getAudience()), store);
     }
@@ -233,7 +313,6 @@ public final class RoundHost {
         runningGraceCount += round.isGraceRunning() ? 1 : 0;
         unsettledCount -= event.hasSettled() ? 1 : 0;
         rounds.markChanged(round);
-        new RoundMessages(round, (receiver, message) -> streams.send(receiver, round.getId(), message))
-                .sendMessages(event, log.getTimeMillis());
+        createMessages(round).sendMessages(event, log.getTimeMillis());
     }
 }

@@ -16,7 +16,6 @@ import dev.troth.proto.StreamMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
@@ -25,11 +24,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the messages that a round sends from its events. */
 final class RoundMessages {
-    private final RoundActor round;
-    private final BiConsumer<String, StreamMessage> sink;
+    /** Takes a round's messages. A receiver is an organization id. */
+    @FunctionalInterface
+    interface Sink {
+        void send(String receiver, StreamMessage message);
 
-    /** @param sink takes the receiver's organization id and the message */
-    RoundMessages(RoundActor round, BiConsumer<String, StreamMessage> sink) {
+        default void broadcast(List<String> receivers, StreamMessage message) {
+            receivers.forEach(receiver -> send(receiver, message));
+        }
+    }
+
+    private final RoundActor round;
+    private final Sink sink;
+
+    RoundMessages(RoundActor round, Sink sink) {
         this.round = round;
         this.sink = sink;
     }
@@ -42,16 +50,11 @@ final class RoundMessages {
                 StreamMessage announce = newMessage()
                         .setAnnounce(Announce.newBuilder().setTerms(round.getTerms()))
                         .build();
-                round.getAudience().getOrganizationIds().forEach(receiver -> sink.accept(receiver, announce));
+                sink.broadcast(round.getAudience().getOrganizationIds(), announce);
             }
-            case OFFER_ANSWERED ->
-                sink.accept(
-                        sender,
-                        newMessage()
-                                .setPledgeAnswer(toAnswer(event.getOfferAnswered(), timeMillis))
-                                .build());
+            case OFFER_ANSWERED -> sendAnswer(sender, event.getOfferAnswered(), timeMillis);
             case WITHDRAW_ANSWERED ->
-                sink.accept(
+                sink.send(
                         sender,
                         newMessage()
                                 .setWithdrawAnswer(event.getWithdrawAnswered())
@@ -95,15 +98,17 @@ final class RoundMessages {
         }
     }
 
-    private static PledgeAnswer toAnswer(OfferAnswered answered, long timeMillis) {
+    void sendAnswer(String receiver, OfferAnswered answered, long timeMillis) {
         PledgeAnswer.Builder answer = PledgeAnswer.newBuilder()
                 .setName(answered.getOffer().getName())
                 .setTerms(answered.getOffer().getTerms())
                 .setTimeMillis(timeMillis);
-        return (answered.hasNumber()
-                        ? answer.setNumber(answered.getNumber())
-                        : answer.setRefusal(answered.getRefusal()))
-                .build();
+        if (answered.hasNumber()) {
+            answer.setNumber(answered.getNumber());
+        } else {
+            answer.setRefusal(answered.getRefusal());
+        }
+        sink.send(receiver, newMessage().setPledgeAnswer(answer).build());
     }
 
     /** Sends one message to each organization that owns one of the pledges whose index passes {@code filter}. */
@@ -129,7 +134,7 @@ final class RoundMessages {
         for (int ownerIndex = 0; ownerIndex < audience.size(); ownerIndex++) {
             B body = bodyByOwner.get(ownerIndex);
             if (body != null) {
-                sink.accept(
+                sink.send(
                         audience.getOrganizationId(ownerIndex),
                         setBody.apply(newMessage(), body).build());
             }
@@ -151,17 +156,22 @@ final class RoundMessages {
         for (DispositionDetail detail : all.getDetailsList()) {
             dispositionsByOwner[pledges.getOwnerIndex(detail.getNumber() - 1)].addDetails(detail);
         }
-        Outcome summary = Outcome.newBuilder().setSummary(decision.getSummary()).build();
-        StreamMessage withoutPledges = newMessage().setOutcome(summary).build();
+        List<String> idsWithoutPledge = new ArrayList<>(audience.size());
         for (int ownerIndex = 0; ownerIndex < audience.size(); ownerIndex++) {
             Dispositions.Builder own = dispositionsByOwner[ownerIndex];
-            sink.accept(
-                    audience.getOrganizationId(ownerIndex),
-                    own == null
-                            ? withoutPledges
-                            : newMessage()
-                                    .setOutcome(summary.toBuilder().setDispositions(own))
-                                    .build());
+            if (own == null) {
+                idsWithoutPledge.add(audience.getOrganizationId(ownerIndex));
+            } else {
+                Outcome.Builder outcome =
+                        Outcome.newBuilder().setSummary(decision.getSummary()).setDispositions(own);
+                sink.send(
+                        audience.getOrganizationId(ownerIndex),
+                        newMessage().setOutcome(outcome).build());
+            }
+        }
+        if (!idsWithoutPledge.isEmpty()) {
+            Outcome.Builder outcome = Outcome.newBuilder().setSummary(decision.getSummary());
+            sink.broadcast(idsWithoutPledge, newMessage().setOutcome(outcome).build());
         }
     }
 

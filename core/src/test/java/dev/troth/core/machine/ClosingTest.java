@@ -319,12 +319,12 @@ class ClosingTest extends Scenario {
                 .filter(event -> event.getRound().hasDecided())
                 .toList();
         assertThat(decisions).hasSize(roundCount);
-        assertThat(decisions.stream().map(Event::getHeight).distinct()).hasSize(25);
+        assertThat(decisions.stream().map(Event::getHeight).distinct()).hasSize(5);
     }
 
     @Test
     void firesMoreTimersInABlockWithMoreInputs() {
-        List<Command> opens = IntStream.range(0, 1_000)
+        List<Command> opens = IntStream.range(0, 2_000)
                 .mapToObj(index ->
                         createOpen("home:r" + index, createRoundTerms(1).addAudience("home")))
                 .toList();
@@ -337,10 +337,10 @@ class ClosingTest extends Scenario {
         BlockOutput output =
                 federation.getOrganization("home").executeBlock(DEADLINE, List.of(), List.of(retries), false);
 
-        // The limit is 2,000 plus 4 for each of 1,000 commands, and an empty round costs 10.
+        // The limit is 10,000 plus 4 for each of 2,000 commands, and an empty round costs 10.
         assertThat(output.events().list())
                 .filteredOn(event -> event.getRound().hasDecided())
-                .hasSize(600);
+                .hasSize(1_800);
     }
 
     private void openRoundWithSilentSharedPledge() {
