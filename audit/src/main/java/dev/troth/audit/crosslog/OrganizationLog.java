@@ -43,6 +43,7 @@ public final class OrganizationLog {
     final Map<String, OutcomeSummary> appliedOutcomes = new LinkedHashMap<>();
     final Map<String, LocalPledge> pledges = new LinkedHashMap<>();
     final List<Violation> violations = new ArrayList<>();
+    private final Map<String, Window> windowsByRound = new HashMap<>();
     private final Map<String, ResourceCommitments> resources = new HashMap<>();
 
     /** Takes the events of a replay, in order. */
@@ -54,6 +55,8 @@ public final class OrganizationLog {
             homeRounds.put(actorId, new HomeRound(event.getRound().getOpened()));
         } else if (event.hasRound()) {
             Objects.requireNonNull(homeRounds.get(actorId)).applyEvent(event.getRound(), event.getHeight());
+        } else if (event.getParticipation().hasAnnounced()) {
+            windowsByRound.put(actorId, event.getParticipation().getAnnounced().getWindow());
         } else if (event.getParticipation().hasOutcomeApplied()) {
             if (appliedOutcomes.put(actorId, event.getParticipation().getOutcomeApplied()) != null) {
                 violations.add(new Violation(
@@ -72,7 +75,8 @@ public final class OrganizationLog {
             case RECORDED ->
                 pledges.put(
                         pledgeId,
-                        new LocalPledge(event.getRoundId(), event.getRecorded().getWindow()));
+                        new LocalPledge(
+                                event.getRoundId(), Objects.requireNonNull(windowsByRound.get(event.getRoundId()))));
             case RESOLVED -> resolvePledge(pledgeId, event.getResolved(), resourceId, resource);
             case EFFECT_ISSUED ->
                 getPledge(pledgeId).issuedKw += event.getEffectIssued().getKw();

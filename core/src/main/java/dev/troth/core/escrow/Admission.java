@@ -54,7 +54,7 @@ final class Admission {
     static long getFirmLimitKw(Holdings holdings, Window window, long ceilingKw) {
         Capacity capacity = holdings.getCapacity();
         long limitKw = Math.min(ceilingKw, capacity.getUnlockedKw(window));
-        if (holdings.getClaims().isEmpty()) {
+        if (!holdings.hasClaims()) {
             return limitKw;
         }
         long unreservedKw = capacity.getUnreservedKw(window);

@@ -44,13 +44,17 @@ final class Capacity {
 
     private final long defaultKw;
     /** A schedule step is entered as a reservation of its difference from {@link #defaultKw}. */
-    private final UsageTree usage = new UsageTree();
+    private final UsageCache usage;
 
+    private final boolean hasEnergyBudget;
     private final NavigableMap<Long, EnergyPeriod> periodsByEnd = new TreeMap<>();
 
     Capacity(ResourceTerms terms) {
+        UsageTree schedule = new UsageTree();
         defaultKw = terms.getCapacityKw();
-        terms.getScheduleList().forEach(step -> usage.add(step.getWindow(), defaultKw - step.getCapacityKw(), 0));
+        terms.getScheduleList().forEach(step -> schedule.add(step.getWindow(), defaultKw - step.getCapacityKw(), 0));
+        usage = new UsageCache(schedule);
+        hasEnergyBudget = terms.getEnergyBudgetsCount() > 0;
         terms.getEnergyBudgetsList()
                 .forEach(budget -> periodsByEnd.put(budget.getPeriod().getEndMillis(), new EnergyPeriod(budget)));
     }
@@ -67,7 +71,7 @@ final class Capacity {
     }
 
     boolean hasEnergyBudget() {
-        return !periodsByEnd.isEmpty();
+        return hasEnergyBudget;
     }
 
     /** Returns what fits beside commitments and firm holds. */
@@ -86,7 +90,9 @@ final class Capacity {
         if (Windows.overlap(window, other)) {
             long startMillis = Math.max(window.getStartMillis(), other.getStartMillis());
             long endMillis = Math.min(window.getEndMillis(), other.getEndMillis());
-            freeKw = defaultKw - usage.getPeakKw(startMillis, endMillis, /* withLocks= */ false) - otherKw;
+            freeKw = defaultKw
+                    - usage.getPeakKw(Windows.create(startMillis, endMillis), /* withLocks= */ false)
+                    - otherKw;
         }
         for (EnergyPeriod period : listPeriods(window)) {
             if (Windows.overlap(period.period, other)) {
@@ -108,7 +114,7 @@ final class Capacity {
     }
 
     private long getFreeKw(Window window, boolean withLocks) {
-        long freeKw = defaultKw - usage.getPeakKw(window.getStartMillis(), window.getEndMillis(), withLocks);
+        long freeKw = defaultKw - usage.getPeakKw(window, withLocks);
         for (EnergyPeriod period : listPeriods(window)) {
             freeKw = Math.min(freeKw, period.getFreeKw(window, withLocks ? period.locked : BigInteger.ZERO));
         }
@@ -116,7 +122,7 @@ final class Capacity {
     }
 
     private List<EnergyPeriod> listPeriods(Window window) {
-        if (periodsByEnd.isEmpty()) {
+        if (!hasEnergyBudget) {
             return List.of();
         }
         return periodsByEnd.tailMap(window.getStartMillis(), false).values().stream()

@@ -4,20 +4,20 @@ import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.actor.WireBody;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.state.WriteOnceIndex;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.view.IssuedEffect;
 import dev.troth.core.view.PledgeView;
-import dev.troth.proto.CommitmentRow;
+import dev.troth.proto.EffectIssued;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
 import dev.troth.proto.LockState;
 import dev.troth.proto.PledgeNameRow;
-import dev.troth.proto.PledgeRecord;
-import dev.troth.proto.ResourceHeadRow;
-import dev.troth.proto.ResourceRow;
+import dev.troth.proto.PledgeRecorded;
 import dev.troth.proto.SubmitPledgeRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,61 +26,52 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the escrow actors of one organization: records their events, grants their locks and fires their timers. */
 public final class EscrowHost {
-    /** How long a commitment stays in memory after its window has ended. */
-    private static final long HISTORY_MILLIS = 60_000;
+    /** The approximate memory of a pending pledge and its offer, apart from its options. */
+    private static final long PENDING_OVERHEAD_BYTES = 240;
 
-    /** The approximate memory of a pending pledge apart from its terms. */
-    private static final long PENDING_OVERHEAD_BYTES = 200;
+    /**
+     * What a block did to this organization's pledges, in the order of execution.
+     *
+     * @param answeredPledges those whose offer or withdrawal the home answered
+     */
+    public record Output(List<PledgeView> answeredPledges, List<IssuedEffect> effects) {}
+
+    private static final class ByteCounter {
+        long byteCount;
+    }
 
     private final EventLog log;
+    private final Resources resources;
     private final ActorTable<Participation> rounds;
     private final EscrowMessages messages;
-    private final ActorTable<ResourceActor> resources = new ActorTable<>(_ -> null);
-    private final NavigableMap<String, ResourceActor> sortedResources = new TreeMap<>();
     private final TimerQueue<ResourceActor> timers = new TimerQueue<>();
     private final WriteOnceIndex<NameBinding, PledgeNameRow> names;
-    private final Map<String, Long> pendingBytesByHome = new HashMap<>();
+    private final Map<String, ByteCounter> pendingBytesByHome = new HashMap<>();
 
     // Empty between blocks.
     private final Set<ResourceActor> awaitingLockPass = new LinkedHashSet<>();
-    private List<PledgeView> answeredPledges = new ArrayList<>();
+    private Output output = new Output(new ArrayList<>(), new ArrayList<>());
 
-    /**
-     * Loads the resources.
-     *
-     * @param liveRounds the rounds that the store holds as live, from whose pledges the holds and locks are rebuilt
-     */
+    /** @param liveRounds the rounds that the store holds as live, from whose pledges the holds and locks are rebuilt */
     public EscrowHost(
             StateReader store,
             EventLog log,
             Streams streams,
+            Resources resources,
             ActorTable<Participation> rounds,
             List<Participation> liveRounds) {
         this.log = log;
+        this.resources = resources;
         this.rounds = rounds;
         messages = new EscrowMessages(streams);
         names = new WriteOnceIndex<>(
                 Table.PLEDGE_NAME, PledgeNameRow.parser(), NameBinding::toRow, NameBinding::fromRow, store);
-        Table.RESOURCE.scanRows(
-                store,
-                ResourceRow.parser(),
-                row -> addResource(new ResourceActor(
-                        row.getId(),
-                        row.getTerms(),
-                        row.getVersion(),
-                        Table.RESOURCE_HEAD.getRow(store, ResourceHeadRow.parser(), row.getId()))));
-        Table.COMMITMENT.scanRows(
-                store,
-                CommitmentRow.parser(),
-                row -> getResource(row.getResourceId()).getHoldings().restoreCommitment(row));
         restorePledges(liveRounds);
     }
 
@@ -110,21 +101,14 @@ public final class EscrowHost {
         return timers.getNextDueMillis();
     }
 
-    /** Returns the pledges whose offer or withdrawal the home answered in this block. */
-    public List<PledgeView> endBlock() {
-        List<PledgeView> answered = answeredPledges;
-        answeredPledges = new ArrayList<>();
-        return answered;
+    public Output endBlock() {
+        Output ended = output;
+        output = new Output(new ArrayList<>(), new ArrayList<>());
+        return ended;
     }
 
-    /** Prunes past commitments first. Checkpoints are marked in the log, so every replica prunes at the same blocks. */
     public void captureChanges(long height, List<RowSource> sources) {
-        for (ResourceActor resource : sortedResources.values()) {
-            if (resource.getHoldings().pruneCommitments(log.getTimeMillis() - HISTORY_MILLIS)) {
-                resources.markChanged(resource);
-            }
-        }
-        resources.captureChanges(height, sources);
+        resources.captureChanges(height, log.getTimeMillis(), sources);
         names.captureChanges(height, sources);
     }
 
@@ -135,10 +119,8 @@ public final class EscrowHost {
     /** Prefetches the resource and the name's binding, which deciding {@code request} reads. */
     public void prefetchSubmission(SubmitPledgeRequest request, Prefetcher prefetcher) {
         names.prefetch(request.getName(), prefetcher);
-        ResourceActor resource = findResource(request.getTerms().getResource());
+        ResourceActor resource = resources.find(request.getTerms().getResource());
         if (resource != null) {
-            prefetcher.touch(resource.getTerms().getProduct());
-            prefetcher.touch(resource.getLockQueue().getRequestCount());
             prefetcher.touchReference(resource.getHoldings().getCapacity());
         }
     }
@@ -150,7 +132,7 @@ public final class EscrowHost {
             return null;
         }
         return binding.refused() != null
-                ? new PledgeSnapshot(binding.roundId(), new PledgeState(binding.refused()))
+                ? new RefusedPledge(binding.roundId(), name, binding.refused())
                 : Objects.requireNonNull(rounds.peek(binding.roundId()))
                         .getPledge(binding.index())
                         .toView();
@@ -168,96 +150,101 @@ public final class EscrowHost {
         return names;
     }
 
-    NavigableMap<String, ResourceActor> getResources() {
-        return sortedResources;
-    }
-
-    @Nullable
-    ResourceActor findResource(String resourceId) {
-        return resources.peek(resourceId);
-    }
-
-    /** Requires that the resource exists. Resources are never removed. */
-    ResourceActor getResource(String resourceId) {
-        return Objects.requireNonNull(findResource(resourceId), resourceId);
-    }
-
-    ResourceActor getResource(OwnPledge pledge) {
-        if (pledge.resource == null) {
-            pledge.resource = getResource(pledge.getTerms().getResource());
-        }
-        return pledge.resource;
+    Resources getResources() {
+        return resources;
     }
 
     long getPendingBytes(String homeId) {
-        return pendingBytesByHome.getOrDefault(homeId, 0L);
-    }
-
-    void addResource(ResourceActor resource) {
-        resources.add(resource);
-        sortedResources.put(resource.getId(), resource);
+        return getPendingCounter(homeId).byteCount;
     }
 
     /** Records {@code resource_put}, {@code resource_put_refused} or {@code refused}, which change no recorded pledge. */
     void recordEvent(ResourceActor resource, EscrowEvent.Builder builder) {
         EscrowEvent event = builder.build();
-        appendEvent(resource, event);
+        appendEvent(resource, fields -> fields.writeFields(event));
         if (event.hasResourcePut()) {
             resource.applyPut(event.getResourcePut());
             requestLockPass(resource);
         } else if (event.hasRefused()) {
-            PledgeRecord.Builder refused = PledgeRecord.newBuilder()
-                    .setName(event.getPledgeName())
-                    .setTerms(event.getRefused().getTerms())
-                    .setSubject(event.getRefused().getSubject())
-                    .setRefusal(event.getRefused().getRefusal());
-            names.put(event.getPledgeName(), new NameBinding(event.getRoundId(), 0, refused.build()));
+            names.put(event.getPledgeName(), new NameBinding(event.getRoundId(), 0, event.getRefused()));
         }
     }
 
-    OwnPledge recordNewPledge(ResourceActor resource, Participation round, String name, PledgeEvent.Recorded event) {
-        long sequence = appendEvent(resource, event.toProto(round.getId(), name));
-        OwnPledge pledge = resource.applyRecorded(round, name, event, sequence);
+    OwnPledge recordNewPledge(
+            ResourceActor resource,
+            Participation round,
+            SubmitPledgeRequest request,
+            String subject,
+            @Nullable OwnPledge replaced) {
+        String name = request.getName();
+        long sequence = appendEvent(resource, fields -> {
+            fields.writeString(EscrowEvent.ROUND_ID_FIELD_NUMBER, request.getRoundId());
+            fields.writeString(EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, name);
+            int mark = fields.beginMessage(EscrowEvent.RECORDED_FIELD_NUMBER);
+            fields.writeMessage(PledgeRecorded.TERMS_FIELD_NUMBER, request.getTerms());
+            fields.writeString(PledgeRecorded.SUBJECT_FIELD_NUMBER, subject);
+            fields.endMessage(mark);
+        });
+        OwnPledge pledge = resource.applyRecorded(round, name, request.getTerms(), subject, replaced, sequence);
         requestLockPass(resource);
         rounds.markChanged(round);
         names.put(name, new NameBinding(round.getId(), pledge.getIndex(), null));
         addPendingBytes(pledge, 1);
-        messages.sendOffer(pledge, resource.getTerms());
+        messages.sendOffer(round, name, request.getTerms(), resource);
         return pledge;
     }
 
     void recordEvent(OwnPledge pledge, PledgeEvent event) {
-        ResourceActor resource = getResource(pledge);
+        ResourceActor resource = pledge.getResource();
+        Participation round = pledge.getRound();
         LockState previousState = pledge.getLockState();
-        appendEvent(resource, event.toProto(pledge.getRound().getId(), pledge.getName()));
+        appendEvent(resource, fields -> {
+            pledge.page.writeName(pledge.slot, EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, fields);
+            fields.writeMessage(event.getFieldNumber(), event.body());
+        });
         // Also before the event, which may remove the last request: the resource's timer must then be cancelled.
         requestLockPass(resource);
         resource.applyEvent(pledge, event, log.getHeight());
         requestLockPass(resource);
-        rounds.markChanged(pledge.getRound());
+        rounds.markChanged(round);
         messages.sendMessages(pledge, event, previousState);
-        if (event instanceof PledgeEvent.Answered) {
-            addPendingBytes(pledge, -1);
-        }
-        if (event instanceof PledgeEvent.Answered || event instanceof PledgeEvent.WithdrawalAnswered) {
-            answeredPledges.add(pledge.toView());
+        switch (event) {
+            case PledgeEvent.Answered _ -> {
+                addPendingBytes(pledge, -1);
+                output.answeredPledges().add(pledge.toView());
+            }
+            case PledgeEvent.WithdrawalAnswered _ -> output.answeredPledges().add(pledge.toView());
+            case PledgeEvent.Issued(EffectIssued effect) ->
+                output.effects()
+                        .add(new IssuedEffect(
+                                round.getId(),
+                                resource.getId(),
+                                pledge.getName(),
+                                effect.getKw(),
+                                round.getWindow(),
+                                effect.getLate()));
+            default -> {}
         }
     }
 
-    private long appendEvent(ResourceActor resource, EscrowEvent event) {
+    private long appendEvent(ResourceActor resource, WireBody event) {
         resources.markChanged(resource);
         return log.append(resource, Event.KindCase.ESCROW, event);
     }
 
     private void requestLockPass(ResourceActor resource) {
-        if (resource.getLockQueue().getRequestCount() > 0) {
+        if (resource.hasLockRequests()) {
             awaitingLockPass.add(resource);
         }
     }
 
+    private ByteCounter getPendingCounter(String homeId) {
+        return pendingBytesByHome.computeIfAbsent(homeId, _ -> new ByteCounter());
+    }
+
     private void addPendingBytes(OwnPledge pledge, int sign) {
-        long bytes = PENDING_OVERHEAD_BYTES + pledge.getTerms().getSerializedSize();
-        pendingBytesByHome.merge(pledge.getRound().getHomeId(), sign * bytes, Long::sum);
+        getPendingCounter(pledge.getRound().getHomeId()).byteCount +=
+                sign * (PENDING_OVERHEAD_BYTES + pledge.get(PledgeField.OPTIONS_LENGTH));
     }
 
     private void restorePledges(List<Participation> liveRounds) {
@@ -267,7 +254,7 @@ public final class EscrowHost {
                 OwnPledge pledge = round.getPledge(index);
                 if (pledge.isLive()) {
                     pledgesByResource
-                            .computeIfAbsent(getResource(pledge), _ -> new ArrayList<>())
+                            .computeIfAbsent(pledge.getResource(), _ -> new ArrayList<>())
                             .add(pledge);
                 }
                 if (pledge.isPending()) {
@@ -276,7 +263,7 @@ public final class EscrowHost {
             }
         }
         pledgesByResource.forEach((resource, pledges) -> {
-            pledges.sort(Comparator.comparingLong(OwnPledge::getRecordedSequence));
+            pledges.sort(Comparator.comparingLong(pledge -> pledge.get(PledgeField.RECORDED_SEQUENCE)));
             pledges.forEach(resource::restorePledge);
             timers.schedule(resource, resource.getLockQueue().getDueMillis());
         });

@@ -12,7 +12,6 @@ import dev.troth.proto.LockState;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Recall;
-import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.TakenVote;
 import dev.troth.proto.Votes;
@@ -38,11 +37,10 @@ final class EscrowMessages {
         this.streams = streams;
     }
 
-    void sendOffer(OwnPledge pledge, ResourceTerms resourceTerms) {
-        Participation round = pledge.getRound();
+    void sendOffer(Participation round, String name, PledgeTerms terms, ResourceActor resource) {
         String roundName = round.getName();
-        String name = pledge.getName();
-        PledgeTerms terms = pledge.getTerms();
+        String product = resource.getProduct();
+        String zone = resource.getZone();
         streams.send(
                 round.getHomeId(),
                 round.getId(),
@@ -51,8 +49,8 @@ final class EscrowMessages {
                         .setOffer(Offer.newBuilder()
                                 .setName(name)
                                 .setTerms(terms)
-                                .setProduct(resourceTerms.getProduct())
-                                .setZone(resourceTerms.getZone()))
+                                .setProduct(product)
+                                .setZone(zone))
                         .build());
     }
 

@@ -1,6 +1,7 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.actor.Holders;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.ResourceTerms;
@@ -22,16 +23,25 @@ import org.jspecify.annotations.Nullable;
 
 /** What rounds have of one resource, by window and by round. Apart from commitments, it derives from the live pledges. */
 final class Holdings {
+    private static final int RECENT_RESERVATION_COUNT = 16;
+
+    private final PledgeLinks links;
     private final NavigableMap<Window, Reservation> reservations = new TreeMap<>(Windows.BY_END);
+    /** A direct-mapped cache of {@link #reservations}. */
+    private final @Nullable Reservation[] recentReservations = new Reservation[RECENT_RESERVATION_COUNT];
+
     private final List<Reservation> changedCommitments = new ArrayList<>();
-    private final SharedClaims claims = new SharedClaims();
+    private final SharedClaims claims;
+    private int sharedPledgeCount;
     private Capacity capacity = new Capacity(ResourceTerms.getDefaultInstance());
     /** An upper bound that only shortens searches. */
     private long longestWindowMillis;
 
     private long prunedUntilMillis;
 
-    Holdings(long prunedUntilMillis) {
+    Holdings(long prunedUntilMillis, PledgeLinks links) {
+        this.links = links;
+        claims = new SharedClaims(links);
         this.prunedUntilMillis = prunedUntilMillis;
     }
 
@@ -63,16 +73,16 @@ final class Holdings {
             return;
         }
         // Only a live pledge is committed, by the change that ends its life.
-        long committedKw = pledge.getResolution().getCommittedKw();
+        long committedKw = pledge.getCommittedKw();
         if (pledge.isShared()) {
             if (committedKw != 0) {
                 addCommitment(getReservation(pledge.getWindow()), pledge, committedKw);
             }
+            sharedPledgeCount += (after.live() ? 1 : 0) - (before.live() ? 1 : 0);
             claims.updatePledge(pledge, after.live(), heldKw, lockedKw);
             capacity.add(pledge.getWindow(), committedKw, lockedKw);
         } else {
-            Reservation reservation =
-                    pledge.list instanceof Reservation current ? current : getReservation(pledge.getWindow());
+            Reservation reservation = getReservation(pledge.getWindow());
             if (committedKw != 0) {
                 addCommitment(reservation, pledge, committedKw);
             }
@@ -117,6 +127,7 @@ final class Holdings {
                 continue;
             }
             iterator.remove();
+            evictRecent(reservation);
             capacity.add(reservation.window, -reservation.committedKw, 0);
             reservation.committedKw = 0;
             markChanged(reservation);
@@ -147,6 +158,16 @@ final class Holdings {
 
     Collection<Reservation> getReservations() {
         return reservations.values();
+    }
+
+    /** Prefetches what a change to a firm pledge in {@code window} reads. */
+    void prefetchWindow(Window window, Prefetcher prefetcher) {
+        Reservation reservation = recentReservations[Windows.getCacheSlot(window, RECENT_RESERVATION_COUNT)];
+        prefetcher.touch(reservation == null ? 0 : reservation.firmKw);
+    }
+
+    boolean hasClaims() {
+        return sharedPledgeCount > 0;
     }
 
     /** Returns the claims, largest first. */
@@ -213,18 +234,23 @@ final class Holdings {
         reservation.setMembership(pledge, isLive);
         if (!reservation.hasPledges() && reservation.committedKw == 0) {
             reservations.remove(reservation.window);
+            evictRecent(reservation);
         }
     }
 
     private Reservation getReservation(Window window) {
-        Reservation reservation = reservations.get(window);
-        if (reservation == null) {
+        int slot = Windows.getCacheSlot(window, RECENT_RESERVATION_COUNT);
+        Reservation reservation = recentReservations[slot];
+        if (reservation == null || !Windows.isSame(reservation.window, window)) {
             longestWindowMillis = Math.max(longestWindowMillis, window.getEndMillis() - window.getStartMillis());
-            // A search compares keys, and a copy is allocated beside its entry instead of beside the round's terms.
-            reservation = new Reservation(Windows.create(window.getStartMillis(), window.getEndMillis()));
-            reservations.put(reservation.window, reservation);
+            reservation = reservations.computeIfAbsent(window, _ -> new Reservation(window, links));
+            recentReservations[slot] = reservation;
         }
         return reservation;
+    }
+
+    private void evictRecent(Reservation reservation) {
+        recentReservations[Windows.getCacheSlot(reservation.window, RECENT_RESERVATION_COUNT)] = null;
     }
 
     private void markChanged(Reservation reservation) {

@@ -7,18 +7,20 @@ import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Applied;
+import dev.troth.proto.EffectIssued;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.PledgeAnswer;
+import dev.troth.proto.PledgeAnswered;
 import dev.troth.proto.PledgeResolved;
 import dev.troth.proto.Prepare;
 import dev.troth.proto.ReleaseLocks;
 import dev.troth.proto.StreamMessage;
-import dev.troth.proto.Window;
 import dev.troth.proto.WithdrawAnswer;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +33,7 @@ import java.util.function.Predicate;
 public final class HomeMessages {
     private final EscrowHost escrow;
     private final ParticipationHost participations;
+    private final Prefetcher prefetcher = new Prefetcher();
 
     public HomeMessages(EscrowHost escrow, ParticipationHost participations) {
         this.escrow = escrow;
@@ -70,20 +73,19 @@ public final class HomeMessages {
             throw new InvalidMessageException(
                     "the answer is not for the oldest pending pledge of round " + round.getId());
         }
-        PledgeEvent.Answered answered;
+        PledgeAnswered.Builder answered = PledgeAnswered.newBuilder().setSequence(sequence);
         if (answer.hasRefusal()) {
-            answered = new PledgeEvent.Answered(sequence, 0, requireValid(answer.getRefusal()));
+            answered.setRefusal(requireValid(answer.getRefusal()));
         } else if (round.isClosed()) {
             throw new InvalidMessageException(
                     "pledge name=" + answer.getName() + " is accepted after the round closed");
-        } else if (answer.getNumber() <= round.getLastNumber()
-                || !answer.getTerms().equals(pledge.getTerms())) {
+        } else if (answer.getNumber() <= round.getLastNumber() || !pledge.hasTerms(answer.getTerms())) {
             throw new InvalidMessageException(
                     "pledge name=" + answer.getName() + " is accepted with other terms or a number out of order");
         } else {
-            answered = new PledgeEvent.Answered(sequence, answer.getNumber(), null);
+            answered.setNumber(answer.getNumber());
         }
-        escrow.recordEvent(pledge, answered);
+        escrow.recordEvent(pledge, new PledgeEvent.Answered(answered.build()));
     }
 
     private void handleWithdrawAnswer(Participation round, WithdrawAnswer answer) throws InvalidMessageException {
@@ -145,6 +147,9 @@ public final class HomeMessages {
         if (pledges.isEmpty()) {
             return;
         }
+        for (OwnPledge pledge : pledges) {
+            pledge.getResource().getHoldings().prefetchWindow(round.getWindow(), prefetcher);
+        }
         Applied.Builder applied = Applied.newBuilder().setTimeMillis(escrow.getTimeMillis());
         for (int position = 0; position < pledges.size(); position++) {
             OwnPledge pledge = pledges.get(position);
@@ -172,14 +177,10 @@ public final class HomeMessages {
     }
 
     private void issueEffect(OwnPledge pledge) {
-        Window window = pledge.getWindow();
-        escrow.recordEvent(
-                pledge,
-                new PledgeEvent.EffectIssued(
-                        escrow.getResource(pledge).getId(),
-                        pledge.getResolution().getCommittedKw(),
-                        window,
-                        escrow.getTimeMillis() > window.getStartMillis()));
+        EffectIssued.Builder effect = EffectIssued.newBuilder()
+                .setKw(pledge.getCommittedKw())
+                .setLate(escrow.getTimeMillis() > pledge.getWindow().getStartMillis());
+        escrow.recordEvent(pledge, new PledgeEvent.Issued(effect.build()));
     }
 
     /** Resolves ascending pledge numbers, each of which must be an accepted pledge that meets {@code requirement}. */
@@ -191,10 +192,9 @@ public final class HomeMessages {
         }
         List<OwnPledge> pledges = new ArrayList<>(numbers.size());
         for (int number : numbers) {
-            OwnPledge pledge = round.findPledge(number);
-            if (pledge == null
-                    || (!pledges.isEmpty()
-                            && pledge.getIndex() <= pledges.getLast().getIndex())) {
+            OwnPledge pledge = round.findPledge(
+                    number, pledges.isEmpty() ? 0 : pledges.getLast().getIndex() + 1);
+            if (pledge == null) {
                 throw new InvalidMessageException(
                         "number=" + number + " is out of order or is not a pledge of the receiver");
             }

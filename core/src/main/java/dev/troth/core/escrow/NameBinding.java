@@ -1,7 +1,7 @@
 package dev.troth.core.escrow;
 
 import dev.troth.proto.PledgeNameRow;
-import dev.troth.proto.PledgeRecord;
+import dev.troth.proto.PledgeRefused;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param refused set for a pledge that this organization refused, which has no {@code index}
  */
-record NameBinding(String roundId, int index, @Nullable PledgeRecord refused) {
+record NameBinding(String roundId, int index, @Nullable PledgeRefused refused) {
     static NameBinding fromRow(PledgeNameRow row) {
         return new NameBinding(row.getRoundId(), row.getIndex(), row.hasRefused() ? row.getRefused() : null);
     }

@@ -1,23 +1,25 @@
 package dev.troth.core.escrow;
 
+import static dev.troth.proto.Escrow.ESCROW_SHARED;
 import static dev.troth.proto.LockState.LOCK_STATE_QUEUED;
-import static dev.troth.proto.LockState.LOCK_STATE_UNSPECIFIED;
 
 import dev.troth.core.view.PledgeView;
-import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
-import dev.troth.proto.PledgeRecord;
+import dev.troth.proto.PledgeAnswered;
+import dev.troth.proto.PledgeDetails;
 import dev.troth.proto.PledgeResolved;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Window;
 import dev.troth.proto.WithdrawAnswer;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A pledge that this organization offered to a round. Its state and its references to the structures that account for it
- * are one object, so an event costs no lookup and few cache misses. Only {@link ResourceActor} applies events to it.
+ * A reference to a pledge that this organization offered to a round. The state is in the round's page, so an instance
+ * is cheap to create, and several may refer to one pledge. Only {@link ResourceActor} applies events to it.
  */
 final class OwnPledge extends PledgeState {
     static final Comparator<OwnPledge> PRIORITY = (first, second) -> first.round.equals(second.round)
@@ -25,51 +27,16 @@ final class OwnPledge extends PledgeState {
             : Participation.PRIORITY.compare(first.round, second.round);
 
     /** What a pledge contributes to the totals of its resource and its round. They change by the difference of two. */
-    record Contribution(
-            boolean live,
-            long heldKw,
-            long lockedKw,
-            LockState lockState,
-            boolean pending,
-            boolean finished,
-            long countedKw) {
+    record Contribution(boolean live, long heldKw, long lockedKw, boolean pending, boolean finished, long countedKw) {
         /** Of a pledge that does not exist yet. */
-        static final Contribution NONE = new Contribution(false, 0, 0, LOCK_STATE_UNSPECIFIED, false, true, 0);
+        static final Contribution NONE = new Contribution(false, 0, 0, false, true, 0);
     }
 
     private final Participation round;
     private final int index;
 
-    /** Null for a pledge that was read from the store, until {@link EscrowHost} needs its resource. */
-    @Nullable
-    ResourceActor resource;
-
-    // Maintained by PledgeList, and null unless the pledge is live.
-    @Nullable
-    PledgeList list;
-
-    @Nullable
-    OwnPledge previous;
-
-    @Nullable
-    OwnPledge next;
-
-    /** Creates the next pledge of {@code round}, which holds {@code initialHeldKw} until the home answers. */
-    OwnPledge(
-            Participation round,
-            String name,
-            PledgeEvent.Recorded event,
-            long sequence,
-            boolean otherProduct,
-            long initialHeldKw) {
-        super(name, event.terms(), event.subject(), sequence, event.replacedIndex(), otherProduct);
-        this.round = round;
-        index = round.getOfferedCount();
-        heldKw = initialHeldKw;
-    }
-
-    OwnPledge(Participation round, int index, PledgeRecord row) {
-        super(row);
+    OwnPledge(Participation round, int index, PledgePage page) {
+        super(page, index % PledgePage.CAPACITY);
         this.round = round;
         this.index = index;
     }
@@ -87,76 +54,129 @@ final class OwnPledge extends PledgeState {
         return round.getWindow();
     }
 
+    ResourceActor getResource() {
+        return round.getResources().get((int) get(PledgeField.RESOURCE_NUMBER));
+    }
+
+    @Override
+    String getResourceId() {
+        return getResource().getId();
+    }
+
+    String getSubject() {
+        return getResource().getSubject((int) get(PledgeField.SUBJECT_INDEX));
+    }
+
+    /** Returns the pledge that this one replaces, or null. */
+    @Nullable
+    OwnPledge findReplaced() {
+        PledgeDetails details = getDetails();
+        return details.hasReplacedIndex() ? round.getPledge(details.getReplacedIndex()) : null;
+    }
+
     Contribution getContribution() {
         boolean live = isLive();
         return new Contribution(
-                live,
-                live ? heldKw : 0,
-                isLocked() ? getKw() : 0,
-                lockState,
-                isPending(),
-                isFinished(),
-                getCountedKw());
+                live, live ? getHeldKw() : 0, isLocked() ? getKw() : 0, isPending(), isFinished(), getCountedKw());
     }
 
     PledgeView toView() {
-        return new PledgeSnapshot(round.getId(), new PledgeState(this));
+        return new PledgeSnapshot(round.getId(), getResourceId(), page.copyPledge(slot));
+    }
+
+    /** Sets the fields of a pledge that was just added to its page. */
+    void applyRecorded(
+            PledgeTerms terms, ResourceActor resource, int subjectIndex, @Nullable OwnPledge replaced, long sequence) {
+        set(PledgeField.KW, terms.getKw());
+        set(PledgeField.HELD_KW, getInitialHeldKw(terms, replaced));
+        set(PledgeField.STATUS, PledgeStatus.PLEDGE_STATUS_PENDING_VALUE);
+        set(PledgeField.SHARED, terms.getEscrow() == ESCROW_SHARED ? 1 : 0);
+        set(PledgeField.OTHER_PRODUCT, resource.getProduct().equals(round.getProduct()) ? 0 : 1);
+        set(PledgeField.RESOURCE_NUMBER, resource.getNumber());
+        set(PledgeField.SUBJECT_INDEX, subjectIndex);
+        set(PledgeField.RECORDED_SEQUENCE, sequence);
+        if (replaced != null) {
+            setDetails(PledgeDetails.newBuilder().setReplacedIndex(replaced.index));
+            replaced.set(PledgeField.REPLACEMENT_PENDING, 1);
+        }
+    }
+
+    /** Returns what a new pledge holds while it is pending. Its predecessor, if any, still holds its own amount. */
+    static long getInitialHeldKw(PledgeTerms terms, @Nullable OwnPledge replaced) {
+        return replaced == null ? terms.getKw() : Math.max(0, terms.getKw() - replaced.getKw());
     }
 
     /** Applies an event that names this pledge, from the block at {@code height}. */
     void applyEvent(PledgeEvent event, long height) {
         switch (event) {
-            case PledgeEvent.Answered answer -> {
-                answerHeight = height;
-                answerSequence = answer.sequence();
-                number = answer.number();
-                refusal = answer.refusal();
-                heldKw = refusal == null ? getKw() : 0;
+            case PledgeEvent.Answered(PledgeAnswered answer) -> applyAnswer(answer, height);
+            case PledgeEvent.Resolved(PledgeResolved resolution) -> {
+                set(PledgeField.DISPOSITION, resolution.getDispositionValue());
+                set(PledgeField.HELD_KW, 0);
+                set(PledgeField.LOCK_STATE, LockState.LOCK_STATE_UNSPECIFIED_VALUE);
+                set(PledgeField.QUEUED_UNTIL_MILLIS, 0);
+                if (resolution.hasDetail()) {
+                    setDetails(getDetails().toBuilder().setDispositionDetail(resolution.getDetail()));
+                }
             }
-            case PledgeEvent.Resolved(PledgeResolved resolved) -> {
-                resolution = resolved;
-                heldKw = 0;
-                lockState = LOCK_STATE_UNSPECIFIED;
-                queuedUntilMillis = 0;
-            }
-            case PledgeEvent.EffectIssued _ -> effectIssued = true;
+            case PledgeEvent.Issued _ -> set(PledgeField.EFFECT_ISSUED, 1);
             case PledgeEvent.LockStateChanged(LockChanged change) -> {
-                lockState = change.getState();
-                if (lockState == LOCK_STATE_QUEUED) {
-                    queuedUntilMillis = change.getQueuedUntilMillis();
+                set(PledgeField.LOCK_STATE, change.getStateValue());
+                if (change.getState() == LOCK_STATE_QUEUED) {
+                    set(PledgeField.QUEUED_UNTIL_MILLIS, change.getQueuedUntilMillis());
                 }
             }
             case PledgeEvent.WithdrawalRequested _ -> {
-                withdrawalPending = true;
-                refusal = null;
+                set(PledgeField.WITHDRAWAL_PENDING, 1);
+                setDetails(getDetails().toBuilder().clearRefusal());
             }
             case PledgeEvent.WithdrawalAnswered(WithdrawAnswer answer) -> {
-                withdrawalPending = false;
+                set(PledgeField.WITHDRAWAL_PENDING, 0);
                 if (answer.hasRefusal()) {
-                    refusal = answer.getRefusal();
+                    setDetails(getDetails().toBuilder().setRefusal(answer.getRefusal()));
                 } else {
-                    withdrawn = true;
-                    heldKw = 0;
+                    withdraw();
                 }
             }
-            case PledgeEvent.Responded(EffectResponded response) -> effectResponse = response.getResponse();
-            case PledgeEvent.Recorded _ -> throw new InvariantViolation("pledge " + getId() + " is recorded twice");
+            case PledgeEvent.Responded(EffectResponded response) ->
+                set(PledgeField.EFFECT_RESPONSE, response.getResponseValue());
         }
     }
 
-    /** Applies the {@code Recorded} event of a pledge that replaces this one. */
-    void beginReplacement() {
-        replacementPending = true;
+    /** Applies the answer to {@code successor}, which replaces this pledge unless it is refused. */
+    void endReplacement(OwnPledge successor, PledgeAnswered answer) {
+        set(PledgeField.REPLACEMENT_PENDING, 0);
+        if (!answer.hasRefusal()) {
+            withdraw();
+            setDetails(getDetails().toBuilder().clearRefusal().setReplacedBy(successor.getId()));
+        }
     }
 
-    /** Applies the {@code Answered} event of {@code successor}, which replaces this pledge unless it is refused. */
-    void endReplacement(OwnPledge successor, PledgeEvent.Answered answer) {
-        replacementPending = false;
-        if (answer.refusal() == null) {
-            withdrawn = true;
-            heldKw = 0;
-            refusal = null;
-            replacedBy = successor.getId();
+    private void applyAnswer(PledgeAnswered answer, long height) {
+        set(PledgeField.ANSWER_SEQUENCE, answer.getSequence());
+        set(PledgeField.ANSWER_HEIGHT, height);
+        if (answer.hasRefusal()) {
+            set(PledgeField.STATUS, PledgeStatus.PLEDGE_STATUS_REFUSED_VALUE);
+            set(PledgeField.NUMBER, round.getLastNumber());
+            set(PledgeField.HELD_KW, 0);
+            setDetails(getDetails().toBuilder().setRefusal(answer.getRefusal()));
+        } else {
+            set(PledgeField.STATUS, PledgeStatus.PLEDGE_STATUS_ACCEPTED_VALUE);
+            set(PledgeField.NUMBER, answer.getNumber());
+            set(PledgeField.HELD_KW, getKw());
         }
+    }
+
+    private void withdraw() {
+        set(PledgeField.STATUS, PledgeStatus.PLEDGE_STATUS_WITHDRAWN_VALUE);
+        set(PledgeField.HELD_KW, 0);
+    }
+
+    private void set(PledgeField field, long value) {
+        page.set(slot, field, value);
+    }
+
+    private void setDetails(PledgeDetails.Builder details) {
+        page.setDetails(slot, details.build());
     }
 }

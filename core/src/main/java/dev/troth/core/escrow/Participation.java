@@ -1,7 +1,9 @@
 package dev.troth.core.escrow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
 import dev.troth.core.actor.Actor;
-import dev.troth.core.state.ChunkedList;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
@@ -11,16 +13,14 @@ import dev.troth.proto.MessageLocation;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
-import dev.troth.proto.PledgeChunk;
-import dev.troth.proto.PledgeRecord;
+import dev.troth.proto.PledgePageRow;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,135 +30,141 @@ import org.jspecify.annotations.Nullable;
 public final class Participation extends Actor {
     /** The order in which rounds get shared capacity: earliest deadline first. */
     public static final Comparator<Participation> PRIORITY =
-            Comparator.comparingLong(Participation::getDeadlineMillis).thenComparing(Actor::getId);
+            (first, second) -> first.deadlineMillis != second.deadlineMillis
+                    ? Long.compare(first.deadlineMillis, second.deadlineMillis)
+                    : first.getId().compareTo(second.getId());
 
-    private record PledgeFormat(StateReader store, Participation round) implements ChunkedList.Format<OwnPledge> {
-        @Override
-        public List<OwnPledge> readChunk(int chunkIndex, int firstIndex) {
-            List<OwnPledge> pledges = new ArrayList<>();
-            for (PledgeRecord row : Table.PLEDGE_CHUNK
-                    .getRow(store, PledgeChunk.parser(), round.getId(), chunkIndex)
-                    .getPledgesList()) {
-                pledges.add(new OwnPledge(round, firstIndex + pledges.size(), row));
-            }
-            return pledges;
-        }
+    private static final PledgePage[] NO_PAGES = {};
 
-        @Override
-        public RowSource captureChunk(int chunkIndex, List<OwnPledge> pledges) {
-            String roundId = round.getId();
-            List<PledgeState> snapshots = new ArrayList<>(pledges.size());
-            for (OwnPledge pledge : pledges) {
-                snapshots.add(new PledgeState(pledge));
-            }
-            return output -> {
-                PledgeChunk.Builder chunk = PledgeChunk.newBuilder();
-                snapshots.forEach(pledge -> chunk.addPledges(pledge.toRow()));
-                output.accept(Table.PLEDGE_CHUNK.encodeRow(chunk.build(), roundId, chunkIndex));
-            };
-        }
-    }
-
+    private final StateReader store;
+    private final Resources resources;
     private final String homeId;
     private final String name;
-    private final ChunkedList<OwnPledge> pledges;
-    private RoundTerms terms;
-    private String product;
-    private Window window;
+
+    private final RoundTerms terms;
+    private final String product;
+    private final Window window;
+    private final long deadlineMillis;
+
     private boolean closing;
     private @Nullable OutcomeSummary outcome;
-    private @Nullable MessageLocation outcomeLocation;
+    private long outcomeSequence;
+    private long outcomeHeight;
+
+    /** A page that was not read from the store yet is null. */
+    private @Nullable PledgePage[] fullPages;
+    /** The pledges after the last full page, if there are any. Most rounds have no others, and need only one row. */
+    private @Nullable PledgePage lastPage;
+
+    private int offeredCount;
     private int acceptedCount;
     private long pledgedKw;
 
     // Derived from the pledges, and not rebuilt for a retired round, which accepts no message.
-    private OwnPledge[] accepted = {};
-    private int[] acceptedNumbers = {};
     private int lastNumber;
     private int answeredCount;
     private int unfinishedCount;
 
-    Participation(ParticipationRow row, StateReader store) {
+    // Maintained by PledgeLinks.
+    int linkSlot;
+    int linkCount;
+
+    /** @param window equal to that of the row's terms */
+    Participation(ParticipationRow row, Window window, StateReader store, Resources resources) {
         super(row.getRoundId(), row.getLog());
+        this.store = store;
+        this.resources = resources;
         // Interned, like the product: every pledge reads both, and a string that all rounds share stays in the cache.
         homeId = Identifiers.getOrganizationId(row.getRoundId()).intern();
         name = Identifiers.getName(row.getRoundId());
-        pledges = new ChunkedList<>(new PledgeFormat(store, this), row.getOfferedCount());
-        setTerms(row.getTerms());
+        terms = row.getTerms();
+        product = terms.getProduct().intern();
+        this.window = window;
+        deadlineMillis = terms.getDeadlineMillis();
         closing = row.getClosing();
         outcome = row.hasOutcome() ? row.getOutcome() : null;
-        outcomeLocation = row.hasOutcome() ? row.getOutcomeLocation() : null;
+        outcomeSequence = row.getOutcomeSequence();
+        outcomeHeight = row.getOutcomeHeight();
+        offeredCount = row.getOfferedCount();
+        fullPages = getFullPageCount() == 0 ? NO_PAGES : new PledgePage[getFullPageCount()];
+        lastPage = row.hasLastPage() ? PledgePage.fromRow(row.getLastPage()) : null;
         acceptedCount = row.getAcceptedCount();
         pledgedKw = row.getPledgedKw();
     }
 
     /** Reads every pledge of a round that was stored as live. */
     void indexPledges() {
-        acceptedCount = 0;
-        for (int index = 0; index < pledges.size(); index++) {
-            OwnPledge pledge = pledges.get(index);
+        for (int index = 0; index < offeredCount; index++) {
+            OwnPledge pledge = getPledge(index);
             unfinishedCount += pledge.isFinished() ? 0 : 1;
             if (!pledge.isPending()) {
-                indexAnswer(pledge);
+                answeredCount++;
+                lastNumber = pledge.getNumber();
             }
         }
     }
 
     void applyEvent(ParticipationEvent event, long height) {
         switch (event.getKindCase()) {
-            case ANNOUNCED -> setTerms(event.getAnnounced());
+            case ANNOUNCED -> {} // The constructor took the terms.
             case CLOSING_OBSERVED -> closing = true;
             case OUTCOME_APPLIED -> {
                 outcome = event.getOutcomeApplied();
-                outcomeLocation = MessageLocation.newBuilder()
-                        .setSender(homeId)
-                        .setSequence(event.getSequence())
-                        .setHeight(height)
-                        .build();
+                outcomeSequence = event.getSequence();
+                outcomeHeight = height;
             }
             case KIND_NOT_SET -> throw new InvariantViolation("event without a kind: roundId=" + getId());
         }
     }
 
-    void addPledge(OwnPledge pledge) {
-        pledges.add(pledge);
-        unfinishedCount++;
+    /** Adds a pledge that has only a name and options. */
+    OwnPledge addPledge(String pledgeName, ByteString options) {
+        PledgePage page = lastPage != null ? lastPage : new PledgePage();
+        page.addPledge(pledgeName.getBytes(UTF_8), options);
+        if (page.size() == PledgePage.CAPACITY) {
+            if (getFullPageCount() == fullPages.length) {
+                fullPages = Arrays.copyOf(fullPages, 2 * fullPages.length + 1);
+            }
+            fullPages[getFullPageCount()] = page;
+            lastPage = null;
+        } else if (lastPage == null) {
+            lastPage = page;
+        }
+        return new OwnPledge(this, offeredCount++, page);
     }
 
     /** Accounts for a change to {@code pledge}. */
     void updatePledge(OwnPledge pledge, OwnPledge.Contribution before, OwnPledge.Contribution after) {
-        pledges.markChanged(pledge.getIndex());
         unfinishedCount += (before.finished() ? 1 : 0) - (after.finished() ? 1 : 0);
         pledgedKw += after.countedKw() - before.countedKw();
         if (before.pending() && !after.pending()) {
-            indexAnswer(pledge);
+            answeredCount++;
+            acceptedCount += pledge.wasAccepted() ? 1 : 0;
+            lastNumber = pledge.getNumber();
         }
     }
 
-    /** Prefetches what recording a pledge and applying its answer read. */
+    /** Prefetches what recording a pledge writes. */
     public void prefetchPledges(Prefetcher prefetcher) {
-        pledges.prefetchEnd(prefetcher);
-        prefetcher.touch(window.getStartMillis());
-        if (acceptedCount < accepted.length) {
-            prefetcher.touch(acceptedNumbers[acceptedCount]);
-            prefetcher.touchReference(accepted[acceptedCount]);
+        if (lastPage != null) {
+            lastPage.prefetchPledge(lastPage.size() - 1, prefetcher);
         }
     }
 
     /** Prefetches what checking and applying the home's next answer reads. */
     public void prefetchAnswer(Prefetcher prefetcher) {
-        if (outcome == null && answeredCount < pledges.size()) {
-            prefetchPledges(prefetcher);
-            OwnPledge pledge = pledges.get(answeredCount);
-            prefetcher.touch(pledge.getName());
-            prefetcher.touch(pledge.getTerms().getResource());
+        if (outcome == null && answeredCount < offeredCount) {
+            getPage(answeredCount).prefetchPledge(answeredCount % PledgePage.CAPACITY, prefetcher);
         }
     }
 
     /** Returns whether a pledge of this organization can still be committed. */
     public boolean hasLivePledge() {
-        return IntStream.range(0, pledges.size())
-                .anyMatch(index -> pledges.get(index).isLive());
+        return linkCount > 0;
+    }
+
+    Resources getResources() {
+        return resources;
     }
 
     public String getHomeId() {
@@ -182,7 +188,7 @@ public final class Participation extends Actor {
     }
 
     public long getDeadlineMillis() {
-        return terms.getDeadlineMillis();
+        return deadlineMillis;
     }
 
     /** Returns whether the home has shown, by a Prepare or an Outcome, that it accepts no more changes. */
@@ -195,15 +201,21 @@ public final class Participation extends Actor {
     }
 
     public @Nullable MessageLocation getOutcomeLocation() {
-        return outcomeLocation;
+        return outcome == null
+                ? null
+                : MessageLocation.newBuilder()
+                        .setSender(homeId)
+                        .setSequence(outcomeSequence)
+                        .setHeight(outcomeHeight)
+                        .build();
     }
 
     OwnPledge getPledge(int index) {
-        return pledges.get(index);
+        return new OwnPledge(this, index, getPage(Objects.checkIndex(index, offeredCount)));
     }
 
     public int getOfferedCount() {
-        return pledges.size();
+        return offeredCount;
     }
 
     /** The home answers offers in order, so this is also the index of the pledge that its next answer concerns. */
@@ -220,11 +232,21 @@ public final class Participation extends Actor {
         return lastNumber;
     }
 
-    /** Returns the pledge to which the home gave {@code number}, or null. */
+    /** Returns the pledge at or after {@code firstIndex} to which the home gave {@code number}, or null. */
     @Nullable
-    OwnPledge findPledge(int number) {
-        int position = Arrays.binarySearch(acceptedNumbers, 0, acceptedCount, number);
-        return position < 0 ? null : accepted[position];
+    OwnPledge findPledge(int number, int firstIndex) {
+        int low = firstIndex;
+        int high = answeredCount;
+        // A message usually lists consecutive pledges, so the search starts at firstIndex and not in the middle.
+        for (int probe = low; low < high; probe = (low + high) >>> 1) {
+            if (getPage(probe).get(probe % PledgePage.CAPACITY, PledgeField.NUMBER) < number) {
+                low = probe + 1;
+            } else {
+                high = probe;
+            }
+        }
+        OwnPledge pledge = low < answeredCount ? getPledge(low) : null;
+        return pledge != null && pledge.wasAccepted() && pledge.getNumber() == number ? pledge : null;
     }
 
     long getPledgedKw() {
@@ -242,34 +264,47 @@ public final class Participation extends Actor {
                 .setRoundId(getId())
                 .setTerms(terms)
                 .setClosing(closing)
-                .setOfferedCount(pledges.size())
+                .setOutcomeSequence(outcomeSequence)
+                .setOutcomeHeight(outcomeHeight)
+                .setOfferedCount(offeredCount)
                 .setAcceptedCount(acceptedCount)
                 .setPledgedKw(pledgedKw);
         if (outcome != null) {
-            row.setOutcome(outcome).setOutcomeLocation(outcomeLocation);
+            row.setOutcome(outcome);
         }
-        sources.add(captureRow(log -> row.setLog(log).build(), Table.LIVE_PARTICIPATION, Table.RETIRED_PARTICIPATION));
-        pledges.captureChanges(sources);
+        PledgePage lastPledges = lastPage == null ? null : lastPage.capture();
+        sources.add(captureRow(
+                log -> (lastPledges == null ? row : row.setLastPage(lastPledges.toRow()))
+                        .setLog(log)
+                        .build(),
+                Table.LIVE_PARTICIPATION,
+                Table.RETIRED_PARTICIPATION));
+        for (int pageIndex = 0; pageIndex < getFullPageCount(); pageIndex++) {
+            PledgePage page = fullPages[pageIndex];
+            if (page != null && page.isChanged()) {
+                sources.add(capturePage(getId(), pageIndex, page.capture()));
+            }
+        }
     }
 
-    private void setTerms(RoundTerms announced) {
-        terms = announced;
-        product = announced.getProduct().intern();
-        window = announced.getWindow();
+    private static RowSource capturePage(String roundId, int pageIndex, PledgePage page) {
+        return output -> output.accept(Table.PLEDGE_PAGE.encodeRow(page.toRow(), roundId, pageIndex));
     }
 
-    private void indexAnswer(OwnPledge pledge) {
-        answeredCount++;
-        if (pledge.getNumber() == 0) {
-            return;
+    private int getFullPageCount() {
+        return offeredCount / PledgePage.CAPACITY;
+    }
+
+    private PledgePage getPage(int pledgeIndex) {
+        int pageIndex = pledgeIndex / PledgePage.CAPACITY;
+        if (pageIndex == getFullPageCount()) {
+            return Objects.requireNonNull(lastPage);
         }
-        if (acceptedCount == accepted.length) {
-            accepted = Arrays.copyOf(accepted, 2 * acceptedCount + 8);
-            acceptedNumbers = Arrays.copyOf(acceptedNumbers, accepted.length);
+        PledgePage page = fullPages[pageIndex];
+        if (page == null) {
+            page = PledgePage.fromRow(Table.PLEDGE_PAGE.getRow(store, PledgePageRow.parser(), getId(), pageIndex));
+            fullPages[pageIndex] = page;
         }
-        lastNumber = pledge.getNumber();
-        accepted[acceptedCount] = pledge;
-        acceptedNumbers[acceptedCount] = lastNumber;
-        acceptedCount++;
+        return page;
     }
 }

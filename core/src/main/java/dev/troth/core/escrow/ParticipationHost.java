@@ -14,16 +14,24 @@ import dev.troth.proto.Event;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.Window;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Holds every round that was announced to this organization, and records their participation events. */
 public final class ParticipationHost {
+    private static final int RECENT_WINDOW_COUNT = 256;
+
+    /** A direct-mapped cache. Rounds with equal windows share one instance, which stays in the processor's cache. */
+    private final @Nullable Window[] recentWindows = new Window[RECENT_WINDOW_COUNT];
+
     private final StateReader store;
+    private final Resources resources;
     private final EventLog log;
     private final ActorTable<Participation> rounds;
     private final NavigableSet<Participation> undecided = new TreeSet<>(Participation.PRIORITY);
@@ -38,9 +46,14 @@ public final class ParticipationHost {
      * @param liveRoundVisitor is called with each round that the store holds as live
      */
     public ParticipationHost(
-            StateReader store, EventLog log, long decidedCount, Consumer<Participation> liveRoundVisitor) {
+            StateReader store,
+            EventLog log,
+            Resources resources,
+            long decidedCount,
+            Consumer<Participation> liveRoundVisitor) {
         this.store = store;
         this.log = log;
+        this.resources = resources;
         this.decidedCount = decidedCount;
         decided = new WriteOnceIndex<>(
                 Table.DECIDED_ROUND,
@@ -50,10 +63,10 @@ public final class ParticipationHost {
                 store);
         rounds = new ActorTable<>(roundId -> {
             ParticipationRow row = Table.RETIRED_PARTICIPATION.findRow(store, ParticipationRow.parser(), roundId);
-            return row == null ? null : new Participation(row, store);
+            return row == null ? null : createRound(row);
         });
         Table.LIVE_PARTICIPATION.scanRows(store, ParticipationRow.parser(), row -> {
-            Participation round = new Participation(row, store);
+            Participation round = createRound(row);
             round.indexPledges();
             rounds.add(round);
             if (round.getOutcome() == null) {
@@ -77,14 +90,13 @@ public final class ParticipationHost {
         if (rounds.isResident(roundId) || retiredRoundIds.contains(roundId)) {
             throw new InvalidMessageException("round " + roundId + " was already announced");
         }
-        Participation round = new Participation(
-                ParticipationRow.newBuilder().setRoundId(roundId).build(), store);
+        RoundTerms terms = inbound.message().getAnnounce().getTerms();
+        Participation round = createRound(ParticipationRow.newBuilder()
+                .setRoundId(roundId)
+                .setTerms(terms)
+                .build());
         rounds.add(round);
-        recordEvent(
-                round,
-                inbound,
-                ParticipationEvent.newBuilder()
-                        .setAnnounced(inbound.message().getAnnounce().getTerms()));
+        recordEvent(round, inbound, ParticipationEvent.newBuilder().setAnnounced(terms));
         undecided.add(round);
     }
 
@@ -116,7 +128,7 @@ public final class ParticipationHost {
                 .setRoundId(roundId)
                 .setTerms(RoundTerms.newBuilder().setDeadlineMillis(deadlineMillis))
                 .build();
-        return undecided.tailSet(new Participation(position, store), false);
+        return undecided.tailSet(new Participation(position, Window.getDefaultInstance(), store, resources), false);
     }
 
     public long getDecidedCount() {
@@ -137,6 +149,17 @@ public final class ParticipationHost {
     public void evictStored(long storedHeight) {
         rounds.evictStored(storedHeight);
         decided.evictStored(storedHeight);
+    }
+
+    private Participation createRound(ParticipationRow row) {
+        Window window = row.getTerms().getWindow();
+        int slot = Windows.getCacheSlot(window, RECENT_WINDOW_COUNT);
+        Window recent = recentWindows[slot];
+        if (recent == null || !Windows.isSame(recent, window)) {
+            recent = Windows.create(window.getStartMillis(), window.getEndMillis());
+            recentWindows[slot] = recent;
+        }
+        return new Participation(row, recent, store, resources);
     }
 
     private void recordEvent(Participation round, InboundMessage cause, ParticipationEvent.Builder event) {

@@ -33,7 +33,7 @@ public final class ParticipationViews {
         int index = firstIndex;
         for (; index < round.getOfferedCount() && view.getPledgesCount() < limit; index++) {
             OwnPledge pledge = round.getPledge(index);
-            if (pledge.getNumber() != 0) {
+            if (pledge.wasAccepted()) {
                 view.addPledges(pledge.toView().toProto());
             }
         }

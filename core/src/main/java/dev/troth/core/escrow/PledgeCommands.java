@@ -22,6 +22,7 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.proto.WithdrawRequested;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.Identifiers;
 import java.util.Map;
@@ -47,7 +48,7 @@ public final class PledgeCommands {
     public CommandResult submitPledge(
             Caller caller, SubmitPledgeRequest request, Map<String, PledgeNameRow> storedNames) {
         PledgeTerms terms = request.getTerms();
-        ResourceActor resource = escrow.findResource(terms.getResource());
+        ResourceActor resource = escrow.getResources().find(terms.getResource());
         if (resource == null) {
             return Refusals.refuse(ERROR_CODE_NOT_FOUND, "resource=" + terms.getResource() + " does not exist");
         }
@@ -84,10 +85,9 @@ public final class PledgeCommands {
                                     .setRefusal(refusal)));
             return new CommandResult.OfPledge(Objects.requireNonNull(escrow.peekPledge(request.getName())));
         }
-        PledgeEvent.Recorded recorded = new PledgeEvent.Recorded(
-                terms, caller.getSubject(), round.getWindow(), replaced == null ? 0 : replaced.getIndex());
-        return new CommandResult.OfPledge(escrow.recordNewPledge(resource, round, request.getName(), recorded)
-                .toView());
+        return new CommandResult.OfPledge(
+                escrow.recordNewPledge(resource, round, request, caller.getSubject(), replaced)
+                        .toView());
     }
 
     public CommandResult withdrawPledge(
@@ -99,7 +99,7 @@ public final class PledgeCommands {
                     "no pledge with name=" + request.getName() + " was offered to round " + request.getRoundId());
         }
 
-        if (!isOperatedBy(pledge, caller)) {
+        if (!pledge.getResource().isOperatedBy(caller)) {
             return Refusals.denyPermission(caller, "withdraw pledge " + pledge.getId());
         }
         if (!pledge.isWithdrawn() && !pledge.isWithdrawalPending()) {
@@ -108,7 +108,11 @@ public final class PledgeCommands {
             if (refusal != null) {
                 return new CommandResult.Refused(refusal);
             }
-            escrow.recordEvent(pledge, new PledgeEvent.WithdrawalRequested(caller.getSubject()));
+            escrow.recordEvent(
+                    pledge,
+                    new PledgeEvent.WithdrawalRequested(WithdrawRequested.newBuilder()
+                            .setSubject(caller.getSubject())
+                            .build()));
         }
         return new CommandResult.OfPledge(pledge.toView());
     }
@@ -119,7 +123,7 @@ public final class PledgeCommands {
         if (pledge == null || !pledge.isEffectIssued()) {
             return Refusals.refuse(ERROR_CODE_NOT_FOUND, "effect_id=" + request.getEffectId() + " was not issued");
         }
-        if (!isOperatedBy(pledge, caller)) {
+        if (!pledge.getResource().isOperatedBy(caller)) {
             return Refusals.denyPermission(caller, "respond to effect " + request.getEffectId());
         }
         EffectResponse previous = pledge.getEffectResponse();
@@ -142,12 +146,15 @@ public final class PledgeCommands {
 
     private CommandResult repeatSubmission(Caller caller, SubmitPledgeRequest request, NameBinding binding) {
         if (binding.roundId().equals(request.getRoundId())) {
-            PledgeState pledge = binding.refused() != null
-                    ? new PledgeState(binding.refused())
-                    : new PledgeState(getPledge(binding));
-            if (pledge.getSubject().equals(caller.getSubject())
-                    && pledge.getTerms().equals(request.getTerms())) {
-                return new CommandResult.OfPledge(new PledgeSnapshot(binding.roundId(), pledge));
+            PledgeRefused refused = binding.refused();
+            if (refused == null) {
+                OwnPledge pledge = getPledge(binding);
+                if (pledge.getSubject().equals(caller.getSubject()) && pledge.hasTerms(request.getTerms())) {
+                    return new CommandResult.OfPledge(pledge.toView());
+                }
+            } else if (refused.getSubject().equals(caller.getSubject())
+                    && refused.getTerms().equals(request.getTerms())) {
+                return new CommandResult.OfPledge(new RefusedPledge(binding.roundId(), request.getName(), refused));
             }
         }
         return Refusals.refuse(
@@ -171,7 +178,7 @@ public final class PledgeCommands {
         ApiError refusal = terms.getReplaces().isEmpty() ? null : checkReplacement(round, terms, replaced);
         return refusal != null
                 ? refusal
-                : Admission.checkPledge(resource, round, terms, ResourceActor.getInitialHeldKw(terms, replaced));
+                : Admission.checkPledge(resource, round, terms, OwnPledge.getInitialHeldKw(terms, replaced));
     }
 
     /** The escrow class cannot change: a pending firm hold could make the shared original TAKEN before it is refused. */
@@ -179,8 +186,8 @@ public final class PledgeCommands {
             Participation round, PledgeTerms terms, @Nullable OwnPledge replaced) {
         if (replaced == null
                 || !replaced.getRound().equals(round)
-                || !replaced.getTerms().getResource().equals(terms.getResource())
-                || replaced.getTerms().getEscrow() != terms.getEscrow()) {
+                || !replaced.getResourceId().equals(terms.getResource())
+                || replaced.getEscrow() != terms.getEscrow()) {
             return ApiErrors.create(
                     ERROR_CODE_INVALID_STATE,
                     "replaces=" + terms.getReplaces() + " must be a pledge with the same round, resource and escrow");
@@ -215,9 +222,5 @@ public final class PledgeCommands {
 
     private OwnPledge getPledge(NameBinding binding) {
         return Objects.requireNonNull(rounds.find(binding.roundId())).getPledge(binding.index());
-    }
-
-    private boolean isOperatedBy(OwnPledge pledge, Caller caller) {
-        return escrow.getResource(pledge).isOperatedBy(caller);
     }
 }

@@ -1,101 +1,68 @@
 package dev.troth.core.escrow;
 
-import dev.troth.proto.ApiError;
-import dev.troth.proto.Effect;
+import com.google.protobuf.MessageLite;
+import dev.troth.proto.EffectIssued;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.PledgeAnswered;
-import dev.troth.proto.PledgeRecorded;
 import dev.troth.proto.PledgeResolved;
-import dev.troth.proto.PledgeTerms;
-import dev.troth.proto.Window;
 import dev.troth.proto.WithdrawAnswer;
 import dev.troth.proto.WithdrawRequested;
-import dev.troth.protocol.Identifiers;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The kinds of {@link EscrowEvent} that name an offered pledge, as the fold decides and applies them. Building the logged
- * form costs more than applying it, so that happens off the fold thread.
- */
+/** The kinds of {@link dev.troth.proto.EscrowEvent} that change a recorded pledge. */
 sealed interface PledgeEvent {
-    /** Sets the {@code kind} of {@code event}, whose {@code round_id} and {@code pledge_name} are set. */
-    void setKind(EscrowEvent.Builder event);
+    /** Returns the number of the event's field that holds {@link #body}. */
+    int getFieldNumber();
 
-    default EscrowEvent toProto(String roundId, String pledgeName) {
-        EscrowEvent.Builder event = EscrowEvent.newBuilder().setRoundId(roundId).setPledgeName(pledgeName);
-        setKind(event);
-        return event.build();
-    }
+    MessageLite body();
 
-    record Recorded(PledgeTerms terms, String subject, Window window, int replacedIndex) implements PledgeEvent {
+    record Answered(PledgeAnswered body) implements PledgeEvent {
         @Override
-        public void setKind(EscrowEvent.Builder event) {
-            event.setRecorded(PledgeRecorded.newBuilder()
-                    .setTerms(terms)
-                    .setSubject(subject)
-                    .setWindow(window)
-                    .setReplacedIndex(replacedIndex));
+        public int getFieldNumber() {
+            return EscrowEvent.ANSWERED_FIELD_NUMBER;
         }
     }
 
-    /** The {@code number} is 0 if there is a {@code refusal}. */
-    record Answered(long sequence, int number, @Nullable ApiError refusal) implements PledgeEvent {
+    record WithdrawalRequested(WithdrawRequested body) implements PledgeEvent {
         @Override
-        public void setKind(EscrowEvent.Builder event) {
-            PledgeAnswered.Builder answered = PledgeAnswered.newBuilder().setSequence(sequence);
-            event.setAnswered(refusal == null ? answered.setNumber(number) : answered.setRefusal(refusal));
+        public int getFieldNumber() {
+            return EscrowEvent.WITHDRAW_REQUESTED_FIELD_NUMBER;
         }
     }
 
-    record WithdrawalRequested(String subject) implements PledgeEvent {
+    record WithdrawalAnswered(WithdrawAnswer body) implements PledgeEvent {
         @Override
-        public void setKind(EscrowEvent.Builder event) {
-            event.setWithdrawRequested(WithdrawRequested.newBuilder().setSubject(subject));
+        public int getFieldNumber() {
+            return EscrowEvent.WITHDRAW_ANSWERED_FIELD_NUMBER;
         }
     }
 
-    record WithdrawalAnswered(WithdrawAnswer answer) implements PledgeEvent {
+    record LockStateChanged(LockChanged body) implements PledgeEvent {
         @Override
-        public void setKind(EscrowEvent.Builder event) {
-            event.setWithdrawAnswered(answer);
+        public int getFieldNumber() {
+            return EscrowEvent.LOCK_CHANGED_FIELD_NUMBER;
         }
     }
 
-    record LockStateChanged(LockChanged change) implements PledgeEvent {
+    record Resolved(PledgeResolved body) implements PledgeEvent {
         @Override
-        public void setKind(EscrowEvent.Builder event) {
-            event.setLockChanged(change);
+        public int getFieldNumber() {
+            return EscrowEvent.RESOLVED_FIELD_NUMBER;
         }
     }
 
-    record Resolved(PledgeResolved resolution) implements PledgeEvent {
+    record Issued(EffectIssued body) implements PledgeEvent {
         @Override
-        public void setKind(EscrowEvent.Builder event) {
-            event.setResolved(resolution);
+        public int getFieldNumber() {
+            return EscrowEvent.EFFECT_ISSUED_FIELD_NUMBER;
         }
     }
 
-    record EffectIssued(String resourceId, long kw, Window window, boolean late) implements PledgeEvent {
+    record Responded(EffectResponded body) implements PledgeEvent {
         @Override
-        public void setKind(EscrowEvent.Builder event) {
-            String pledgeId = Identifiers.join(Identifiers.getOrganizationId(resourceId), event.getPledgeName());
-            event.setEffectIssued(Effect.newBuilder()
-                    .setId(pledgeId)
-                    .setRoundId(event.getRoundId())
-                    .setPledgeId(pledgeId)
-                    .setResource(resourceId)
-                    .setKw(kw)
-                    .setWindow(window)
-                    .setLate(late));
-        }
-    }
-
-    record Responded(EffectResponded response) implements PledgeEvent {
-        @Override
-        public void setKind(EscrowEvent.Builder event) {
-            event.setEffectResponded(response);
+        public int getFieldNumber() {
+            return EscrowEvent.EFFECT_RESPONDED_FIELD_NUMBER;
         }
     }
 }

@@ -1,82 +1,42 @@
 package dev.troth.core.escrow;
 
-import java.util.Iterator;
-import java.util.NoSuchElementException;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Live pledges, in the order in which they were recorded. The links are fields of the pledges, so adding and removing one
- * needs no allocation and no search. A pledge is in at most one list: its {@link Reservation} or its {@link SharedClaim}.
+ * Live pledges, in the order in which they were recorded. Adding and removing one needs no allocation and no search. A
+ * pledge is in at most one list: its {@link Reservation} or its {@link SharedClaim}.
  */
-abstract sealed class PledgeList implements Iterable<OwnPledge> permits Reservation, SharedClaim {
-    private @Nullable OwnPledge first;
-    private @Nullable OwnPledge last;
+abstract sealed class PledgeList permits Reservation, SharedClaim {
+    private final PledgeLinks links;
+    private int firstNode = PledgeLinks.NONE;
+    private int lastNode = PledgeLinks.NONE;
 
-    final boolean hasPledges() {
-        return first != null;
+    PledgeList(PledgeLinks links) {
+        this.links = links;
     }
 
-    @Override
-    public final Iterator<OwnPledge> iterator() {
-        return new Iterator<>() {
-            private @Nullable OwnPledge upcoming = first;
-
-            @Override
-            public boolean hasNext() {
-                return upcoming != null;
-            }
-
-            @Override
-            public OwnPledge next() {
-                OwnPledge pledge = upcoming;
-                if (pledge == null) {
-                    throw new NoSuchElementException();
-                }
-                upcoming = pledge.next;
-                return pledge;
-            }
-        };
+    final boolean hasPledges() {
+        return firstNode != PledgeLinks.NONE;
     }
 
     final Stream<OwnPledge> streamPledges() {
-        return StreamSupport.stream(spliterator(), /* parallel= */ false);
+        return IntStream.iterate(firstNode, node -> node != PledgeLinks.NONE, links::getNext)
+                .mapToObj(links::getPledge);
     }
 
     /** Requires that {@code pledge} is in no other list. A member keeps its position. */
     final void setMembership(OwnPledge pledge, boolean isMember) {
-        if (isMember && pledge.list == null) {
-            addPledge(pledge);
-        } else if (!isMember && pledge.list != null) {
-            removePledge(pledge);
+        int node = pledge.page.getLink(pledge.slot);
+        if (isMember && node == PledgeLinks.NONE) {
+            lastNode = links.append(lastNode, pledge);
+            firstNode = hasPledges() ? firstNode : lastNode;
+            pledge.page.setLink(pledge.slot, lastNode);
+        } else if (!isMember && node != PledgeLinks.NONE) {
+            firstNode = node == firstNode ? links.getNext(node) : firstNode;
+            lastNode = node == lastNode ? links.getPrevious(node) : lastNode;
+            links.remove(node, pledge.getRound());
+            pledge.page.setLink(pledge.slot, PledgeLinks.NONE);
         }
-    }
-
-    private void addPledge(OwnPledge pledge) {
-        pledge.list = this;
-        pledge.previous = last;
-        if (last == null) {
-            first = pledge;
-        } else {
-            last.next = pledge;
-        }
-        last = pledge;
-    }
-
-    private void removePledge(OwnPledge pledge) {
-        if (pledge.previous == null) {
-            first = pledge.next;
-        } else {
-            pledge.previous.next = pledge.next;
-        }
-        if (pledge.next == null) {
-            last = pledge.previous;
-        } else {
-            pledge.next.previous = pledge.previous;
-        }
-        pledge.list = null;
-        pledge.previous = null;
-        pledge.next = null;
     }
 }

@@ -2,73 +2,66 @@ package dev.troth.core.escrow;
 
 import dev.troth.core.view.PledgeView;
 import dev.troth.proto.ApiError;
-import dev.troth.proto.Escrow;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Pledge;
-import dev.troth.proto.PledgeResolved;
-import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.PledgeDetails;
 import dev.troth.protocol.Identifiers;
 import org.jspecify.annotations.Nullable;
 
-/** @param pledge a snapshot, never the {@link OwnPledge} itself */
-record PledgeSnapshot(String roundId, PledgeState pledge) implements PledgeView {
-    @Override
-    public String getName() {
-        return pledge.getName();
+/** A copy of an offered pledge. */
+final class PledgeSnapshot extends PledgeState implements PledgeView {
+    private final String roundId;
+    private final String resourceId;
+
+    /** @param page holds only this pledge, and never changes */
+    PledgeSnapshot(String roundId, String resourceId, PledgePage page) {
+        super(page, 0);
+        this.roundId = roundId;
+        this.resourceId = resourceId;
     }
 
     @Override
-    public PledgeStatus getStatus() {
-        return pledge.getStatus();
-    }
-
-    @Override
-    public Escrow getEscrow() {
-        return pledge.getTerms().getEscrow();
-    }
-
-    @Override
-    public boolean isChangePending() {
-        return pledge.isChangePending();
+    String getResourceId() {
+        return resourceId;
     }
 
     @Override
     public @Nullable ApiError getRefusal() {
-        return pledge.refusal;
+        return getDetails().hasRefusal() ? getDetails().getRefusal() : null;
     }
 
     @Override
     public @Nullable MessageLocation getAnswerLocation() {
-        if (pledge.answerHeight == 0) {
+        if (isPending()) {
             return null;
         }
         return MessageLocation.newBuilder()
                 .setSender(Identifiers.getOrganizationId(roundId))
-                .setSequence(pledge.answerSequence)
-                .setHeight(pledge.answerHeight)
+                .setSequence(get(PledgeField.ANSWER_SEQUENCE))
+                .setHeight(get(PledgeField.ANSWER_HEIGHT))
                 .build();
     }
 
     @Override
     public Pledge toProto() {
-        PledgeResolved resolution = pledge.getResolution();
+        PledgeDetails details = getDetails();
         Pledge.Builder view = Pledge.newBuilder()
-                .setId(pledge.getId())
+                .setId(getId())
                 .setRoundId(roundId)
                 .setStatus(getStatus())
-                .setTerms(pledge.getTerms())
+                .setTerms(getTerms())
                 .setChangePending(isChangePending())
-                .setReplacedBy(pledge.replacedBy)
-                .setDisposition(resolution.getDisposition())
-                .setCommittedKw(resolution.getCommittedKw())
-                .setDeferred(pledge.isDeferred())
-                .addAllTakenBy(resolution.getDetail().getTakenByList())
-                .setReason(resolution.getDetail().getReason())
-                .setEffectResponse(pledge.getEffectResponse());
-        if (pledge.refusal == null) {
+                .setReplacedBy(details.getReplacedBy())
+                .setDisposition(getDisposition())
+                .setCommittedKw(getCommittedKw())
+                .setDeferred(isDeferred())
+                .addAllTakenBy(details.getDispositionDetail().getTakenByList())
+                .setReason(details.getDispositionDetail().getReason())
+                .setEffectResponse(getEffectResponse());
+        if (!details.hasRefusal()) {
             return view.build();
         }
-        boolean refused = getStatus() == PledgeStatus.PLEDGE_STATUS_REFUSED;
-        return (refused ? view.setRefusal(pledge.refusal) : view.setWithdrawalRefusal(pledge.refusal)).build();
+        return (wasAccepted() ? view.setWithdrawalRefusal(details.getRefusal()) : view.setRefusal(details.getRefusal()))
+                .build();
     }
 }

@@ -28,7 +28,8 @@ final class Reservation extends PledgeList {
     /** A round's pledges are committed consecutively, in one block. This is the round, if it is named. */
     private @Nullable String committingRoundId;
 
-    Reservation(Window window) {
+    Reservation(Window window, PledgeLinks links) {
+        super(links);
         this.window = window;
     }
 

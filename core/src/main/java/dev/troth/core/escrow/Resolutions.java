@@ -86,9 +86,8 @@ final class Resolutions {
     }
 
     private static long getMinimumKw(OwnPledge pledge) {
-        return pledge.getTerms().getMinKw() == 0
-                ? pledge.getKw()
-                : pledge.getTerms().getMinKw();
+        long minKw = pledge.getTerms().getMinKw();
+        return minKw == 0 ? pledge.getKw() : minKw;
     }
 
     private static DispositionDetail requireValid(DispositionDetail detail) throws InvalidMessageException {

@@ -10,67 +10,88 @@ import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.Caller;
 import dev.troth.proto.EffectResponded;
+import dev.troth.proto.LockState;
 import dev.troth.proto.LogHead;
+import dev.troth.proto.PledgeAnswered;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourceRow;
 import dev.troth.proto.ResourceTerms;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The escrow actor of one resource. Its events also change the pledges that they name. */
 final class ResourceActor extends Actor {
+    private final int number;
     private final Holdings holdings;
     private final LockQueue lockQueue = new LockQueue();
+    private final List<String> subjects = new ArrayList<>();
+    private final Map<String, Integer> subjectIndexes = new HashMap<>();
+
     private ResourceTerms terms;
     private long version;
-    private boolean termsChanged;
+    private boolean rowChanged;
 
-    ResourceActor(String resourceId, ResourceTerms terms, long version, ResourceHeadRow head) {
-        super(resourceId, head.getLog());
-        holdings = new Holdings(head.getPrunedUntilMillis());
-        this.terms = terms;
-        this.version = version;
-        holdings.setTerms(terms);
+    // Copies that spare each pledge a few cache misses.
+    private String product;
+    private String zone;
+    private boolean hasLockRequests;
+
+    ResourceActor(ResourceRow row, ResourceHeadRow head, PledgeLinks links) {
+        super(row.getId(), head.getLog());
+        number = row.getNumber();
+        holdings = new Holdings(head.getPrunedUntilMillis(), links);
+        version = row.getVersion();
+        row.getSubjectsList().forEach(this::addSubject);
+        setTerms(row.getTerms());
     }
 
-    /** Restores a live pledge after a restart. Requires ascending {@code recorded_sequence}. */
+    /** Restores a live pledge after a restart. Requires the order in which the pledges were recorded. */
     void restorePledge(OwnPledge pledge) {
         holdings.updatePledge(pledge, OwnPledge.Contribution.NONE, pledge.getContribution());
-        lockQueue.movePledge(pledge, LOCK_STATE_UNSPECIFIED, pledge.getLockState());
+        moveInLockQueue(pledge, LOCK_STATE_UNSPECIFIED);
     }
 
     void applyPut(ResourcePut event) {
-        terms = event.getTerms();
+        setTerms(event.getTerms());
         version++;
-        termsChanged = true;
-        holdings.setTerms(terms);
+        rowChanged = true;
     }
 
-    /** Applies the event that creates a pledge. {@code sequence} is its position in this actor's log. */
-    OwnPledge applyRecorded(Participation round, String name, PledgeEvent.Recorded event, long sequence) {
-        OwnPledge replaced = findReplaced(round, event.terms(), event.replacedIndex());
-        boolean otherProduct = !terms.getProduct().equals(round.getProduct());
-        OwnPledge pledge =
-                new OwnPledge(round, name, event, sequence, otherProduct, getInitialHeldKw(event.terms(), replaced));
-        pledge.resource = this;
-        round.addPledge(pledge);
-        holdings.updatePledge(pledge, OwnPledge.Contribution.NONE, pledge.getContribution());
-        if (replaced != null) {
-            OwnPledge.Contribution before = replaced.getContribution();
-            replaced.beginReplacement();
-            accountForChange(replaced, before);
+    /**
+     * Applies the event that creates a pledge.
+     *
+     * @param replaced the pledge that {@code pledgeTerms} names, if it names one
+     * @param sequence the event's position in this actor's log
+     */
+    OwnPledge applyRecorded(
+            Participation round,
+            String name,
+            PledgeTerms pledgeTerms,
+            String subject,
+            @Nullable OwnPledge replaced,
+            long sequence) {
+        Integer subjectIndex = subjectIndexes.get(subject);
+        if (subjectIndex == null) {
+            subjectIndex = addSubject(subject);
+            rowChanged = true;
         }
+        OwnPledge pledge = round.addPledge(name, PledgeState.encodeOptions(pledgeTerms));
+        pledge.applyRecorded(pledgeTerms, this, subjectIndex, replaced, sequence);
+        accountForChange(pledge, OwnPledge.Contribution.NONE);
         return pledge;
     }
 
     /** Applies a later event of {@code pledge}, from the block at {@code height}. */
     void applyEvent(OwnPledge pledge, PledgeEvent event, long height) {
-        if (event instanceof PledgeEvent.Answered answer) {
-            OwnPledge replaced = findReplaced(pledge.getRound(), pledge.getTerms(), pledge.getReplacedIndex());
+        if (event instanceof PledgeEvent.Answered(PledgeAnswered answer)) {
+            OwnPledge replaced = pledge.findReplaced();
             if (replaced != null) {
                 OwnPledge.Contribution before = replaced.getContribution();
                 replaced.endReplacement(pledge, answer);
@@ -78,20 +99,37 @@ final class ResourceActor extends Actor {
             }
         } else if (event instanceof PledgeEvent.Responded(EffectResponded response)
                 && response.getResponse() == EFFECT_RESPONSE_DECLINED) {
-            holdings.declineCommitment(
-                    pledge.getWindow(), pledge.getResolution().getCommittedKw());
+            holdings.declineCommitment(pledge.getWindow(), pledge.getCommittedKw());
         }
         OwnPledge.Contribution before = pledge.getContribution();
+        LockState previousState = pledge.getLockState();
         pledge.applyEvent(event, height);
         accountForChange(pledge, before);
+        moveInLockQueue(pledge, previousState);
+    }
+
+    int getNumber() {
+        return number;
     }
 
     ResourceTerms getTerms() {
         return terms;
     }
 
+    String getProduct() {
+        return product;
+    }
+
+    String getZone() {
+        return zone;
+    }
+
     long getVersion() {
         return version;
+    }
+
+    String getSubject(int subjectIndex) {
+        return subjects.get(subjectIndex);
     }
 
     Holdings getHoldings() {
@@ -100,6 +138,10 @@ final class ResourceActor extends Actor {
 
     LockQueue getLockQueue() {
         return lockQueue;
+    }
+
+    boolean hasLockRequests() {
+        return hasLockRequests;
     }
 
     boolean isOperatedBy(Caller caller) {
@@ -111,11 +153,6 @@ final class ResourceActor extends Actor {
         return Collections.binarySearch(terms.getAgentsList(), subject) >= 0;
     }
 
-    /** Returns what a new pledge holds while it is pending. Its predecessor, if any, still holds its own amount. */
-    static long getInitialHeldKw(PledgeTerms terms, @Nullable OwnPledge replaced) {
-        return replaced == null ? terms.getKw() : Math.max(0, terms.getKw() - replaced.getKw());
-    }
-
     @Override
     public void captureChanges(List<RowSource> sources) {
         Supplier<LogHead> log = captureLogHead();
@@ -123,28 +160,43 @@ final class ResourceActor extends Actor {
                 ResourceHeadRow.newBuilder().setPrunedUntilMillis(holdings.getPrunedUntilMillis());
         sources.add(output -> output.accept(
                 Table.RESOURCE_HEAD.encodeRow(head.setLog(log.get()).build(), getId())));
-        if (termsChanged) {
+        if (rowChanged) {
             ResourceRow row = ResourceRow.newBuilder()
                     .setId(getId())
                     .setTerms(terms)
                     .setVersion(version)
+                    .setNumber(number)
+                    .addAllSubjects(subjects)
                     .build();
             sources.add(output -> output.accept(Table.RESOURCE.encodeRow(row, getId())));
-            termsChanged = false;
+            rowChanged = false;
         }
         holdings.captureCommitments(getId(), sources);
+    }
+
+    private void setTerms(ResourceTerms newTerms) {
+        terms = newTerms;
+        product = newTerms.getProduct().intern();
+        zone = newTerms.getZone().intern();
+        holdings.setTerms(newTerms);
+    }
+
+    private int addSubject(String subject) {
+        subjectIndexes.put(subject, subjects.size());
+        subjects.add(subject);
+        return subjects.size() - 1;
     }
 
     private void accountForChange(OwnPledge pledge, OwnPledge.Contribution before) {
         OwnPledge.Contribution after = pledge.getContribution();
         pledge.getRound().updatePledge(pledge, before, after);
         holdings.updatePledge(pledge, before, after);
-        if (before.lockState() != after.lockState()) {
-            lockQueue.movePledge(pledge, before.lockState(), after.lockState());
-        }
     }
 
-    private static @Nullable OwnPledge findReplaced(Participation round, PledgeTerms terms, int replacedIndex) {
-        return terms.getReplaces().isEmpty() ? null : round.getPledge(replacedIndex);
+    private void moveInLockQueue(OwnPledge pledge, LockState previousState) {
+        if (previousState != pledge.getLockState()) {
+            lockQueue.movePledge(pledge, previousState, pledge.getLockState());
+            hasLockRequests = lockQueue.getRequestCount() > 0;
+        }
     }
 }

@@ -10,7 +10,6 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
-import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourcePutRefused;
 import dev.troth.proto.ResourceTerms;
@@ -29,7 +28,7 @@ public final class ResourceCommands {
     public CommandResult putResource(Caller caller, PutResourceRequest request) {
         String resourceId = Identifiers.join(organizationId, request.getName());
         ResourceTerms terms = request.getTerms();
-        ResourceActor resource = escrow.findResource(resourceId);
+        ResourceActor resource = escrow.getResources().find(resourceId);
         if (caller.getRole() != ROLE_ADMIN) {
             if (resource == null || !resource.isOperatedBy(caller)) {
                 return Refusals.denyPermission(caller, "put resource " + resourceId);
@@ -49,9 +48,7 @@ public final class ResourceCommands {
                             + " has version " + version);
         }
         if (resource == null) {
-            resource = new ResourceActor(
-                    resourceId, ResourceTerms.getDefaultInstance(), 0, ResourceHeadRow.getDefaultInstance());
-            escrow.addResource(resource);
+            resource = escrow.getResources().create(resourceId);
         }
         if (!isRepeat) {
             ApiError refusal = isUnchanged ? null : Admission.checkTerms(resource, terms, escrow.getTimeMillis());

@@ -40,8 +40,8 @@ public final class ResourceViews {
 
     private ResourceViews() {}
 
-    public static @Nullable Resource describeResource(EscrowHost escrow, String resourceId, long nowMillis) {
-        ResourceActor resource = escrow.findResource(resourceId);
+    public static @Nullable Resource describeResource(Resources resources, String resourceId, long nowMillis) {
+        ResourceActor resource = resources.find(resourceId);
         if (resource == null) {
             return null;
         }
@@ -52,11 +52,11 @@ public final class ResourceViews {
     }
 
     /** Lists resources in id order. The cursor is the name of the last one listed. */
-    public static ListResourcesResponse listResources(EscrowHost escrow, String afterId, int limit) {
+    public static ListResourcesResponse listResources(Resources resources, String afterId, int limit) {
         ListResourcesResponse.Builder page = ListResourcesResponse.newBuilder();
         String cursor = Identifiers.getName(afterId);
         for (ResourceActor resource :
-                escrow.getResources().tailMap(afterId, false).values()) {
+                resources.getSorted().tailMap(afterId, false).values()) {
             if (page.getResourcesCount() >= limit) {
                 return page.setNextCursor(cursor).build();
             }
@@ -66,8 +66,8 @@ public final class ResourceViews {
         return page.build();
     }
 
-    public static List<String> listResourceIdsOfAgent(EscrowHost escrow, String subject) {
-        return escrow.getResources().values().stream()
+    public static List<String> listResourceIdsOfAgent(Resources resources, String subject) {
+        return resources.getSorted().values().stream()
                 .filter(resource -> resource.hasAgent(subject))
                 .map(Actor::getId)
                 .toList();
@@ -157,7 +157,7 @@ public final class ResourceViews {
                 .setPledgeId(pledge.getId())
                 .setKw(pledge.getHeldKw())
                 .setWindow(pledge.getWindow())
-                .setEscrow(pledge.getTerms().getEscrow())
+                .setEscrow(pledge.getEscrow())
                 .setLocked(pledge.isLocked())
                 .build();
     }

@@ -26,7 +26,8 @@ final class SharedClaim extends PledgeList {
     /** The language specification fixes {@link String#hashCode}, so this is the same on every replica. */
     private final int roundIdHash;
 
-    SharedClaim(Participation round) {
+    SharedClaim(Participation round, PledgeLinks links) {
+        super(links);
         this.round = round;
         this.roundIdHash = round.getId().hashCode();
     }
@@ -37,8 +38,7 @@ final class SharedClaim extends PledgeList {
             return sharedKw;
         }
         long fittingKw = 0;
-        for (OwnPledge pledge : this) {
-            long heldKw = pledge.getHeldKw();
+        for (long heldKw : streamPledges().mapToLong(OwnPledge::getHeldKw).toArray()) {
             if (fittingKw + heldKw <= unreservedKw) {
                 fittingKw += heldKw;
             }

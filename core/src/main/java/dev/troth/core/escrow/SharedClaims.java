@@ -15,11 +15,16 @@ import org.jspecify.annotations.Nullable;
  * when that happens.
  */
 final class SharedClaims {
+    private final PledgeLinks links;
     private final Map<Participation, SharedClaim> claimByRound = new HashMap<>();
 
     // Each claim is in exactly one of these.
     private final NavigableSet<SharedClaim> sorted = new TreeSet<>(SharedClaim.LARGEST_FIRST);
     private final List<SharedClaim> unsorted = new ArrayList<>();
+
+    SharedClaims(PledgeLinks links) {
+        this.links = links;
+    }
 
     @Nullable
     SharedClaim find(Participation round) {
@@ -37,9 +42,7 @@ final class SharedClaims {
 
     /** Accounts for a change to a shared pledge. The amounts are differences. */
     void updatePledge(OwnPledge pledge, boolean isLive, long heldKw, long lockedKw) {
-        SharedClaim claim = pledge.list instanceof SharedClaim current
-                ? current
-                : claimByRound.computeIfAbsent(pledge.getRound(), this::createClaim);
+        SharedClaim claim = claimByRound.computeIfAbsent(pledge.getRound(), this::createClaim);
         if (heldKw != 0 && claim.unsortedIndex == SharedClaim.SORTED) {
             sorted.remove(claim);
             addUnsorted(claim);
@@ -53,7 +56,7 @@ final class SharedClaims {
     }
 
     private SharedClaim createClaim(Participation round) {
-        SharedClaim claim = new SharedClaim(round);
+        SharedClaim claim = new SharedClaim(round, links);
         addUnsorted(claim);
         return claim;
     }

@@ -20,6 +20,16 @@ final class Windows {
                 .build();
     }
 
+    /** Returns an index below {@code slotCount}, a power of 2, that differs for consecutive windows of one length. */
+    static int getCacheSlot(Window window, int slotCount) {
+        return (int) (window.getStartMillis() / (window.getEndMillis() - window.getStartMillis())) & (slotCount - 1);
+    }
+
+    /** Faster than {@link Window#equals}, which also compares unknown fields. */
+    static boolean isSame(Window first, Window second) {
+        return first.getStartMillis() == second.getStartMillis() && first.getEndMillis() == second.getEndMillis();
+    }
+
     static long getOverlapMillis(Window first, Window second) {
         return Math.max(
                 0,

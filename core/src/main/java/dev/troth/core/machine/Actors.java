@@ -5,6 +5,7 @@ import dev.troth.core.actor.Streams;
 import dev.troth.core.escrow.EscrowHost;
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.escrow.ParticipationHost;
+import dev.troth.core.escrow.Resources;
 import dev.troth.core.organization.OrganizationHost;
 import dev.troth.core.round.RoundHost;
 import dev.troth.core.store.RowSource;
@@ -23,6 +24,7 @@ final class Actors {
     final OrganizationHost organization;
     final RoundHost rounds;
     final ParticipationHost participations;
+    final Resources resources;
     final EscrowHost escrow;
 
     Actors(OrganizationRow organizationRow, MachineRow machineRow, StateReader store) {
@@ -31,8 +33,10 @@ final class Actors {
         organization = new OrganizationHost(organizationRow, store, log, streams);
         rounds = new RoundHost(organizationId, store, log, streams, Limits.MAX_UNSETTLED_ROUNDS);
         List<Participation> liveRounds = new ArrayList<>();
-        participations = new ParticipationHost(store, log, machineRow.getDecidedRoundCount(), liveRounds::add);
-        escrow = new EscrowHost(store, log, streams, participations.getTable(), liveRounds);
+        resources = new Resources(store);
+        participations =
+                new ParticipationHost(store, log, resources, machineRow.getDecidedRoundCount(), liveRounds::add);
+        escrow = new EscrowHost(store, log, streams, resources, participations.getTable(), liveRounds);
     }
 
     long getNextTimerMillis() {

@@ -4,6 +4,7 @@ import dev.troth.core.actor.MessageBatch;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.IssuedEffect;
 import dev.troth.core.view.PledgeView;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.proto.KeySet;
@@ -17,6 +18,7 @@ public record FoldOutput(
         BlockEvents events,
         List<MessageBatch> outgoing,
         List<PledgeView> answeredPledges,
+        List<IssuedEffect> effects,
         long nextTimerMillis,
         @Nullable KeySet nextKeySet,
         List<RowSource> changedState) {
@@ -28,6 +30,7 @@ public record FoldOutput(
                 events,
                 outgoing.stream().map(MessageBatch::encode).toList(),
                 answeredPledges,
+                effects,
                 nextTimerMillis,
                 nextKeySet,
                 changedState);

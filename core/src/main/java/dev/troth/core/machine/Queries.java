@@ -31,7 +31,7 @@ final class Queries implements StateQueries {
     public @Nullable Resource getResource(String name) {
         Actors actors = machine.getActors();
         return ResourceViews.describeResource(
-                actors.escrow, Identifiers.join(actors.organizationId, name), machine.getTimeMillis());
+                actors.resources, Identifiers.join(actors.organizationId, name), machine.getTimeMillis());
     }
 
     @Override
@@ -40,12 +40,12 @@ final class Queries implements StateQueries {
             throw createCursorException();
         }
         Actors actors = machine.getActors();
-        return ResourceViews.listResources(actors.escrow, Identifiers.join(actors.organizationId, after), limit);
+        return ResourceViews.listResources(actors.resources, Identifiers.join(actors.organizationId, after), limit);
     }
 
     @Override
     public List<String> listResourceIdsOfAgent(String subject) {
-        return ResourceViews.listResourceIdsOfAgent(machine.getActors().escrow, subject);
+        return ResourceViews.listResourceIdsOfAgent(machine.getActors().resources, subject);
     }
 
     @Override

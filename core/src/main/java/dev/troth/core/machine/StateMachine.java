@@ -2,6 +2,7 @@ package dev.troth.core.machine;
 
 import dev.troth.core.actor.MessageBatch;
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.escrow.EscrowHost;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -84,12 +85,14 @@ public final class StateMachine {
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
         List<MessageBatch> outgoing = actors.streams.endBlock(timeMillis);
+        EscrowHost.Output pledges = actors.escrow.endBlock();
         return new FoldOutput(
                 timeMillis,
                 results,
                 actors.log.endBlock(),
                 outgoing,
-                actors.escrow.endBlock(),
+                pledges.answeredPledges(),
+                pledges.effects(),
                 getNextTimerMillis(),
                 nextKeySet,
                 input.block.getCheckpoint() ? captureChanges(input.height) : List.of());

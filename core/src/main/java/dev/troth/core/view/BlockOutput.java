@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param results one list per command batch, one result per command
  * @param outgoing ascending by receiver; includes the organization's stream to itself, which this block also delivered
  * @param answeredPledges this organization's pledges whose offer or withdrawal the home answered in this block
+ * @param effects one for each {@code effect_issued} event, in the same order
  * @param nextTimerMillis when the next timer is due, or {@link Long#MAX_VALUE}; not after {@code timeMillis} if the
  *     work bound left a due timer unfired
  * @param nextKeySet set if this block ends a key epoch
@@ -25,6 +26,7 @@ public record BlockOutput(
         BlockEvents events,
         List<OutgoingMessages> outgoing,
         List<PledgeView> answeredPledges,
+        List<IssuedEffect> effects,
         long nextTimerMillis,
         @Nullable KeySet nextKeySet,
         List<RowSource> changedState) {}

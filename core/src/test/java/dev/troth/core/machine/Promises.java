@@ -62,6 +62,7 @@ final class Promises {
     /** After each commitment, all of them fit. Declined ones are exempt only once the terms have changed. */
     static void checkCapacity(TestOrganization organization) {
         Map<String, Window> windowByRound = new HashMap<>();
+        Map<String, Window> windowByPledge = new HashMap<>();
         Map<String, ResourceTerms> termsByResource = new HashMap<>();
         Map<String, List<Commitment>> commitmentsByResource = new HashMap<>();
         Set<String> declinedNames = new HashSet<>();
@@ -75,11 +76,15 @@ final class Promises {
             } else if (escrow.getResolved().getCommittedKw() > 0) {
                 commitments.add(new Commitment(
                         escrow.getPledgeName(),
-                        windowByRound.get(escrow.getRoundId()),
+                        windowByPledge.get(escrow.getPledgeName()),
                         escrow.getResolved().getCommittedKw()));
             } else {
-                if (escrow.hasRecorded()) {
-                    windowByRound.put(escrow.getRoundId(), escrow.getRecorded().getWindow());
+                if (event.getParticipation().hasAnnounced()) {
+                    windowByRound.put(
+                            event.getActorId(),
+                            event.getParticipation().getAnnounced().getWindow());
+                } else if (escrow.hasRecorded()) {
+                    windowByPledge.put(escrow.getPledgeName(), windowByRound.get(escrow.getRoundId()));
                 } else if (escrow.getEffectResponded().getResponse() == EFFECT_RESPONSE_DECLINED) {
                     declinedNames.add(escrow.getPledgeName());
                 }

@@ -18,7 +18,6 @@ import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Block;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Effect;
-import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Genesis;
@@ -41,6 +40,7 @@ import java.util.function.Function;
 final class TestOrganization {
     final String id;
     final List<Event> events = new ArrayList<>();
+    private final List<Effect> effects = new ArrayList<>();
     final Map<String, List<StreamMessage>> sent = new TreeMap<>();
     final MemoryStateStore store = new MemoryStateStore();
     long leaderTerm = 1;
@@ -98,6 +98,17 @@ final class TestOrganization {
             assertThat(restarted.getNextTimerMillis()).isEqualTo(output.nextTimerMillis());
         }
         events.addAll(output.events().list());
+        output.effects().forEach(effect -> effects.add(effect.toProto()));
+        assertThat(output.events().list(Event.KindCase.ESCROW))
+                .filteredOn(event -> event.getEscrow().hasEffectIssued())
+                .extracting(event -> List.of(
+                        event.getActorId(),
+                        event.getEscrow().getPledgeName(),
+                        event.getEscrow().getEffectIssued().getKw(),
+                        event.getEscrow().getEffectIssued().getLate()))
+                .isEqualTo(output.effects().stream()
+                        .map(effect -> List.of(effect.resourceId(), effect.pledgeName(), effect.kw(), effect.late()))
+                        .toList());
         for (OutgoingMessages batch : output.outgoing()) {
             List<StreamMessage> stream = sent.computeIfAbsent(batch.receiver(), _ -> new ArrayList<>());
             assertThat(batch.firstSequence()).isEqualTo(stream.size());
@@ -125,11 +136,7 @@ final class TestOrganization {
     }
 
     List<Effect> listEffects() {
-        return events.stream()
-                .map(Event::getEscrow)
-                .filter(EscrowEvent::hasEffectIssued)
-                .map(EscrowEvent::getEffectIssued)
-                .toList();
+        return List.copyOf(effects);
     }
 
     List<String> listInvalidMessageReasons() {
@@ -158,7 +165,13 @@ final class TestOrganization {
         List<List<Object>> answered = output.answeredPledges().stream()
                 .map(TestOrganization::describePledge)
                 .toList();
-        return List.of(output.events().getBytes(), output.outgoing(), results, answered, output.nextTimerMillis());
+        return List.of(
+                output.events().getBytes(),
+                output.outgoing(),
+                results,
+                answered,
+                output.effects(),
+                output.nextTimerMillis());
     }
 
     private static List<Object> describePledge(PledgeView pledge) {

@@ -1,9 +1,9 @@
 package dev.troth.node.api;
 
+import dev.troth.core.view.IssuedEffect;
 import dev.troth.node.api.feed.EffectFeed;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.Caller;
-import dev.troth.proto.Effect;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.protocol.ApiException;
@@ -45,8 +45,8 @@ final class EffectReads {
     }
 
     /** Call it on the API executor. */
-    void onEffectIssued(Effect effect) {
-        waiters.signal(effect.getResource());
+    void onEffectIssued(IssuedEffect effect) {
+        waiters.signal(effect.resourceId());
         waiters.signal(ANY_RESOURCE);
     }
 

@@ -9,6 +9,8 @@ import dev.troth.core.block.ChainState;
 import dev.troth.core.validation.Limits;
 import dev.troth.core.validation.Validation;
 import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.IssuedEffect;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.feed.EffectFeed;
 import dev.troth.node.history.CertifiedBlock;
@@ -23,7 +25,6 @@ import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.Command;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
-import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Event;
 import dev.troth.proto.ExportRoundRequest;
@@ -306,17 +307,18 @@ public final class TrothService {
     private void onCertified(CertifiedBlock block) {
         pledges.onCertified(block);
         OutcomeBatch.Builder applied = OutcomeBatch.newBuilder();
-        for (Event event : block.output().events().list()) {
-            if (event.hasParticipation()) {
-                roundWaiters.signal(event.getActorId());
-                if (event.getParticipation().hasOutcomeApplied()) {
-                    applied.addOutcomes(RoundOutcome.newBuilder()
-                            .setRoundId(event.getActorId())
-                            .setSummary(event.getParticipation().getOutcomeApplied()));
-                }
-            } else if (event.getEscrow().hasEffectIssued()) {
-                onEffectIssued(event.getEscrow().getEffectIssued());
-            } else if (event.getOrganization().hasTokenRevoked()) {
+        BlockEvents events = block.output().events();
+        for (Event event : events.list(Event.KindCase.PARTICIPATION)) {
+            roundWaiters.signal(event.getActorId());
+            if (event.getParticipation().hasOutcomeApplied()) {
+                applied.addOutcomes(RoundOutcome.newBuilder()
+                        .setRoundId(event.getActorId())
+                        .setSummary(event.getParticipation().getOutcomeApplied()));
+            }
+        }
+        block.output().effects().forEach(this::onEffectIssued);
+        for (Event event : events.list(Event.KindCase.ORGANIZATION)) {
+            if (event.getOrganization().hasTokenRevoked()) {
                 access.endRevokedStreams();
             }
         }
@@ -325,10 +327,10 @@ public final class TrothService {
         }
     }
 
-    private void onEffectIssued(Effect effect) {
+    private void onEffectIssued(IssuedEffect effect) {
         effectReads.onEffectIssued(effect);
         effectCount.incrementAndGet();
-        if (effect.getLate()) {
+        if (effect.late()) {
             lateEffectCount.incrementAndGet();
         }
     }

@@ -15,6 +15,7 @@ import static dev.troth.testkit.checker.Check.NO_DOUBLE_COUNT;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.Effect;
+import dev.troth.proto.EffectIssued;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockState;
@@ -109,10 +110,17 @@ final class EscrowModel {
     private LocalPledge addPledge(String resourceId, EscrowEvent event, PledgeTerms terms, BlockContext block) {
         // The participation's id and window are shared by all of a round's pledges, which saves memory.
         Participation round = participations.get(event.getRoundId());
+        if (round == null) {
+            violations.add(
+                    EFFECTS_MATCH_OUTCOME,
+                    "pledge %s is logged for unannounced round %s",
+                    getId(event.getPledgeName()),
+                    event.getRoundId());
+        }
         LocalPledge pledge = new LocalPledge(
                 round == null ? event.getRoundId() : round.roundId,
                 resources.computeIfAbsent(resourceId, ResourceModel::new),
-                round == null ? event.getRecorded().getWindow() : round.terms.getWindow(),
+                round == null ? Window.getDefaultInstance() : round.terms.getWindow(),
                 terms,
                 block.getTimeMillis());
         if (pledgesByName.put(event.getPledgeName(), pledge) != null) {
@@ -200,7 +208,7 @@ final class EscrowModel {
         claim(name, pledge, pledge.committedKw);
     }
 
-    private void applyEffectIssued(String name, LocalPledge pledge, Effect effect, BlockContext block)
+    private void applyEffectIssued(String name, LocalPledge pledge, EffectIssued effect, BlockContext block)
             throws InvalidProtocolBufferException {
         if (pledge.effectIssued) {
             violations.add(EXACTLY_ONCE, "the effect of %s was issued twice", getId(name));
@@ -209,7 +217,9 @@ final class EscrowModel {
         pledge.effectLate = effect.getLate();
         effectCount++;
         boolean late = block.getTimeMillis() > pledge.window.getStartMillis();
-        if (!matches(effect, pledge) || effect.getLate() != late) {
+        if (pledge.disposition != Disposition.DISPOSITION_COMMITTED
+                || effect.getKw() != pledge.committedKw
+                || effect.getLate() != late) {
             violations.add(
                     EFFECTS_MATCH_OUTCOME,
                     "%s is %s with %d kW (late=%b), but its effect has %d kW (late=%b)",

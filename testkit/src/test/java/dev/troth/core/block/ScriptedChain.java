@@ -61,6 +61,7 @@ public final class ScriptedChain {
                 new BlockEvents(ByteString.EMPTY, verified.height(), block.getTimeMillis()),
                 outgoing,
                 List.of(),
+                List.of(),
                 Long.MAX_VALUE,
                 nextKeySet,
                 List.of());

@@ -9,6 +9,7 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Effect;
@@ -97,9 +98,15 @@ class HistoryCheckerTest {
 
     @Test
     void catchesAFeedThatSkipsEffects() {
-        Effect effect = run.findEvent("west", event -> event.getEscrow().hasEffectIssued())
-                .getEscrow()
-                .getEffectIssued();
+        SubmitPledgeRequest request = run.getRequest("west:b");
+        Effect effect = new IssuedEffect(
+                        request.getRoundId(),
+                        request.getTerms().getResource(),
+                        "b",
+                        request.getTerms().getKw(),
+                        RecordedRun.WINDOW,
+                        false)
+                .toProto();
         run.history.record(new Observation.EffectFeedRead("west", List.of(effect), true));
         assertViolation(Check.EFFECTS_MATCH_OUTCOME, "has 1 effects, but its log has 3");
     }

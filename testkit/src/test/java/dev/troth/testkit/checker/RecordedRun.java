@@ -43,7 +43,7 @@ final class RecordedRun {
     static final long OUTAGE_DEADLINE_MILLIS = START_MILLIS + 3_000;
 
     private static final long HOUR_MILLIS = 3_600_000;
-    private static final Window WINDOW = Window.newBuilder()
+    static final Window WINDOW = Window.newBuilder()
             .setStartMillis(START_MILLIS + HOUR_MILLIS)
             .setEndMillis(START_MILLIS + 2 * HOUR_MILLIS)
             .build();

@@ -4,11 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.view.IssuedEffect;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.history.Projection;
 import dev.troth.proto.Effect;
-import dev.troth.proto.EscrowEvent;
-import dev.troth.proto.Event;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -73,18 +72,14 @@ public final class EffectFeed implements Projection {
 
     @Override
     public void onCertified(CertifiedBlock block) {
-        append(block.height(), block.output().events().list(Event.KindCase.ESCROW));
+        append(
+                block.height(),
+                block.output().effects().stream().map(IssuedEffect::toProto).toList());
     }
 
-    synchronized void append(long blockHeight, List<Event> events) {
+    synchronized void append(long blockHeight, List<Effect> effects) {
         height = blockHeight;
-        EffectSegment segment = segments.getLast();
-        for (Event logged : events) {
-            EscrowEvent event = logged.getEscrow();
-            if (event.hasEffectIssued()) {
-                segment.add(event.getEffectIssued());
-            }
-        }
+        effects.forEach(segments.getLast()::add);
     }
 
     @Override

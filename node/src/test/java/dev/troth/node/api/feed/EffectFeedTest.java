@@ -6,8 +6,6 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.Effect;
-import dev.troth.proto.EscrowEvent;
-import dev.troth.proto.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +37,7 @@ class EffectFeedTest {
             for (int remaining = random.nextInt(4) * random.nextInt(20); remaining > 0; remaining--) {
                 effects.add(createEffect(height + "-" + remaining, RESOURCES.get(random.nextInt(RESOURCES.size()))));
             }
-            feed.append(height, toEvents(effects));
+            feed.append(height, effects);
             issued.addAll(effects);
             if (random.nextBoolean()) {
                 unstoredByHeight.put(height, feed.captureChanges());
@@ -73,9 +71,9 @@ class EffectFeedTest {
         EffectFeed feed = new EffectFeed(store);
         feed.append(
                 1,
-                toEvents(IntStream.range(0, 64_000)
+                IntStream.range(0, 64_000)
                         .mapToObj(index -> createEffect("p" + index, "org:r" + index % 1_000))
-                        .toList()));
+                        .toList());
 
         assertThat(encode(feed.captureChanges())).hasSize(64_000 / 32 + 1_000 + 1);
     }
@@ -101,14 +99,6 @@ class EffectFeedTest {
 
     private static Effect createEffect(String id, String resourceId) {
         return Effect.newBuilder().setId(id).setResource(resourceId).build();
-    }
-
-    private static List<Event> toEvents(List<Effect> effects) {
-        return effects.stream()
-                .map(effect -> Event.newBuilder()
-                        .setEscrow(EscrowEvent.newBuilder().setEffectIssued(effect))
-                        .build())
-                .toList();
     }
 
     private static List<EncodedRow> encode(RowSource source) {

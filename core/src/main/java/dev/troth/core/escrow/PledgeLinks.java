@@ -1,0 +1,102 @@
+package dev.troth.core.escrow;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes of every {@link PledgeList} of one organization, as integers in one array. A node names its round by a
+ * slot in a table, so linking a pledge writes no reference that the garbage collector would have to track.
+ */
+final class PledgeLinks {
+    /** No node has this number. */
+    static final int NONE = 0;
+
+    private static final int ROUND_SLOT = 0;
+    private static final int PLEDGE_INDEX = 1;
+    private static final int PREVIOUS = 2;
+    private static final int NEXT = 3;
+    private static final int FIELD_COUNT = 4;
+
+    private final List<@Nullable Participation> rounds = new ArrayList<>();
+    private final Deque<Integer> freeRoundSlots = new ArrayDeque<>();
+
+    /** The fields of {@link #NONE} absorb the writes to a missing neighbor. */
+    private int[] nodes = new int[64 * FIELD_COUNT];
+
+    private int nodeCount = 1;
+    /** The free nodes are chained by their {@link #NEXT}. */
+    private int firstFreeNode = NONE;
+
+    /** Returns a new node for {@code pledge} that follows {@code lastNode}, which ends a list or is {@link #NONE}. */
+    int append(int lastNode, OwnPledge pledge) {
+        int node = allocateNode();
+        set(node, ROUND_SLOT, retainRound(pledge.getRound()));
+        set(node, PLEDGE_INDEX, pledge.getIndex());
+        set(node, PREVIOUS, lastNode);
+        set(node, NEXT, NONE);
+        set(lastNode, NEXT, node);
+        return node;
+    }
+
+    /** Joins the neighbors of {@code node}, which belongs to a pledge of {@code round}, and frees it. */
+    void remove(int node, Participation round) {
+        set(getPrevious(node), NEXT, getNext(node));
+        set(getNext(node), PREVIOUS, getPrevious(node));
+        set(node, NEXT, firstFreeNode);
+        firstFreeNode = node;
+        if (--round.linkCount == 0) {
+            rounds.set(round.linkSlot, null);
+            freeRoundSlots.push(round.linkSlot);
+        }
+    }
+
+    int getPrevious(int node) {
+        return get(node, PREVIOUS);
+    }
+
+    int getNext(int node) {
+        return get(node, NEXT);
+    }
+
+    OwnPledge getPledge(int node) {
+        return Objects.requireNonNull(rounds.get(get(node, ROUND_SLOT))).getPledge(get(node, PLEDGE_INDEX));
+    }
+
+    private int allocateNode() {
+        int node = firstFreeNode;
+        if (node != NONE) {
+            firstFreeNode = getNext(node);
+            return node;
+        }
+        if (nodeCount * FIELD_COUNT == nodes.length) {
+            nodes = Arrays.copyOf(nodes, 2 * nodes.length);
+        }
+        return nodeCount++;
+    }
+
+    private int retainRound(Participation round) {
+        if (round.linkCount++ == 0) {
+            if (freeRoundSlots.isEmpty()) {
+                round.linkSlot = rounds.size();
+                rounds.add(round);
+            } else {
+                round.linkSlot = freeRoundSlots.pop();
+                rounds.set(round.linkSlot, round);
+            }
+        }
+        return round.linkSlot;
+    }
+
+    private int get(int node, int field) {
+        return nodes[node * FIELD_COUNT + field];
+    }
+
+    private void set(int node, int field, int value) {
+        nodes[node * FIELD_COUNT + field] = value;
+    }
+}

@@ -1,0 +1,198 @@
+package dev.troth.core.escrow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.troth.core.actor.WireWriter;
+import dev.troth.core.state.Prefetcher;
+import dev.troth.proto.PledgeDetails;
+import dev.troth.proto.PledgePageRow;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive pledges of one round, in two primitive arrays, so that the garbage collector has no object to trace for a
+ * pledge. A pledge's position in its page is its slot. journal/pledge-layout.md has the measurements.
+ */
+final class PledgePage {
+    /** A checkpoint rewrites a whole page if one of its pledges changed. */
+    static final int CAPACITY = 64;
+
+    private static final int INITIAL_CAPACITY = 4;
+    private static final int EXPECTED_RECORD_BYTES = 20;
+
+    /** {@link PledgeField#WORD_COUNT} for each pledge. */
+    private long[] words;
+    /** For each pledge, its name and its options. Written bytes never change, so copies of the page share the array. */
+    private byte[] records;
+    /** Null while no pledge has details. */
+    private @Nullable PledgeDetails @Nullable [] details;
+
+    private int size;
+    private int recordsLength;
+    /** A capture shares the arrays, and reads this many slots of them. Changing one of those copies the arrays first. */
+    private int capturedSize;
+
+    private boolean changed;
+
+    PledgePage() {
+        this(
+                new long[INITIAL_CAPACITY * PledgeField.WORD_COUNT],
+                new byte[INITIAL_CAPACITY * EXPECTED_RECORD_BYTES],
+                null,
+                0,
+                0);
+    }
+
+    private PledgePage(
+            long[] words, byte[] records, @Nullable PledgeDetails @Nullable [] details, int size, int recordsLength) {
+        this.words = words;
+        this.records = records;
+        this.details = details;
+        this.size = size;
+        this.recordsLength = recordsLength;
+    }
+
+    static PledgePage fromRow(PledgePageRow row) {
+        int size = row.getWordsCount() / PledgeField.STORED_WORD_COUNT;
+        long[] words = new long[size * PledgeField.WORD_COUNT];
+        for (int slot = 0; slot < size; slot++) {
+            for (int word = 0; word < PledgeField.STORED_WORD_COUNT; word++) {
+                words[slot * PledgeField.WORD_COUNT + word] = row.getWords(slot * PledgeField.STORED_WORD_COUNT + word);
+            }
+        }
+        byte[] records = row.getRecords().toByteArray();
+        PledgeDetails[] details =
+                row.getDetailsCount() == 0 ? null : row.getDetailsList().toArray(new PledgeDetails[CAPACITY]);
+        return new PledgePage(words, records, details, size, records.length);
+    }
+
+    PledgePageRow toRow() {
+        PledgePageRow.Builder row =
+                PledgePageRow.newBuilder().setRecords(UnsafeByteOperations.unsafeWrap(records, 0, recordsLength));
+        for (int slot = 0; slot < size; slot++) {
+            for (int word = 0; word < PledgeField.STORED_WORD_COUNT; word++) {
+                row.addWords(words[slot * PledgeField.WORD_COUNT + word]);
+            }
+            if (details != null) {
+                row.addDetails(getDetails(slot));
+            }
+        }
+        return row.build();
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** Adds a pledge whose other fields are 0, and returns its slot. */
+    int addPledge(byte[] name, ByteString options) {
+        if (size * PledgeField.WORD_COUNT == words.length) {
+            words = Arrays.copyOf(words, Math.min(2 * size, CAPACITY) * PledgeField.WORD_COUNT);
+        }
+        int endOffset = recordsLength + name.length + options.size();
+        if (endOffset > records.length) {
+            records = Arrays.copyOf(records, Math.max(2 * records.length, endOffset));
+        }
+        System.arraycopy(name, 0, records, recordsLength, name.length);
+        options.copyTo(records, recordsLength + name.length);
+        int slot = size++;
+        set(slot, PledgeField.NAME_LENGTH, name.length);
+        set(slot, PledgeField.RECORD_OFFSET, recordsLength);
+        set(slot, PledgeField.OPTIONS_LENGTH, options.size());
+        recordsLength = endOffset;
+        return slot;
+    }
+
+    long get(int slot, PledgeField field) {
+        return field.read(words[slot * PledgeField.WORD_COUNT + field.word()]);
+    }
+
+    void set(int slot, PledgeField field, long value) {
+        prepareChange(slot);
+        int index = slot * PledgeField.WORD_COUNT + field.word();
+        words[index] = field.write(words[index], value);
+    }
+
+    int getLink(int slot) {
+        return (int) get(slot, PledgeField.LINK);
+    }
+
+    /** No capture reads the link, so this is not a change. */
+    void setLink(int slot, int link) {
+        words[slot * PledgeField.WORD_COUNT + PledgeField.LINK.word()] = link;
+    }
+
+    PledgeDetails getDetails(int slot) {
+        PledgeDetails found = details == null ? null : details[slot];
+        return found != null ? found : PledgeDetails.getDefaultInstance();
+    }
+
+    void setDetails(int slot, PledgeDetails value) {
+        prepareChange(slot);
+        if (details == null) {
+            details = new PledgeDetails[CAPACITY];
+        }
+        details[slot] = value;
+    }
+
+    String getName(int slot) {
+        return new String(records, getRecordOffset(slot), getNameLength(slot), UTF_8);
+    }
+
+    private int getNameLength(int slot) {
+        return (int) get(slot, PledgeField.NAME_LENGTH);
+    }
+
+    void writeName(int slot, int fieldNumber, WireWriter output) {
+        output.writeBytes(fieldNumber, records, getRecordOffset(slot), getNameLength(slot));
+    }
+
+    ByteString getOptions(int slot) {
+        int length = (int) get(slot, PledgeField.OPTIONS_LENGTH);
+        return length == 0
+                ? ByteString.EMPTY
+                : UnsafeByteOperations.unsafeWrap(records, getRecordOffset(slot) + getNameLength(slot), length);
+    }
+
+    /** Returns a page that has only the pledge at {@code slot}, at slot 0, and that later changes do not affect. */
+    PledgePage copyPledge(int slot) {
+        long[] pledgeWords =
+                Arrays.copyOfRange(words, slot * PledgeField.WORD_COUNT, (slot + 1) * PledgeField.WORD_COUNT);
+        return new PledgePage(
+                pledgeWords, records, details == null ? null : new PledgeDetails[] {details[slot]}, 1, recordsLength);
+    }
+
+    /** Returns whether the page has changed since it was captured or read from the store. */
+    boolean isChanged() {
+        return changed;
+    }
+
+    /** Returns, in constant time, a page that later changes do not affect. Another thread may read it. */
+    PledgePage capture() {
+        capturedSize = size;
+        changed = false;
+        return new PledgePage(words, records, details, size, recordsLength);
+    }
+
+    /** Prefetches the pledge at {@code slot}. */
+    void prefetchPledge(int slot, Prefetcher prefetcher) {
+        prefetcher.touch(words[slot * PledgeField.WORD_COUNT]);
+        prefetcher.touch(words[(slot + 1) * PledgeField.WORD_COUNT - 1]);
+        prefetcher.touch(records[recordsLength - 1]);
+    }
+
+    private int getRecordOffset(int slot) {
+        return (int) get(slot, PledgeField.RECORD_OFFSET);
+    }
+
+    private void prepareChange(int slot) {
+        changed = true;
+        if (slot < capturedSize) {
+            words = words.clone();
+            details = details == null ? null : details.clone();
+            capturedSize = 0;
+        }
+    }
+}

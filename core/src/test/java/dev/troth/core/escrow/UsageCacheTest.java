@@ -1,0 +1,35 @@
+package dev.troth.core.escrow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.proto.Window;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class UsageCacheTest {
+    /** Most windows are consecutive ones of one length, which hit the cache; the rest overlap them and evict. */
+    @Test
+    void agreesWithAnUncachedTree() {
+        SplittableRandom random = new SplittableRandom(1);
+        UsageTree expected = new UsageTree();
+        UsageCache cache = new UsageCache(new UsageTree());
+        for (int step = 0; step < 50_000; step++) {
+            Window added = chooseWindow(random);
+            long reservedKw = random.nextInt(-1, 2);
+            long lockedKw = random.nextInt(-1, 2);
+            expected.add(added, reservedKw, lockedKw);
+            cache.add(added, reservedKw, lockedKw);
+
+            Window queried = chooseWindow(random);
+            boolean withLocks = random.nextBoolean();
+            assertThat(cache.getPeakKw(queried, withLocks))
+                    .isEqualTo(expected.getPeakKw(queried.getStartMillis(), queried.getEndMillis(), withLocks));
+        }
+    }
+
+    private static Window chooseWindow(SplittableRandom random) {
+        boolean aligned = random.nextInt(20) > 0;
+        long startMillis = aligned ? 10L * random.nextInt(20) : random.nextInt(200);
+        return Windows.create(startMillis, startMillis + (aligned ? 10 : random.nextInt(1, 50)));
+    }
+}
