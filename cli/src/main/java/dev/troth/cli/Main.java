@@ -34,6 +34,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -46,8 +47,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** The {@code troth} command. */
 @Command(
         name = "troth",
-        description = "Conditional pledges between organizations that take effect together or not at all.",
-        subcommands = {
+        description = "Conditional pledges between organizations that take effect together or not at all.")
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
@@ -69,9 +71,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             OrganizationCommand.class,
             FederationCommand.class,
             ReplicaCommand.class,
-            BackupCommand.class,
-        })
-public final class Main {
+            BackupCommand.class);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -82,11 +83,22 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(createCommandLine().execute(args));
+        // Describing every subcommand by reflection takes a third of a short command's time.
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> args.length > 0
+                        && type.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(args));
     }
 
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        CommandLine commandLine = new CommandLine(new Main());
+        subcommands.forEach(commandLine::addSubcommand);
+        return commandLine
                 .registerConverter(Duration.class, Durations::parse)
                 .registerConverter(Reference.class, Reference::parse)
                 .registerConverter(ReplicaAddress.class, ReplicaAddress::parse)

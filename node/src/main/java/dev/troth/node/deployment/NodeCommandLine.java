@@ -1,10 +1,17 @@
 package dev.troth.node.deployment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.OperatingSystemMXBean;
 import dev.troth.proto.LaunchSettings;
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +20,9 @@ import java.util.stream.Collectors;
 /** Builds and recognizes the command that runs a replica with this process's JVM and class path. */
 final class NodeCommandLine {
     private static final String MAIN_CLASS = "dev.troth.node.Node";
+    /** The {@code troth} script sets it to the replicas' ahead-of-time cache, if there is one. */
+    private static final String CACHE_PROPERTY = "troth.replica.cache";
+
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_HEAP_MIB = 8192;
     private static final int MIN_PROCESSOR_COUNT = 2;
@@ -22,35 +32,34 @@ final class NodeCommandLine {
     private NodeCommandLine() {}
 
     /** {@code colocatedCount} is the number of replicas that share this host's memory and cores. */
-    static ProcessBuilder createProcessBuilder(Path configFile, LaunchSettings settings, int colocatedCount) {
+    static ProcessBuilder createProcessBuilder(Path configFile, LaunchSettings settings, int colocatedCount)
+            throws IOException {
         int coreCount = Runtime.getRuntime().availableProcessors();
         int processorCount =
                 Math.max(MIN_PROCESSOR_COUNT, Math.min(coreCount, PROCESSOR_OVERCOMMIT * coreCount / colocatedCount));
         // setsid detaches the replica from the terminal's signals, and keeps its pid.
         List<String> command = new ArrayList<>(List.of(
                 "setsid",
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:+UseCompactObjectHeaders",
-                "-XX:+ExitOnOutOfMemoryError",
-                // The fold is bound by TLB misses. Pledges outlive a young collection, so copying them again is waste.
-                "-XX:+UseTransparentHugePages",
-                "-XX:MaxGCPauseMillis=15",
-                "-XX:MaxTenuringThreshold=1",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        command.addAll(readOptions("common.options"));
+        command.addAll(readOptions("replica.options"));
+        command.addAll(List.of(
                 "-XX:ParallelGCThreads=" + Math.min(coreCount, PROCESSOR_OVERCOMMIT * processorCount),
-                // Inlining protobuf's generated code costs a new replica more compile time than it saves.
-                "-XX:FreqInlineSize=100",
-                "-XX:InlineSmallCode=1000",
-                // The default starts a marking cycle that shrinks the heap just before the checkpoint is loaded.
-                "-XX:MetaspaceSize=128m",
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-Xmx" + (settings.getHeap().isEmpty() ? computeHeapMib(colocatedCount) + "m" : settings.getHeap())));
+        List<Path> classPath = getAbsoluteClassPath();
+        String cacheFile = System.getProperty(CACHE_PROPERTY);
+        if (cacheFile != null && isUnchangedSinceStart(classPath)) {
+            command.add("-XX:AOTCache=" + cacheFile);
+        }
         command.addAll(settings.getJvmOptionsList());
         command.addAll(List.of(MAIN_CLASS, configFile.toString()));
         var builder = new ProcessBuilder(command);
         // In the environment, a long class path cannot push the last arguments beyond what ProcessHandle reads.
-        builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+        builder.environment()
+                .put(
+                        "CLASSPATH",
+                        classPath.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
         return builder;
     }
 
@@ -68,10 +77,30 @@ final class NodeCommandLine {
         return Math.clamp((memoryBytes >> 20) / 2 / colocatedCount, MIN_HEAP_MIB, MAX_HEAP_MIB);
     }
 
-    private static String getAbsoluteClassPath() {
+    private static List<String> readOptions(String resourceName) throws IOException {
+        try (InputStream input = requireNonNull(NodeCommandLine.class.getResourceAsStream(resourceName))) {
+            return new String(input.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("#"))
+                    .toList();
+        }
+    }
+
+    /** The cache was chosen for the jars as they were when this process started, and the JVM would not notice others. */
+    private static boolean isUnchangedSinceStart(List<Path> classPath) throws IOException {
+        long startMillis = ManagementFactory.getRuntimeMXBean().getStartTime();
+        for (Path file : classPath) {
+            if (((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis() >= startMillis) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static List<Path> getAbsoluteClassPath() {
         return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .filter(entry -> !entry.isEmpty())
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .collect(Collectors.joining(File.pathSeparator));
+                .map(entry -> Path.of(entry).toAbsolutePath())
+                .toList();
     }
 }

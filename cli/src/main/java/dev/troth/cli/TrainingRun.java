@@ -1,0 +1,128 @@
+package dev.troth.cli;
+
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.client.TrothClient;
+import dev.troth.node.deployment.Cluster;
+import dev.troth.node.deployment.ClusterOrganization;
+import dev.troth.node.deployment.ClusterReplica;
+import dev.troth.node.deployment.ClusterSpec;
+import dev.troth.node.deployment.TemporaryCluster;
+import dev.troth.proto.LaunchSettings;
+import dev.troth.proto.ListRoundsRequest;
+import dev.troth.proto.Round;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Records the JVM's ahead-of-time caches for {@code troth build}: one from a replica of a temporary cluster under load,
+ * and one from {@code troth audit export}, which loads most of what any short command needs.
+ *
+ * <p>Arguments: the {@code troth} script, the replica's cache file and the command's cache file.
+ */
+final class TrainingRun {
+    private static final long RECORDING_TIMEOUT_MINUTES = 5;
+
+    private TrainingRun() {}
+
+    public static void main(String[] arguments)
+            throws IOException, ExecutionException, InterruptedException, TimeoutException {
+        try (var temporary = TemporaryCluster.create(new ClusterSpec(2, List.of(3)))) {
+            Cluster cluster = temporary.getCluster();
+            ClusterReplica recordedReplica = cluster.getReplicas().getFirst();
+            setJvmOptions(cluster, createRecordingOption(arguments[1]));
+            cluster.launch(List.of(recordedReplica));
+            setJvmOptions(cluster, "-XX:TieredStopAtLevel=1");
+            cluster.start();
+            runBenchmark(cluster, "--grid", "--rate=200", "--seconds=1");
+            runBenchmark(cluster, "--rate=2000", "--seconds=4");
+
+            // A JVM writes its cache when it exits, which takes longer than Cluster.stop waits.
+            String roundId = findLargestRound(cluster);
+            ProcessHandle replicaProcess = recordedReplica.findProcess().orElseThrow();
+            Process exportProcess = startExport(arguments[0], Path.of(arguments[2]), cluster, roundId);
+            replicaProcess.destroy();
+            replicaProcess.onExit().get(RECORDING_TIMEOUT_MINUTES, TimeUnit.MINUTES);
+            if (exportProcess
+                            .onExit()
+                            .get(RECORDING_TIMEOUT_MINUTES, TimeUnit.MINUTES)
+                            .exitValue()
+                    != 0) {
+                throw new IOException("`troth audit export " + roundId + "` failed");
+            }
+            if (!Files.exists(Path.of(arguments[1]))) {
+                throw new IOException("the replica wrote no cache:\n" + Files.readString(recordedReplica.getLogFile()));
+            }
+        }
+    }
+
+    private static String createRecordingOption(String cacheFile) {
+        return "-XX:AOTCacheOutput=" + cacheFile;
+    }
+
+    private static void setJvmOptions(Cluster cluster, String option) {
+        cluster.setLaunchSettings(LaunchSettings.newBuilder()
+                .setHeap("512m")
+                .addJvmOptions(option)
+                .build());
+    }
+
+    private static void runBenchmark(Cluster cluster, String... options) throws IOException {
+        List<String> arguments = new ArrayList<>(
+                List.of("bench", "steady", "--dir=" + cluster.getDirectory(), "--warmup=0", "--no-replay"));
+        arguments.addAll(List.of(options));
+        var output = new StringWriter();
+        int exitStatus = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(arguments.toArray(String[]::new));
+        if (exitStatus != ExitStatus.SUCCESS) {
+            throw new IOException("`troth " + String.join(" ", arguments) + "` failed:\n" + output);
+        }
+    }
+
+    private static String findLargestRound(Cluster cluster) {
+        ClusterOrganization organization = cluster.getOrganizations().getLast();
+        try (TrothClient client = TrothClient.newBuilder()
+                .setUrls(organization.getUrls())
+                .setCaCertificate(
+                        cluster.getFederation().getOrganizationsList().getLast().getCaCertificate())
+                .setToken(organization.adminToken())
+                .build()) {
+            return TrothClient.await(client.listRounds(
+                            ListRoundsRequest.newBuilder().setDecided(true).build()))
+                    .getRoundsList()
+                    .stream()
+                    .max(Comparator.comparingLong(Round::getCommittedKw))
+                    .orElseThrow()
+                    .getId();
+        }
+    }
+
+    private static Process startExport(String launcher, Path cacheFile, Cluster cluster, String roundId)
+            throws IOException {
+        var builder = new ProcessBuilder(
+                        launcher, "audit", "export", roundId, "--dir=" + cluster.getDirectory(), "--output=/dev/null")
+                .inheritIO();
+        // The user's variables could name another federation or token.
+        builder.environment().keySet().removeIf(name -> name.startsWith("TROTH_"));
+        builder.environment().put("TROTH_SKIP_BUILD", "1");
+        builder.environment()
+                .put("TROTH_CACHE_DIRECTORY", cluster.getDirectory().toString());
+        // A relative name keeps white space out of the variable, which the script splits.
+        builder.directory(cacheFile.getParent().toFile());
+        builder.environment()
+                .put(
+                        "TROTH_JAVA_OPTIONS",
+                        createRecordingOption(cacheFile.getFileName().toString()));
+        return builder.start();
+    }
+}
