@@ -44,17 +44,24 @@ public enum Table {
         this.prefix = (byte) prefix;
     }
 
-    public byte[] getKey(String id, long... suffix) {
+    public byte[] getKey(String id) {
         byte[] idBytes = id.getBytes(UTF_8);
-        int suffixLength = suffix.length == 0 ? 0 : 1 + suffix.length * Long.BYTES;
-        ByteBuffer key = ByteBuffer.allocate(1 + idBytes.length + suffixLength)
-                .put(prefix)
-                .put(idBytes);
-        if (suffix.length > 0) {
-            key.put((byte) 0);
-            for (long value : suffix) {
-                key.putLong(value);
-            }
+        byte[] key = new byte[1 + idBytes.length];
+        key[0] = prefix;
+        System.arraycopy(idBytes, 0, key, 1, idBytes.length);
+        return key;
+    }
+
+    public byte[] getKey(String id, long... suffix) {
+        byte[] idKey = getKey(id);
+        if (suffix.length == 0) {
+            return idKey;
+        }
+        ByteBuffer key = ByteBuffer.allocate(idKey.length + 1 + suffix.length * Long.BYTES)
+                .put(idKey)
+                .put((byte) 0);
+        for (long value : suffix) {
+            key.putLong(value);
         }
         return key.array();
     }

@@ -4,7 +4,9 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import dev.troth.ledger.InvariantViolation;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Packs {
+    private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final int MAX_KEY_LENGTH = 255;
     private static final int OVERHEAD_BYTES = Byte.BYTES + Integer.BYTES;
 
@@ -40,10 +43,9 @@ public final class Packs {
             throw new InvariantViolation("a packed key has length=" + key.length + ", above " + MAX_KEY_LENGTH);
         }
         int valueLength = value.getSerializedSize();
-        ByteBuffer.wrap(pack)
-                .put(offset, (byte) key.length)
-                .put(offset + 1, key)
-                .putInt(offset + 1 + key.length, valueLength);
+        pack[offset] = (byte) key.length;
+        System.arraycopy(key, 0, pack, offset + 1, key.length);
+        INT_VIEW.set(pack, offset + 1 + key.length, valueLength);
         try {
             value.writeTo(CodedOutputStream.newInstance(pack, offset + OVERHEAD_BYTES + key.length, valueLength));
         } catch (IOException e) {
@@ -54,7 +56,7 @@ public final class Packs {
     /** Returns the offset of the next entry, which is the length of the pack after the last one. */
     public static int skipEntry(byte[] pack, int offset) {
         int valueOffset = getValueOffset(pack, offset);
-        return valueOffset + ByteBuffer.wrap(pack).getInt(valueOffset - Integer.BYTES);
+        return valueOffset + (int) INT_VIEW.get(pack, valueOffset - Integer.BYTES);
     }
 
     public static int countEntries(byte[] pack) {
