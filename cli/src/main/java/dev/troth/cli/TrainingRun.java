@@ -1,5 +1,7 @@
 package dev.troth.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
@@ -118,7 +120,7 @@ final class TrainingRun {
         builder.environment()
                 .put("TROTH_CACHE_DIRECTORY", cluster.getDirectory().toString());
         // A relative name keeps white space out of the variable, which the script splits.
-        builder.directory(cacheFile.getParent().toFile());
+        builder.directory(requireNonNull(cacheFile.getParent()).toFile());
         builder.environment()
                 .put(
                         "TROTH_JAVA_OPTIONS",

@@ -3,6 +3,7 @@ package dev.troth.cli.audit;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Text;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.Certificates;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -18,6 +19,7 @@ abstract class VerifyingCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
+        Thread.ofPlatform().daemon().start(Certificates::initializeProvider);
         try {
             execute();
             return ExitStatus.SUCCESS;

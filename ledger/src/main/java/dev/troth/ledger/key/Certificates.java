@@ -14,6 +14,11 @@ import java.util.Set;
 public final class Certificates {
     private Certificates() {}
 
+    /** Loads the native signature library, which the first verification would otherwise wait for. */
+    public static void initializeProvider() {
+        Signatures.initializeProvider();
+    }
+
     public static boolean isValidSignature(KeySet keySet, ByteString headerBytes, ReplicaSignature signature) {
         int index = signature.getMemberIndex();
         return index >= 0

@@ -55,6 +55,10 @@ final class Signatures {
 
     private Signatures() {}
 
+    static void initializeProvider() {
+        PROVIDER.getService("Signature", ALGORITHM);
+    }
+
     static Signature createSigner(byte[] pkcs8) {
         try {
             Signature signer = Signature.getInstance(ALGORITHM, PROVIDER);

@@ -23,6 +23,10 @@ final class NodeCommandLine {
     /** The {@code troth} script sets it to the replicas' ahead-of-time cache, if there is one. */
     private static final String CACHE_PROPERTY = "troth.replica.cache";
 
+    /** They say where the native libraries are. */
+    private static final List<String> INHERITED_PROPERTIES =
+            List.of("java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
+
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_HEAP_MIB = 8192;
     private static final int MIN_PROCESSOR_COUNT = 2;
@@ -47,6 +51,12 @@ final class NodeCommandLine {
                 "-XX:ParallelGCThreads=" + Math.min(coreCount, PROCESSOR_OVERCOMMIT * processorCount),
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-Xmx" + (settings.getHeap().isEmpty() ? computeHeapMib(colocatedCount) + "m" : settings.getHeap())));
+        for (String property : INHERITED_PROPERTIES) {
+            String value = System.getProperty(property);
+            if (value != null) {
+                command.add("-D" + property + "=" + value);
+            }
+        }
         List<Path> classPath = getAbsoluteClassPath();
         String cacheFile = System.getProperty(CACHE_PROPERTY);
         if (cacheFile != null && isUnchangedSinceStart(classPath)) {
