@@ -11,6 +11,7 @@ from .federation import Federation
 _SALTED_LEAF, _TREE_NODE, _TREE_ROOT, _STREAM_CHAIN, _STREAM_HEAD = 0, 1, 2, 6, 7
 _HASH_BYTES = 32
 _SALT_BYTES = 16
+_TREE_ARITY = 4
 
 
 @dataclass(frozen=True)
@@ -64,13 +65,16 @@ def verify_receipt(federation: Federation, receipt: JsonObject) -> ProvenMessage
 def _compute_root(leaf_hash: bytes, proof: JsonObject) -> bytes:
     index, leaf_count = get_uint(proof, "leaf_index", 32), get_uint(proof, "leaf_count", 32)
     require(index < leaf_count, f"leaf_index={index} is not below leaf_count={leaf_count}")
-    node, last_index, path = leaf_hash, leaf_count - 1, get_bytes(proof, "path")
-    while last_index > 0:
-        if index % 2 == 1 or index < last_index:
-            require(len(path) >= _HASH_BYTES, "path is too short")
-            sibling, path = path[:_HASH_BYTES], path[_HASH_BYTES:]
-            node = _compute_hash(_TREE_NODE, sibling + node if index % 2 == 1 else node + sibling)
-        index, last_index = index // 2, last_index // 2
+    node, width, path = leaf_hash, leaf_count, get_bytes(proof, "path")
+    while width > 1:
+        index, position = divmod(index, _TREE_ARITY)
+        sibling_bytes = (min(_TREE_ARITY, width - index * _TREE_ARITY) - 1) * _HASH_BYTES
+        if sibling_bytes > 0:
+            require(len(path) >= sibling_bytes, "path is too short")
+            left_bytes = position * _HASH_BYTES
+            node = _compute_hash(_TREE_NODE, path[:left_bytes] + node + path[left_bytes:sibling_bytes])
+            path = path[sibling_bytes:]
+        width = (width + _TREE_ARITY - 1) // _TREE_ARITY
     require(not path, "path is too long")
     return _compute_hash(_TREE_ROOT, struct.pack(">I", leaf_count) + node)
 

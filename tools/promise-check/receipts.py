@@ -68,10 +68,11 @@ def compute_root(node, proof):
     index, last, path = proof.get("leaf_index", 0), proof["leaf_count"] - 1, b64decode(proof.get("path", ""))
     require(index <= last, f"leaf_index={index} is not below leaf_count={last + 1}")
     while last > 0:
-        if index % 2 or index < last:
-            sibling, path = path[:32], path[32:]
-            node = compute_hash(1, sibling, node) if index % 2 else compute_hash(1, node, sibling)
-        index, last = index // 2, last // 2
+        left, size = 32 * (index % 4), 32 * min(3, last - index // 4 * 4)
+        if size:
+            require(len(path) >= size, f"the path has {len(path)} bytes, expected at least {size}")
+            node, path = compute_hash(1, path[:left], node, path[left:size]), path[size:]
+        index, last = index // 4, last // 4
     require(not path, f"the path has {len(path)} unused bytes")
     return compute_hash(2, proof["leaf_count"].to_bytes(4), node)
 

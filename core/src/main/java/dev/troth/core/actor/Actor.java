@@ -25,7 +25,7 @@ public abstract class Actor {
     long capturedHeight;
 
     // Maintained by TimerQueue.
-    long timerMillis = TimerQueue.NEVER;
+    int timerIndex = TimerQueue.NOT_SCHEDULED;
 
     protected Actor(String id, LogHead log) {
         this.id = id;

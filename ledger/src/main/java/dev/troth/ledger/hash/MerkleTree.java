@@ -9,11 +9,13 @@ import java.util.Objects;
 import java.util.function.Function;
 
 /**
- * An immutable Merkle tree with the shape of RFC 6962. Unlike there, the root also covers the leaf count, so a proof
- * authenticates its leaf's index.
+ * An immutable Merkle tree. The root also covers the leaf count, so a proof authenticates its leaf's index.
  */
 public final class MerkleTree {
-    /** Every level from the leaves up. The last node of an odd level is repeated, unhashed, in the next level. */
+    /** SHA-256 takes three compressions for four hashes and two for two, so this halves the cost of a binary tree's nodes. */
+    private static final int ARITY = 4;
+
+    /** Every level from the leaves up. A node that is alone in its group is repeated, unhashed, in the next level. */
     private final byte[] nodes;
 
     private final int leafCount;
@@ -25,17 +27,17 @@ public final class MerkleTree {
         this.leafCount = leafCount;
         int source = 0;
         int target = leafCount * Hashes.SIZE;
-        for (int width = leafCount; width > 1; width = (width + 1) / 2) {
-            for (int pair = 0; pair < width / 2; pair++) {
-                hasher.begin(HashDomain.TREE_NODE)
-                        .put(nodes, source, 2 * Hashes.SIZE)
-                        .finish(nodes, target);
-                source += 2 * Hashes.SIZE;
-                target += Hashes.SIZE;
-            }
-            if (width % 2 == 1) {
-                System.arraycopy(nodes, source, nodes, target, Hashes.SIZE);
-                source += Hashes.SIZE;
+        for (int width = leafCount; width > 1; width = Math.ceilDiv(width, ARITY)) {
+            for (int index = 0; index < width; index += ARITY) {
+                int groupBytes = getGroupSize(index, width) * Hashes.SIZE;
+                if (groupBytes == Hashes.SIZE) {
+                    System.arraycopy(nodes, source, nodes, target, Hashes.SIZE);
+                } else {
+                    hasher.begin(HashDomain.TREE_NODE)
+                            .put(nodes, source, groupBytes)
+                            .finish(nodes, target);
+                }
+                source += groupBytes;
                 target += Hashes.SIZE;
             }
         }
@@ -66,16 +68,16 @@ public final class MerkleTree {
         Hasher hasher = new Hasher();
         byte[] node = leafHash.toByteArray();
         int offset = 0;
-        for (int last = leafCount - 1; last > 0; last /= 2, index /= 2) {
-            if ((index ^ 1) <= last) {
-                hasher.begin(HashDomain.TREE_NODE);
-                if (index % 2 == 0) {
-                    hasher.put(node, 0, Hashes.SIZE).put(path, offset, Hashes.SIZE);
-                } else {
-                    hasher.put(path, offset, Hashes.SIZE).put(node, 0, Hashes.SIZE);
-                }
-                hasher.finish(node, 0);
-                offset += Hashes.SIZE;
+        for (int width = leafCount; width > 1; width = Math.ceilDiv(width, ARITY), index /= ARITY) {
+            int siblingBytes = (getGroupSize(index, width) - 1) * Hashes.SIZE;
+            int leftBytes = index % ARITY * Hashes.SIZE;
+            if (siblingBytes > 0) {
+                hasher.begin(HashDomain.TREE_NODE)
+                        .put(path, offset, leftBytes)
+                        .put(node, 0, Hashes.SIZE)
+                        .put(path, offset + leftBytes, siblingBytes - leftBytes)
+                        .finish(node, 0);
+                offset += siblingBytes;
             }
         }
         return hashRoot(hasher, leafCount, node, 0);
@@ -89,13 +91,14 @@ public final class MerkleTree {
         byte[] path = new byte[getPathSize(Objects.checkIndex(leafIndex, leafCount), leafCount)];
         int offset = 0;
         int levelStart = 0;
-        for (int last = leafCount - 1, index = leafIndex; last > 0; last /= 2, index /= 2) {
-            int sibling = index ^ 1;
-            if (sibling <= last) {
-                System.arraycopy(nodes, (levelStart + sibling) * Hashes.SIZE, path, offset, Hashes.SIZE);
-                offset += Hashes.SIZE;
-            }
-            levelStart += last + 1;
+        for (int width = leafCount, index = leafIndex; width > 1; width = Math.ceilDiv(width, ARITY), index /= ARITY) {
+            int siblingBytes = (getGroupSize(index, width) - 1) * Hashes.SIZE;
+            int leftBytes = index % ARITY * Hashes.SIZE;
+            int nodeStart = (levelStart + index) * Hashes.SIZE;
+            System.arraycopy(nodes, nodeStart - leftBytes, path, offset, leftBytes);
+            System.arraycopy(nodes, nodeStart + Hashes.SIZE, path, offset + leftBytes, siblingBytes - leftBytes);
+            offset += siblingBytes;
+            levelStart += width;
         }
         return MerkleProof.newBuilder()
                 .setLeafIndex(leafIndex)
@@ -107,7 +110,7 @@ public final class MerkleTree {
     /** An empty tree has one node of zero bytes. */
     static byte[] allocateNodes(int leafCount) {
         int nodeCount = 1;
-        for (int width = leafCount; width > 1; width = (width + 1) / 2) {
+        for (int width = leafCount; width > 1; width = Math.ceilDiv(width, ARITY)) {
             nodeCount += width;
         }
         return new byte[Math.multiplyExact(nodeCount, Hashes.SIZE)];
@@ -115,12 +118,15 @@ public final class MerkleTree {
 
     private static int getPathSize(int leafIndex, int leafCount) {
         int size = 0;
-        for (int last = leafCount - 1, index = leafIndex; last > 0; last /= 2, index /= 2) {
-            if ((index ^ 1) <= last) {
-                size += Hashes.SIZE;
-            }
+        for (int width = leafCount, index = leafIndex; width > 1; width = Math.ceilDiv(width, ARITY), index /= ARITY) {
+            size += (getGroupSize(index, width) - 1) * Hashes.SIZE;
         }
         return size;
+    }
+
+    /** Returns how many nodes share a parent with node {@code index} of a level of {@code width}, itself included. */
+    private static int getGroupSize(int index, int width) {
+        return Math.min(ARITY, width - (index - index % ARITY));
     }
 
     private static ByteString hashRoot(Hasher hasher, int leafCount, byte[] nodes, int topOffset) {

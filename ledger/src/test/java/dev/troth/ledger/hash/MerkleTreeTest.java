@@ -76,13 +76,21 @@ class MerkleTreeTest {
                 .toList();
     }
 
-    /** RFC 6962, section 2.1: the left subtree has the largest power of two that is less than the count. */
+    /** Each subtree but the last has the largest power of four that is less than the count. */
     private static ByteString hashSubtree(List<ByteString> hashes) {
         if (hashes.size() <= 1) {
             return hashes.isEmpty() ? Hashes.ZERO : hashes.getFirst();
         }
-        int split = Integer.highestOneBit(hashes.size() - 1);
-        return hash(1, hashSubtree(hashes.subList(0, split)).concat(hashSubtree(hashes.subList(split, hashes.size()))));
+        int subtreeSize = 1;
+        while (4 * subtreeSize < hashes.size()) {
+            subtreeSize *= 4;
+        }
+        ByteString children = ByteString.EMPTY;
+        for (int start = 0; start < hashes.size(); start += subtreeSize) {
+            children =
+                    children.concat(hashSubtree(hashes.subList(start, Math.min(start + subtreeSize, hashes.size()))));
+        }
+        return hash(1, children);
     }
 
     private static ByteString hash(int tag, ByteString data) {
