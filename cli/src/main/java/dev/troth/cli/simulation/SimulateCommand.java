@@ -1,8 +1,7 @@
 package dev.troth.cli.simulation;
 
-import ch.qos.logback.classic.Level;
-import ch.qos.logback.classic.LoggerContext;
 import dev.troth.cli.common.ExitStatus;
+import dev.troth.cli.common.Logging;
 import dev.troth.testkit.simulation.SimulationFailure;
 import dev.troth.testkit.simulation.federation.Scenario;
 import dev.troth.testkit.simulation.federation.SeedRunner;
@@ -11,7 +10,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -74,7 +72,8 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private int runSeeds(PrintWriter out) {
-        disableLogging();
+        // Every run injects faults, so its replicas log warnings that mean nothing by themselves.
+        Logging.disableLoggers();
         long startNanos = System.nanoTime();
         var summary =
                 SeedRunner.runSeeds(firstSeed, seedCount, threadCount, maxFailureCount, new SeedRunner.Listener() {
@@ -113,11 +112,5 @@ public final class SimulateCommand implements Callable<Integer> {
         if (value < 1) {
             throw new ParameterException(spec.commandLine(), optionName + " must be at least 1, but is " + value);
         }
-    }
-
-    /** Every run injects faults, so its replicas log warnings that mean nothing by themselves. */
-    private static void disableLogging() {
-        var loggers = (LoggerContext) LoggerFactory.getILoggerFactory();
-        loggers.getLoggerList().forEach(logger -> logger.setLevel(Level.OFF));
     }
 }

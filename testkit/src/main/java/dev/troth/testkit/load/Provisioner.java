@@ -102,7 +102,10 @@ final class Provisioner {
             if (firstSendNanos[index] >= OPENING_LEAD_NANOS) {
                 clock.sleepUntil(firstSendNanos[index] - OPENING_LEAD_NANOS);
             }
-            return openRound(workload.rounds().get(index).homeIndex(), index, requests.createRoundRequest(index, clock))
+            return openRound(
+                            workload.rounds().get(index).homeIndex(),
+                            index,
+                            requests.createRoundRequest(index, clock.toEpochMillis(0)))
                     .thenRun(() -> overrunNanos.accumulate(clock.getNanos() - firstSendNanos[index]));
         });
         return overrunNanos.get();

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Turns a workload into API requests. Every name has the run's prefix, so that runs can share a cluster. */
-final class RequestFactory {
+public final class RequestFactory {
     /** A workload advances by one window each second, so delivery keeps pace with it. */
     private static final long WINDOW_MILLIS = 1_000;
 
@@ -34,7 +34,7 @@ final class RequestFactory {
     private final List<String> resourceIds;
     private final List<String> roundIds;
 
-    RequestFactory(Workload workload, List<String> organizationIds, long nowMillis, Duration deliveryDelay) {
+    public RequestFactory(Workload workload, List<String> organizationIds, long nowMillis, Duration deliveryDelay) {
         this.workload = workload;
         this.prefix = Long.toString(nowMillis, Character.MAX_RADIX) + "-";
         this.firstWindowMillis = nowMillis + deliveryDelay.toMillis();
@@ -54,11 +54,11 @@ final class RequestFactory {
     }
 
     /** An agent has the name of its one resource. */
-    String getAgentName(int resourceIndex) {
+    public String getAgentName(int resourceIndex) {
         return Identifiers.getName(resourceIds.get(resourceIndex));
     }
 
-    PutResourceRequest createResourceRequest(int resourceIndex) {
+    public PutResourceRequest createResourceRequest(int resourceIndex) {
         PlannedResource resource = workload.resources().get(resourceIndex);
         ResourceTerms.Builder terms = ResourceTerms.newBuilder()
                 .setCapacityKw(resource.capacityKw())
@@ -74,21 +74,22 @@ final class RequestFactory {
                 .build();
     }
 
-    OpenRoundRequest createRoundRequest(int roundIndex, RunClock clock) {
+    /** {@code startMillis} is the wall-clock time at which the workload starts. */
+    public OpenRoundRequest createRoundRequest(int roundIndex, long startMillis) {
         PlannedRound round = workload.rounds().get(roundIndex);
         return createRoundRequest(
                 Identifiers.getName(roundIds.get(roundIndex)),
                 round.targetKw(),
-                clock.toEpochMillis(round.deadlineNanos()),
+                startMillis + round.deadlineNanos() / 1_000_000,
                 getStartMillis(round.windowIndex()));
     }
 
     /** Returns a round that stays open for a day. The deadlines differ, so that the rounds never close together. */
-    OpenRoundRequest createLongLivedRoundRequest(int index) {
+    public OpenRoundRequest createLongLivedRoundRequest(int index) {
         return createRoundRequest(prefix + "open" + index, 800_000, openRoundEndMillis - 1 - index, openRoundEndMillis);
     }
 
-    SubmitPledgeRequest createPledgeRequest(int pledgeIndex) {
+    public SubmitPledgeRequest createPledgeRequest(int pledgeIndex) {
         PlannedPledge pledge = workload.pledges().get(pledgeIndex);
         PledgeTerms.Builder terms = PledgeTerms.newBuilder()
                 .setResource(resourceIds.get(pledge.resourceIndex()))

@@ -57,7 +57,8 @@ final class TrafficRecorder {
         for (int index = 0; index < workload.rounds().size(); index++) {
             organizations
                     .get(workload.rounds().get(index).homeIndex())
-                    .addCommand(Command.newBuilder().setOpenRound(requests.createRoundRequest(index, clock)));
+                    .addCommand(Command.newBuilder()
+                            .setOpenRound(requests.createRoundRequest(index, clock.toEpochMillis(0))));
         }
         executeBlocks(clock.toEpochMillis(0) - 2, true);
         executeBlocks(clock.toEpochMillis(0) - 1, true);

@@ -6,11 +6,11 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * 4,000 resources, split evenly over the organizations, that make firm pledges of 100 to 1,000 kW. The traffic of the
+ * Resources, split evenly over the organizations, that make firm pledges of 100 to 1,000 kW. The traffic of the
  * organizations follows Zipf's law. In each window, a resource has exactly the capacity that it pledges.
  */
 final class SyntheticPopulation implements Population {
-    private static final int RESOURCE_COUNT = 4_000;
+    static final int DEFAULT_RESOURCE_COUNT = 4_000;
 
     private final int organizationCount;
     private final int resourcesPerOrganization;
@@ -19,9 +19,9 @@ final class SyntheticPopulation implements Population {
     private final ZipfSampler resourceSampler;
 
     /** If {@code scarce}, every tenth resource has only 70% of that capacity, so some pledges are refused. */
-    SyntheticPopulation(int organizationCount, boolean scarce) {
+    SyntheticPopulation(int organizationCount, int resourceCount, boolean scarce) {
         this.organizationCount = organizationCount;
-        this.resourcesPerOrganization = RESOURCE_COUNT / organizationCount;
+        this.resourcesPerOrganization = resourceCount / organizationCount;
         this.scarce = scarce;
         this.organizationSampler = new ZipfSampler(organizationCount);
         this.resourceSampler = new ZipfSampler(resourcesPerOrganization);

@@ -38,11 +38,16 @@ final class WorkloadBuilder {
     private final List<PlannedPledge> pledges = new ArrayList<>();
 
     WorkloadBuilder(Traffic traffic, boolean scarce) {
+        this(traffic, SyntheticPopulation.DEFAULT_RESOURCE_COUNT, scarce);
+    }
+
+    /** The grid data set ignores {@code resourceCount} and {@code scarce}. */
+    WorkloadBuilder(Traffic traffic, int resourceCount, boolean scarce) {
         int organizationCount = traffic.organizationIds().size();
         this.traffic = traffic;
         this.population = traffic.grid()
                 ? new GridPopulation(traffic.organizationIds())
-                : new SyntheticPopulation(organizationCount, scarce);
+                : new SyntheticPopulation(organizationCount, resourceCount, scarce);
         this.random = new SplittableRandom(traffic.seed());
         this.homeSampler = new ZipfSampler(organizationCount);
     }

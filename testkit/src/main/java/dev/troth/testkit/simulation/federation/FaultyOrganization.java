@@ -21,6 +21,7 @@ import dev.troth.proto.Slice;
 import dev.troth.proto.StreamHeartbeat;
 import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
+import dev.troth.testkit.simulation.Identities;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,9 +59,9 @@ final class FaultyOrganization {
         this.foreignKeys = generateKeys(choices);
         KeySet.Builder keySet = KeySet.newBuilder();
         for (SigningKey key : keys) {
-            keySet.addMembers(SimulatedOrganization.createMember(ID, "replica-" + (keySet.getMembersCount() + 1), key));
+            keySet.addMembers(Identities.createMember(ID, "replica-" + (keySet.getMembersCount() + 1), key));
         }
-        this.description = SimulatedOrganization.createDescription(ID, keySet.build());
+        this.description = Identities.createDescription(ID, keySet.build());
     }
 
     Organization getDescription() {

@@ -29,6 +29,7 @@ import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import dev.troth.testkit.history.History;
 import dev.troth.testkit.history.Observation;
+import dev.troth.testkit.simulation.Identities;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -70,15 +71,13 @@ final class OrganizationClient {
         var request =
                 PutResourceRequest.newBuilder().setName(name).setTerms(terms).build();
         organization.callWithRetries(
-                Integer.MAX_VALUE,
-                service -> service.putResource(SimulatedOrganization.ADMIN, request),
-                _ -> onReply.run());
+                Integer.MAX_VALUE, service -> service.putResource(Identities.ADMIN, request), _ -> onReply.run());
     }
 
     void tryPutResource(String name, ResourceTerms terms) {
         var request =
                 PutResourceRequest.newBuilder().setName(name).setTerms(terms).build();
-        organization.call(service -> service.putResource(SimulatedOrganization.ADMIN, request), _ -> {});
+        organization.call(service -> service.putResource(Identities.ADMIN, request), _ -> {});
     }
 
     void openRound(String name, RoundTerms terms, Consumer<Reply<Round>> onReply) {

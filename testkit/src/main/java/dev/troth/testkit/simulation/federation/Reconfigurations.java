@@ -5,6 +5,7 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.testkit.simulation.Identities;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -182,7 +183,7 @@ final class Reconfigurations {
                         && replica.getStatus().getRole() == ReplicaRole.REPLICA_ROLE_RECOVERING) {
                     context.recordStep("operator.declare_disk_intact", replica);
                     var request = replica.signDiskIntact("a member is dead");
-                    replica.call(service -> service.declareDiskIntact(SimulatedOrganization.ADMIN, request), _ -> {});
+                    replica.call(service -> service.declareDiskIntact(Identities.ADMIN, request), _ -> {});
                 }
             }
             endRecoveryWaits(organization, dead);
@@ -199,7 +200,7 @@ final class Reconfigurations {
     private void changeKeySet(SimulatedOrganization organization, KeySet.Builder members, Runnable onChanged) {
         KeySet next = members.setEpoch(organization.getKeySet().getEpoch() + 1).build();
         organization.announceMemberCount(next.getMembersCount());
-        organization.callUntilAccepted(service -> service.changeKeySet(SimulatedOrganization.ADMIN, next), _ -> {
+        organization.callUntilAccepted(service -> service.changeKeySet(Identities.ADMIN, next), _ -> {
             organization.setKeySet(next);
             onChanged.run();
         });
@@ -228,7 +229,7 @@ final class Reconfigurations {
             context.schedule(
                     choices.drawDuration(10, 3_000),
                     () -> existing.callUntilAccepted(
-                            service -> service.addOrganization(SimulatedOrganization.ADMIN, added.getDescription()),
+                            service -> service.addOrganization(Identities.ADMIN, added.getDescription()),
                             _ -> remaining.remove(existing)));
         }
         context.scheduleWhen(remaining::isEmpty, onDone);

@@ -1,20 +1,16 @@
 package dev.troth.testkit.simulation.federation;
 
-import com.google.protobuf.ByteString;
-import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.ApiError;
-import dev.troth.proto.Caller;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.Organization;
-import dev.troth.proto.RegisterToken;
 import dev.troth.proto.ReplicaRole;
-import dev.troth.proto.Role;
+import dev.troth.testkit.simulation.Identities;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,12 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An organization's replicas and keys, and a client that fails over between the replicas. */
 final class SimulatedOrganization {
-    static final Caller ADMIN = Caller.newBuilder()
-            .setTokenName("admin")
-            .setRole(Role.ROLE_ADMIN)
-            .setSubject("admin")
-            .build();
-
     /** Small enough that a few hundred blocks exercise snapshots, segment reuse and reads from the disk. */
     static final List<LogOptions> SMALL_LOG_OPTIONS =
             List.of(new LogOptions(16, 8 << 10, 2 << 10, 2 << 10), new LogOptions(64, 32 << 10, 64 << 10, 16 << 10));
@@ -68,30 +58,11 @@ final class SimulatedOrganization {
         this.minBlockInterval = choices.drawDuration(2, 60);
         KeySet.Builder members = KeySet.newBuilder();
         for (int number = 1; number <= replicaCount; number++) {
-            members.addMembers(createMember(id, "replica-" + number, generateKey("replica-" + number)));
+            members.addMembers(Identities.createMember(id, "replica-" + number, generateKey("replica-" + number)));
         }
         this.keySet = members.build();
         this.smallestMemberCount = replicaCount;
-        this.description = createDescription(id, keySet);
-    }
-
-    static Member createMember(String organizationId, String replicaId, SigningKey key) {
-        String host = replicaId + "." + organizationId + ".invalid";
-        return Member.newBuilder()
-                .setId(replicaId)
-                .setPublicKey(key.getPublicKey())
-                .setPeerAddress(host + ":7001")
-                .setUrl("https://" + host + ":7000")
-                .build();
-    }
-
-    /** The simulated network authenticates machines itself, and never parses the CA certificate. */
-    static Organization createDescription(String id, KeySet keySet) {
-        return Organization.newBuilder()
-                .setId(id)
-                .setCaCertificate("-----BEGIN CERTIFICATE-----\n-----END CERTIFICATE-----\n")
-                .setKeySet(keySet)
-                .build();
+        this.description = Identities.createDescription(id, keySet);
     }
 
     String getId() {
@@ -157,21 +128,17 @@ final class SimulatedOrganization {
 
     Member createNextMember() {
         String replicaId = "replica-" + (keysByReplica.size() + 1);
-        return createMember(getId(), replicaId, generateKey(replicaId));
+        return Identities.createMember(getId(), replicaId, generateKey(replicaId));
     }
 
     /** Provisions a machine with an empty disk, and starts {@code member} on it. */
     SimulatedReplica startReplica(Member member, Federation federation) {
-        var adminToken = RegisterToken.newBuilder()
-                .setHolder(ADMIN)
-                .setSecretHash(Hashes.sha256(ByteString.copyFromUtf8(getId())))
-                .build();
         var config = new ReplicaConfig(
                 federation,
                 getId(),
                 member.getId(),
                 () -> List.copyOf(Objects.requireNonNull(keysByReplica.get(member.getId()))),
-                adminToken,
+                Identities.createAdminToken(getId()),
                 minBlockInterval,
                 logOptions);
         SimulatedMachine machine = context.getSimulation().addMachine(getId(), member.getId(), member.getPeerAddress());

@@ -1,6 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
-import static dev.troth.testkit.simulation.federation.SimulatedOrganization.ADMIN;
+import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;

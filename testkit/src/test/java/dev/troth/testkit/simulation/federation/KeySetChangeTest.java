@@ -1,6 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
-import static dev.troth.testkit.simulation.federation.SimulatedOrganization.ADMIN;
+import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.ledger.key.SigningKey;
