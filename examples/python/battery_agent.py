@@ -12,7 +12,7 @@ import logging
 import os
 from pathlib import Path
 
-from troth import ApiError, Client, EffectFeed, Federation
+from troth import ApiError, Client, EffectFeed, Federation, TrothError
 from troth.models import Effect
 
 POLL_WAIT_SECONDS = 1.0
@@ -88,19 +88,7 @@ def schedule_discharge(effect: Effect) -> None:
     logger.info("effect %s: discharge %d kW from %s to %s", effect["id"], effect["kw"], window["start"], window["end"])
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description="Offers a battery to every open round. The token is in TROTH_TOKEN.")
-    parser.add_argument("federation_file", type=Path)
-    parser.add_argument("resource_id", help="organization:name")
-    parser.add_argument("cursor_file", type=Path)
-    arguments = parser.parse_args()
-    if "TROTH_TOKEN" not in os.environ:
-        parser.error("the environment variable TROTH_TOKEN is not set")
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-
-    organization_id = arguments.resource_id.partition(":")[0]
-    client = Client(Federation.load(arguments.federation_file), organization_id, os.environ["TROTH_TOKEN"])
-    agent = BatteryAgent(client, arguments.resource_id, arguments.cursor_file)
+def run_agent(agent: BatteryAgent) -> None:
     while True:
         try:
             agent.handle_effects()
@@ -109,6 +97,26 @@ def main() -> None:
             if not error.retryable:
                 raise
             logger.warning("retrying after %s", error)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Offers a battery to every open round. The token is in TROTH_TOKEN.")
+    parser.add_argument("federation_file", type=Path)
+    parser.add_argument("resource_id", help="organization:name")
+    parser.add_argument("cursor_file", type=Path)
+    arguments = parser.parse_args()
+    if "TROTH_TOKEN" not in os.environ:
+        parser.error("the environment variable TROTH_TOKEN is not set")
+    if ":" not in arguments.resource_id:
+        parser.error(f"resource_id={arguments.resource_id} must have the form organization:name")
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+
+    organization_id = arguments.resource_id.partition(":")[0]
+    try:
+        client = Client(Federation.load(arguments.federation_file), organization_id, os.environ["TROTH_TOKEN"])
+        run_agent(BatteryAgent(client, arguments.resource_id, arguments.cursor_file))
+    except (TrothError, OSError) as error:
+        parser.exit(1, f"{parser.prog}: {error}\n")
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ import dev.troth.cli.common.Durations;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
 import dev.troth.cli.common.Text;
+import dev.troth.cli.common.TimeOptions;
 import dev.troth.cli.demo.DemoCommand;
 import dev.troth.cli.openadr.OpenAdrCommand;
 import dev.troth.cli.resource.ResourceCommand;
@@ -34,6 +35,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
@@ -47,7 +49,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** The {@code troth} command. */
 @Command(
         name = "troth",
-        description = "Conditional pledges between organizations that take effect together or not at all.")
+        description = "Conditional pledges between organizations that take effect together or not at all.",
+        versionProvider = VersionProvider.class)
 public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
@@ -71,7 +74,8 @@ public final class Main {
             OrganizationCommand.class,
             FederationCommand.class,
             ReplicaCommand.class,
-            BackupCommand.class);
+            BackupCommand.class,
+            HelpCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -79,6 +83,9 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean helpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Print the version.")
+    boolean versionRequested;
 
     private Main() {}
 
@@ -100,8 +107,9 @@ public final class Main {
         subcommands.forEach(commandLine::addSubcommand);
         return commandLine
                 .registerConverter(Duration.class, Durations::parse)
+                .registerConverter(ZoneId.class, TimeOptions::parseZone)
                 .registerConverter(Reference.class, Reference::parse)
-                .registerConverter(ReplicaAddress.class, ReplicaAddress::parse)
+                .registerConverter(ReplicaAddress.class, Main::parseAddress)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
@@ -109,12 +117,20 @@ public final class Main {
                 .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command.getErr()));
     }
 
+    private static ReplicaAddress parseAddress(String text) {
+        try {
+            return ReplicaAddress.parse(text);
+        } catch (IllegalArgumentException | DeploymentException e) {
+            throw new TypeConversionException(e.getMessage());
+        }
+    }
+
     private static int reportUsageError(ParameterException error) {
         CommandLine command = error.getCommandLine();
         PrintWriter err = command.getErr();
         err.println("troth: " + error.getMessage());
-        if (command.getSubcommands().isEmpty()) {
-            UnmatchedArgumentException.printSuggestions(error, err);
+        if (UnmatchedArgumentException.printSuggestions(error, err)
+                || command.getSubcommands().isEmpty()) {
             err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
         } else {
             command.usage(err);

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs commands in this JVM against one federation of real processes. Each test uses its own names. */
 @Timeout(value = 3, unit = TimeUnit.MINUTES)
@@ -73,6 +75,31 @@ class CommandTest {
         assertThat(result.exitStatus()).isEqualTo(ExitStatus.USAGE);
         assertThat(result.err()).contains("--target", "kW, MW or GW");
         assertThat(run("show org-01:bare").err()).contains("UNKNOWN_ROUND");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "open org-01:x --target 1MW --deadline 10m --window +1h/1h|such as +10m",
+                "open org-01:x --target 1MW --deadline 14:05 --window +1h/1h --time-zone Paris|IANA time zone",
+                "rounds --organization org-01 --url 127.0.0.1:1|https://host:port",
+                "rounds --organization org-01 --token-file missing.token|missing.token: no such file",
+                "resource import missing.csv --organization org-01|missing.csv: no such file",
+                "resource import . --organization org-01|Is a directory",
+                "organization init north --output north --replicas a,b,c|is not host:port"
+            })
+    void explainsAMistakeWithoutJavaClassNames(String arguments, String expectedText) {
+        assertThat(run(arguments).err()).contains(expectedText).doesNotContain("java.");
+    }
+
+    @Test
+    void readsATokenFileThatWindowsSaved(@TempDir Path directory) throws IOException {
+        String token = cluster.getOrganization("org-01").adminToken();
+        Path tokenFile = Files.writeString(directory.resolve("token"), "\uFEFF" + token + "\r\n");
+
+        assertThat(succeed("rounds --organization org-01 --token-file " + tokenFile))
+                .contains("ROUND");
     }
 
     @Test

@@ -29,8 +29,8 @@ final class ReplicaChannel {
     private volatile long lastProgressNanos = System.nanoTime();
 
     ReplicaChannel(String url, SslContext sslContext) {
-        URI uri = URI.create(url);
-        if (!"https".equals(uri.getScheme()) || uri.getHost() == null || uri.getPort() < 0) {
+        URI uri = url.startsWith("https://") ? URI.create(url) : null;
+        if (uri == null || uri.getHost() == null || uri.getPort() < 0) {
             throw new IllegalArgumentException("url=" + url + " must have the form https://host:port");
         }
         this.url = url;

@@ -2,18 +2,15 @@ package dev.troth.node;
 
 import dev.troth.node.api.TrothService;
 import dev.troth.node.api.server.ApiServer;
+import dev.troth.node.deployment.ReplicaFiles;
 import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.node.store.RocksStateStore;
 import dev.troth.node.tls.TlsIdentity;
-import dev.troth.proto.Federation;
 import dev.troth.proto.NodeConfig;
-import dev.troth.protocol.json.Json;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +27,7 @@ public final class Node {
     public static void main(String[] arguments) throws InterruptedException {
         try {
             run(Path.of(arguments[0]));
-        } catch (IOException | RuntimeException exception) {
+        } catch (RuntimeException exception) {
             LOGGER.error("The replica cannot start", exception);
             // Threads that were already started would keep the process alive.
             Runtime.getRuntime().halt(1);
@@ -38,25 +35,22 @@ public final class Node {
     }
 
     /** Starts the replica that {@code configFile} describes, and blocks until the process ends. */
-    public static void run(Path configFile) throws IOException, InterruptedException {
+    public static void run(Path configFile) throws InterruptedException {
         // Each of the three native libraries takes 0.2 to 0.5 s to load, so they load in parallel.
         CompletableFuture<?> storeLibrary = CompletableFuture.runAsync(Node::initializeStoreClass);
-        NodeConfig config = Json.readFile(configFile, NodeConfig.newBuilder()).build();
-        TlsIdentity identity = new TlsIdentity(
-                Files.readString(configFile.resolveSibling(config.getTlsCertificateFile())),
-                Files.readString(configFile.resolveSibling(config.getTlsKeyFile())));
-        Path keyDirectory = configFile.resolveSibling(config.getSigningKeyDirectory());
-        CompletableFuture<?> signatureLibrary = CompletableFuture.runAsync(() -> SigningKeyFiles.readAll(keyDirectory));
+        var files = new ReplicaFiles(configFile);
+        CompletableFuture<?> signatureLibrary = CompletableFuture.runAsync(files::requireSigningKey);
+        NodeConfig config = files.getConfig();
+        TlsIdentity identity = files.readTlsIdentity();
         ReplicaConfig replicaConfig = new ReplicaConfig(
-                Json.readFile(configFile.resolveSibling(config.getFederationFile()), Federation.newBuilder())
-                        .build(),
+                files.getFederation(),
                 config.getOrganizationId(),
                 config.getReplicaId(),
-                () -> SigningKeyFiles.readAll(keyDirectory),
+                files::readSigningKeys,
                 config.getAdminToken(),
                 Duration.ofMillis(Math.max(0, config.getMinBlockIntervalMillis())));
-        ProcessEnvironment environment = new ProcessEnvironment(
-                configFile.resolveSibling(config.getDataDirectory()), identity, config.getPeerListenAddress());
+        var environment = new ProcessEnvironment(files.getDataDirectory(), identity, config.getPeerListenAddress());
+        files.claimDataDirectory();
         CompletableFuture.allOf(storeLibrary, signatureLibrary).join();
         Replica replica = loadReplica(environment, replicaConfig);
         TrothService service = new TrothService(environment, replica);

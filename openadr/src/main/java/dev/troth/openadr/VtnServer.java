@@ -2,8 +2,10 @@ package dev.troth.openadr;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.troth.client.TrothClient;
+import dev.troth.ledger.key.TlsKeys;
 import dev.troth.openadr.dispatch.VenSession;
 import dev.troth.openadr.xml.InvalidPayloadException;
 import dev.troth.openadr.xml.Payloads;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.X509KeyManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,7 +92,7 @@ public final class VtnServer implements AutoCloseable {
         } catch (CompletionException e) {
             server.close();
             throw InputErrors.create(configFile + ": cannot serve listen_address with tls_certificate_file and"
-                    + " tls_key_file: " + e.getCause());
+                    + " tls_key_file: " + requireNonNullElse(e.getCause(), e).getMessage());
         }
         LOGGER.info(
                 "Started: port={} ven_count={}",
@@ -103,12 +106,27 @@ public final class VtnServer implements AutoCloseable {
         vertx.close().await();
     }
 
+    private PemKeyCertOptions readKeyPair(VtnSettings settings) {
+        PemKeyCertOptions pair = new PemKeyCertOptions()
+                .setCertPath(settings.tlsCertificateFile().toString())
+                .setKeyPath(settings.tlsKeyFile().toString());
+        try {
+            var keys = (X509KeyManager) pair.getKeyManagerFactory(vertx).getKeyManagers()[0];
+            String alias = pair.loadKeyStore(vertx).aliases().nextElement();
+            if (!TlsKeys.isKeyOf(keys.getCertificateChain(alias)[0], keys.getPrivateKey(alias))) {
+                throw new IllegalArgumentException(
+                        settings.tlsKeyFile() + " is not the key of " + settings.tlsCertificateFile());
+            }
+        } catch (Exception e) {
+            throw new CompletionException(e);
+        }
+        return pair;
+    }
+
     private void listen(VtnSettings settings) {
         HttpServerOptions options = new HttpServerOptions()
                 .setSsl(true)
-                .setKeyCertOptions(new PemKeyCertOptions()
-                        .setCertPath(settings.tlsCertificateFile().toString())
-                        .setKeyPath(settings.tlsKeyFile().toString()))
+                .setKeyCertOptions(readKeyPair(settings))
                 .setClientAuth(ClientAuth.REQUIRED)
                 .setTrustOptions(TrustOptions.wrap(certificates))
                 .setHandle100ContinueAutomatically(true)

@@ -8,7 +8,6 @@ import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Optional;
@@ -26,10 +25,8 @@ final class AuditFiles {
                 throw InputErrors.create(file + " has " + Files.size(file) + " bytes; the limit is " + MAX_FILE_BYTES);
             }
             return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file));
-        } catch (NoSuchFileException e) {
-            throw InputErrors.create(file + ": no such file");
         } catch (IOException e) {
-            throw InputErrors.create(file + ": cannot read the file: " + e.getMessage());
+            throw InputErrors.createUnreadable(file, e);
         }
     }
 

@@ -14,7 +14,7 @@ public final class NodeCommand implements Callable<Integer> {
     Path configFile = Path.of("");
 
     @Override
-    public Integer call() throws Exception {
+    public Integer call() throws InterruptedException {
         Node.run(configFile);
         return ExitStatus.SUCCESS;
     }

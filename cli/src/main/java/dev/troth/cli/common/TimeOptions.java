@@ -3,6 +3,7 @@ package dev.troth.cli.common;
 import dev.troth.proto.Window;
 import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Times;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -41,10 +42,21 @@ public final class TimeOptions {
         this.zone = zone;
     }
 
+    public static ZoneId parseZone(String text) {
+        try {
+            return ZoneId.of(text);
+        } catch (DateTimeException e) {
+            throw new TypeConversionException("expected an IANA time zone, such as Europe/Paris; got '" + text + "'");
+        }
+    }
+
     public long resolveMillis(String option, String text) {
         try {
             if (text.startsWith("+")) {
                 return now.plus(Durations.parse(text.substring(1))).toEpochMilli();
+            }
+            if (!text.contains(":")) {
+                throw InputErrors.createMismatch(option, "a time, such as +10m, 14:05 or 2027-03-21T14:05Z", text);
             }
             return LOCAL_TIME.matcher(text).matches() ? resolveLocal(option, text) : Times.parseTime(option, text);
         } catch (TypeConversionException | DateTimeParseException | ArithmeticException e) {

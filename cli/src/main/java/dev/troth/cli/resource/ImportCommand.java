@@ -13,7 +13,6 @@ import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +44,7 @@ final class ImportCommand extends ClientCommand {
     boolean dryRun;
 
     @Override
-    protected int execute(TrothClient client) throws IOException {
+    protected int execute(TrothClient client) {
         ResourceSheet sheet = ResourceSheet.read(file, getOrganizationId(), decimalMark);
         sheet.notes().forEach(note -> getErr().println("troth: " + Text.sanitize(note)));
         Map<String, Resource> existing = ResourceCommand.fetchAllResources(client).stream()

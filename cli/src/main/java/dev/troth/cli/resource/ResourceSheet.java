@@ -1,5 +1,6 @@
 package dev.troth.cli.resource;
 
+import dev.troth.cli.common.Text;
 import dev.troth.cli.resource.SheetHeader.Column;
 import dev.troth.core.validation.Defaults;
 import dev.troth.protocol.Identifiers;
@@ -33,13 +34,14 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
     private static final int MAX_REPORTED_ERROR_COUNT = 10;
     private static final int MW_TO_KW_DIGITS = 3;
 
-    static ResourceSheet read(Path file, String organizationId, @Nullable Character decimalMark) throws IOException {
-        // Every imported value is ASCII, so bytes that are not UTF-8 can only be in ignored cells or in refused ones.
-        return parse(
-                file.toString(),
-                new String(Files.readAllBytes(file), StandardCharsets.UTF_8),
-                organizationId,
-                decimalMark);
+    static ResourceSheet read(Path file, String organizationId, @Nullable Character decimalMark) {
+        try {
+            // Bytes that are not UTF-8 are harmless in an ignored cell, and make any other cell invalid.
+            String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+            return parse(file.toString(), text, organizationId, decimalMark);
+        } catch (IOException e) {
+            throw InputErrors.createUnreadable(file, e);
+        }
     }
 
     static ResourceSheet parse(String fileName, String text, String organizationId, @Nullable Character decimalMark) {
@@ -96,16 +98,22 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                 }
             }
             if (!errors.isEmpty()) {
-                throw InputErrors.create("nothing was imported from %s; invalid rows: %d. %s"
-                        .formatted(
-                                fileName,
-                                errors.size(),
-                                errors.stream().limit(MAX_REPORTED_ERROR_COUNT).collect(Collectors.joining(". "))));
+                throw new IllegalArgumentException(describeErrors(table));
             }
             if (rows.isEmpty()) {
                 throw InputErrors.create(fileName + " has no row for organization=" + organizationId);
             }
             return new ResourceSheet(List.copyOf(rows.values()), listNotes(header));
+        }
+
+        private String describeErrors(String table) {
+            boolean hasUndecodedBytes = table.contains("\uFFFD") || table.contains("\0");
+            return "nothing was imported from " + fileName + "; invalid rows: " + errors.size()
+                    + (hasUndecodedBytes ? ". The file is not in UTF-8; save the sheet as CSV in UTF-8" : "")
+                    + errors.stream()
+                            .limit(MAX_REPORTED_ERROR_COUNT)
+                            .map(error -> "\n  " + Text.sanitize(error))
+                            .collect(Collectors.joining());
         }
 
         private List<String> listNotes(SheetHeader header) {

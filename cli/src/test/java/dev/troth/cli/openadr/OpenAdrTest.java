@@ -302,6 +302,14 @@ class OpenAdrTest {
     }
 
     /** Replaces a running server, as a restart does. */
+    @Test
+    void refusesAKeyThatIsNotTheCertificates() throws Exception {
+        Path config = writeConfig(describeVen("idle", ""));
+        Files.writeString(config, Files.readString(config).replace("vtn.pem", "ven.pem"));
+
+        assertThatThrownBy(() -> VtnServer.start(config, admin)).hasMessageContaining("vtn.key is not the key of");
+    }
+
     private void startServer(String resourceName, String moreFields) throws Exception {
         stopServer();
         createVen();

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.ResourceTerms;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +67,15 @@ class ResourceSheetTest {
     void refusesANearMissInsteadOfMisreadingTheRow(String cells) {
         assertThatThrownBy(() -> parse("name,capacity_kw,organization,product\na,1," + cells, null))
                 .hasMessageContaining("must be spelled");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"windows-1252", "UTF-16", "UTF-16LE"})
+    void namesTheEncodingWhenItMakesARowInvalid(String charset, @TempDir Path directory) throws IOException {
+        Path file = directory.resolve("fleet.csv");
+        Files.writeString(file, "name;capacity_kw\r\nhydro-4;1\u00a0250\r\n", Charset.forName(charset));
+
+        assertThatThrownBy(() -> ResourceSheet.read(file, "org-02", null)).hasMessageContaining("as CSV in UTF-8");
     }
 
     @Test

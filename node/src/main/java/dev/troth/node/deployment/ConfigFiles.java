@@ -34,9 +34,10 @@ public final class ConfigFiles {
         write(file, text, PRIVATE_MODE);
     }
 
+    /** Drops the byte order mark that Windows editors add. */
     public static String read(Path file) {
         try {
-            return Files.readString(file);
+            return Files.readString(file).replace("\uFEFF", "");
         } catch (IOException e) {
             throw new DeploymentException("cannot read " + file, e);
         }

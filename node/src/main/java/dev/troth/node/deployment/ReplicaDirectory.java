@@ -1,7 +1,6 @@
 package dev.troth.node.deployment;
 
 import dev.troth.ledger.key.SigningKey;
-import dev.troth.node.SigningKeyFiles;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.proto.Member;
 import dev.troth.proto.NodeConfig;
@@ -70,7 +69,7 @@ public record ReplicaDirectory(Path path) {
     /** Returns one of the replica's signing keys. */
     public SigningKey readSigningKey() {
         Path keyDirectory = path.resolve(readConfig().getSigningKeyDirectory());
-        return SigningKeyFiles.readAll(keyDirectory).stream()
+        return ReplicaFiles.readSigningKeys(keyDirectory).stream()
                 .findFirst()
                 .orElseThrow(() -> new DeploymentException("signing_key_directory=" + keyDirectory + " holds no key"));
     }

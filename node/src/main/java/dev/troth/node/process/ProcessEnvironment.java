@@ -11,6 +11,7 @@ import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.store.RocksStateStore;
 import dev.troth.node.tls.TlsIdentity;
+import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -43,7 +44,8 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
             this.lockFile = lockDirectory(this.dataDirectory);
         } catch (IOException e) {
             network.close();
-            throw new UncheckedIOException("cannot lock data_directory=" + dataDirectory + ": " + e.getMessage(), e);
+            throw new UncheckedIOException(
+                    "cannot lock data_directory=" + dataDirectory + ": " + InputErrors.describeFileFailure(e), e);
         }
         this.workers = new WorkerPool(this::halt);
     }
@@ -131,7 +133,8 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
             try {
                 Files.createDirectories(directory);
             } catch (IOException e) {
-                throw new UncheckedIOException("cannot create directory=" + directory + ": " + e, e);
+                throw new UncheckedIOException(
+                        "cannot create directory=" + directory + ": " + InputErrors.describeFileFailure(e), e);
             }
             new LocalDisk(parent).syncDirectory();
         }

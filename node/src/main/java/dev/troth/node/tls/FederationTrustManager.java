@@ -26,12 +26,12 @@ public final class FederationTrustManager implements X509TrustManager {
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authenticationType) throws CertificateException {
-        verifyCertificate(chain[0]);
+        verifyIssuer(federation, chain[0]);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authenticationType) throws CertificateException {
-        verifyCertificate(chain[0]);
+        verifyIssuer(federation, chain[0]);
     }
 
     /** Names no issuer, so that a peer always presents its one certificate. */
@@ -40,7 +40,8 @@ public final class FederationTrustManager implements X509TrustManager {
         return new X509Certificate[0];
     }
 
-    private void verifyCertificate(X509Certificate certificate) throws CertificateException {
+    /** Requires that the CA of the organization that {@code certificate} names issued it, and that it has not expired. */
+    public static void verifyIssuer(Federation federation, X509Certificate certificate) throws CertificateException {
         ReplicaName name = ReplicaName.fromCertificate(certificate);
         Organization organization = federation.getOrganizationsList().stream()
                 .filter(candidate -> candidate.getId().equals(name.organizationId()))

@@ -3,6 +3,13 @@ package dev.troth.protocol.json;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
 
 /** Builds INVALID_ARGUMENT errors that repeat a bounded part of the input. */
 public final class InputErrors {
@@ -16,6 +23,23 @@ public final class InputErrors {
 
     public static ApiException createMismatch(String field, String expected, String actual) {
         return create(field + " must be " + expected + ", but is " + quote(actual));
+    }
+
+    public static ApiException createUnreadable(Path file, IOException failure) {
+        return create(file + ": " + describeFileFailure(failure));
+    }
+
+    /** Returns the cause alone. The JDK's message for the commonest causes is only the path. */
+    public static String describeFileFailure(IOException failure) {
+        return switch (failure) {
+            case NoSuchFileException _ -> "no such file or directory";
+            case AccessDeniedException _ -> "permission denied";
+            case NotDirectoryException _ -> "not a directory";
+            case CharacterCodingException _ -> "the text is not in UTF-8";
+            case FileSystemException e when e.getReason() != null -> e.getReason();
+            default ->
+                failure.getClass() == IOException.class ? String.valueOf(failure.getMessage()) : failure.toString();
+        };
     }
 
     /** Truncates and quotes {@code text}, and replaces control characters so that it is safe in a log or terminal. */

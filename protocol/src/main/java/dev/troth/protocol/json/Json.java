@@ -18,7 +18,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +50,8 @@ public final class Json {
     public static <B extends Message.Builder> B readFile(Path file, B builder) {
         try {
             return parse(Files.readAllBytes(file), builder);
-        } catch (NoSuchFileException e) {
-            throw InputErrors.create(file + ": no such file");
         } catch (IOException e) {
-            throw InputErrors.create(file + ": cannot read the file: " + e);
+            throw InputErrors.createUnreadable(file, e);
         } catch (ApiException e) {
             throw InputErrors.create(file + ": " + e.getMessage());
         }

@@ -149,7 +149,8 @@ class JsonTest {
     @Test
     void readsFileWithByteOrderMarkAndNamesFileInErrors(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("federation.json");
-        assertThatThrownBy(() -> Json.readFile(file, Federation.newBuilder())).hasMessage(file + ": no such file");
+        assertThatThrownBy(() -> Json.readFile(file, Federation.newBuilder()))
+                .hasMessage(file + ": no such file or directory");
 
         Files.writeString(file, "\uFEFF{\r\n\"id\": \"grid\"\r\n}\r\n");
         assertThat(Json.readFile(file, Federation.newBuilder()).getId()).isEqualTo("grid");

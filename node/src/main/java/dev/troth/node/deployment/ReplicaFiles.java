@@ -1,0 +1,157 @@
+package dev.troth.node.deployment;
+
+import dev.troth.ledger.key.KeySets;
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.ledger.key.TlsKeys;
+import dev.troth.node.tls.FederationTrustManager;
+import dev.troth.node.tls.ReplicaName;
+import dev.troth.node.tls.TlsIdentity;
+import dev.troth.proto.Federation;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.NodeConfig;
+import dev.troth.proto.Organization;
+import dev.troth.protocol.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Reads the files that a {@code node.json} names, and refuses those that do not belong together. */
+public final class ReplicaFiles {
+    /** In the data directory: the federation's id, and the organization with its initial keys. */
+    private static final String OWNER_FILE = "owner.json";
+
+    private final Path configFile;
+    private final NodeConfig config;
+    private final Path federationFile;
+    private final Federation federation;
+    private final KeySet initialKeySet;
+
+    public ReplicaFiles(Path configFile) {
+        this.configFile = configFile;
+        this.config = Json.readFile(configFile, NodeConfig.newBuilder()).build();
+        requireField("replica_id", config.getReplicaId());
+        this.federationFile = resolvePath("federation_file", config.getFederationFile());
+        this.federation = Json.readFile(federationFile, Federation.newBuilder()).build();
+        KeySet keySet = KeySets.findInitialKeySet(federation, config.getOrganizationId());
+        if (keySet == null) {
+            throw new DeploymentException(
+                    federationFile + " does not list organization_id=" + config.getOrganizationId());
+        }
+        this.initialKeySet = keySet;
+    }
+
+    public NodeConfig getConfig() {
+        return config;
+    }
+
+    public Federation getFederation() {
+        return federation;
+    }
+
+    public Path getDataDirectory() {
+        return resolvePath("data_directory", config.getDataDirectory());
+    }
+
+    /** Returns the certificate and the key only if they are a pair that the federation accepts for this replica. */
+    public TlsIdentity readTlsIdentity() {
+        Path certificateFile = resolvePath("tls_certificate_file", config.getTlsCertificateFile());
+        Path keyFile = resolvePath("tls_key_file", config.getTlsKeyFile());
+        var identity = new TlsIdentity(ConfigFiles.read(certificateFile), ConfigFiles.read(keyFile));
+        X509Certificate certificate = parseFile(certificateFile, identity::parseCertificate);
+        if (!TlsKeys.isKeyOf(certificate, parseFile(keyFile, identity::parsePrivateKey))) {
+            throw new DeploymentException(keyFile + " is not the key of " + certificateFile);
+        }
+        try {
+            var expected = new ReplicaName(config.getOrganizationId(), config.getReplicaId());
+            ReplicaName actual = ReplicaName.fromCertificate(certificate);
+            if (!actual.equals(expected)) {
+                throw new DeploymentException(certificateFile + " names " + actual + ", expected " + expected);
+            }
+            FederationTrustManager.verifyIssuer(federation, certificate);
+        } catch (CertificateException e) {
+            throw new DeploymentException(
+                    certificateFile + " does not match " + federationFile + ": " + e.getMessage());
+        }
+        return identity;
+    }
+
+    public List<SigningKey> readSigningKeys() {
+        return readSigningKeys(resolvePath("signing_key_directory", config.getSigningKeyDirectory()));
+    }
+
+    static List<SigningKey> readSigningKeys(Path directory) {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.toString().endsWith(".pem"))
+                    .map(file -> parseFile(file, () -> SigningKey.fromPem(ConfigFiles.read(file))))
+                    .toList();
+        } catch (IOException e) {
+            throw new DeploymentException("cannot list signing_key_directory=" + directory, e);
+        }
+    }
+
+    public void requireSigningKey() {
+        if (readSigningKeys().isEmpty()) {
+            throw new DeploymentException(
+                    configFile + ": signing_key_directory=" + config.getSigningKeyDirectory() + " has no .pem file");
+        }
+    }
+
+    /**
+     * Records whose data the directory holds, or refuses another's. A log that continued under another federation id or
+     * other initial keys could never be verified again. The caller must hold the directory's lock.
+     */
+    public void claimDataDirectory() {
+        Path ownerFile = getDataDirectory().resolve(OWNER_FILE);
+        Federation expected = Federation.newBuilder()
+                .setId(federation.getId())
+                .addOrganizations(Organization.newBuilder()
+                        .setId(config.getOrganizationId())
+                        .setKeySet(initialKeySet))
+                .build();
+        if (!Files.exists(ownerFile)) {
+            ConfigFiles.writePublic(ownerFile, expected);
+        }
+        Federation actual = Json.readFile(ownerFile, Federation.newBuilder()).build();
+        if (!actual.equals(expected)) {
+            String owner = describeOwner(actual);
+            throw new DeploymentException("data_directory=" + getDataDirectory() + " belongs to " + owner
+                    + (owner.equals(describeOwner(expected))
+                            ? " with other initial members than in " + federationFile
+                            : ", not to " + describeOwner(expected))
+                    + "; correct the configuration, or use an empty directory");
+        }
+    }
+
+    private static String describeOwner(Federation owner) {
+        return "organization "
+                + owner.getOrganizationsList().stream()
+                        .map(Organization::getId)
+                        .findFirst()
+                        .orElse("") + " of federation "
+                + owner.getId();
+    }
+
+    private static <T> T parseFile(Path file, Supplier<T> parser) {
+        try {
+            return parser.get();
+        } catch (IllegalArgumentException e) {
+            throw new DeploymentException(file + ": " + e.getMessage());
+        }
+    }
+
+    private Path resolvePath(String field, String value) {
+        return configFile.resolveSibling(requireField(field, value));
+    }
+
+    private String requireField(String field, String value) {
+        if (value.isEmpty()) {
+            throw new DeploymentException(configFile + " has no " + field);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,110 @@
+package dev.troth.node.deployment;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.proto.Organization;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaFilesTest {
+    @TempDir
+    Path directory;
+
+    private Organization north;
+
+    @BeforeEach
+    void createFederation() {
+        north = createOrganization("north", "north");
+        writeFederation("hiraeth", north);
+    }
+
+    @Test
+    void acceptsItsDataDirectoryAfterAnotherOrganizationJoins() {
+        openReplica("north").claimDataDirectory();
+        writeFederation("hiraeth", north, createOrganization("south", "south"));
+
+        ReplicaFiles files = openReplica("north");
+        files.claimDataDirectory();
+
+        assertThat(files.readTlsIdentity().certificatePem()).isNotEmpty();
+        assertThat(files.readSigningKeys()).hasSize(1);
+    }
+
+    @Test
+    void refusesADataDirectoryOfAnotherFederationOrganizationOrKeySet() {
+        openReplica("north").claimDataDirectory();
+
+        writeFederation("Hiraeth", north);
+        assertThatThrownBy(openReplica("north")::claimDataDirectory)
+                .hasMessageContaining("north of federation hiraeth, not to organization north of federation Hiraeth");
+
+        writeFederation("hiraeth", north, createOrganization("south", "south"));
+        assertThatThrownBy(openReplica("south")::claimDataDirectory).hasMessageContaining("not to organization south");
+
+        writeFederation("hiraeth", createOrganization("regenerated", "north"));
+        assertThatThrownBy(openReplica("regenerated")::claimDataDirectory)
+                .hasMessageContaining("other initial members");
+    }
+
+    @Test
+    void refusesTheTlsFilesOfAnotherReplica() throws IOException {
+        copyFile("north/replica-2/tls-key.pem", "north/replica-1/tls-key.pem");
+        assertThatThrownBy(openReplica("north")::readTlsIdentity).hasMessageContaining("is not the key of");
+
+        copyFile("north/replica-2/tls.pem", "north/replica-1/tls.pem");
+        assertThatThrownBy(openReplica("north")::readTlsIdentity)
+                .hasMessageContaining("names north/replica-2, expected north/replica-1");
+    }
+
+    @Test
+    void refusesACertificateOfACaThatTheFederationDoesNotList() {
+        createOrganization("regenerated", "north");
+
+        assertThatThrownBy(openReplica("regenerated")::readTlsIdentity).hasMessageContaining("organization's CA");
+    }
+
+    @Test
+    void refusesAnEmptySigningKeyDirectory() throws IOException {
+        Path keyDirectory = directory.resolve("north/replica-1/signing-keys");
+        Files.move(keyDirectory, directory.resolve("moved"));
+        Files.createDirectory(keyDirectory);
+
+        assertThatThrownBy(openReplica("north")::requireSigningKey).hasMessageContaining("has no .pem file");
+    }
+
+    @Test
+    void refusesTheTemplateAsAConfiguration() {
+        assertThatThrownBy(() -> new ReplicaFiles(directory.resolve("north/node-template.json")))
+                .hasMessageContaining("has no replica_id");
+    }
+
+    /** Every replica gets the same data directory. */
+    private Organization createOrganization(String directoryName, String id) {
+        List<ReplicaAddress> addresses = Stream.of("a", "b", "c")
+                .map(host -> new ReplicaAddress(host + "." + id + ".invalid", 7400))
+                .toList();
+        var paths = new OrganizationDirectory.ReplicaPaths("../../federation.json", "../../data");
+        return OrganizationDirectory.create(directory.resolve(directoryName), id, addresses, paths)
+                .readOrganization();
+    }
+
+    private void writeFederation(String id, Organization... organizations) {
+        ConfigFiles.writePublic(directory.resolve("federation.json"), Federations.assemble(id, List.of(organizations)));
+    }
+
+    private ReplicaFiles openReplica(String directoryName) {
+        return new ReplicaFiles(directory.resolve(directoryName).resolve("replica-1/node.json"));
+    }
+
+    private void copyFile(String source, String target) throws IOException {
+        Files.copy(directory.resolve(source), directory.resolve(target), REPLACE_EXISTING);
+    }
+}
