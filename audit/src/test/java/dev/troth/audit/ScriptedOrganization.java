@@ -207,8 +207,7 @@ public final class ScriptedOrganization {
     }
 
     private void executeBlock(long height, ByteString blockBytes) {
-        lastBlock =
-                executor.seal(executor.encode(executor.execute(executor.prepare(height, blockBytes, storedHeight))));
+        lastBlock = executor.seal(executor.execute(executor.prepare(height, blockBytes, storedHeight)));
         if (lastBlock.getCheckpoint() != null) {
             store.write(lastBlock.getCheckpoint().getRows());
             storedHeight = height;

@@ -43,15 +43,10 @@ public final class ArchiveReplay {
 
     /** A serial stage keeps one thread, and so its state stays in one core's cache (journal/recovery-time.md). */
     private record Threads(
-            ExecutorService prepare,
-            ExecutorService execute,
-            ExecutorService encode,
-            ExecutorService seal,
-            ExecutorService shared)
+            ExecutorService prepare, ExecutorService execute, ExecutorService seal, ExecutorService shared)
             implements AutoCloseable {
         static Threads create() {
             return new Threads(
-                    Executors.newSingleThreadExecutor(),
                     Executors.newSingleThreadExecutor(),
                     Executors.newSingleThreadExecutor(),
                     Executors.newSingleThreadExecutor(),
@@ -60,7 +55,7 @@ public final class ArchiveReplay {
 
         @Override
         public void close() {
-            List.of(prepare, execute, encode, seal, shared).forEach(ExecutorService::close);
+            List.of(prepare, execute, seal, shared).forEach(ExecutorService::close);
         }
     }
 
@@ -76,7 +71,7 @@ public final class ArchiveReplay {
     // The latest task of each stage. Each task depends on its predecessor, which makes the stage serial.
     private CompletableFuture<?> lastPrepare = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> lastExecute = lastPrepare;
-    private CompletableFuture<?> lastEncode = lastPrepare;
+
     private CompletableFuture<?> lastSeal = lastPrepare;
     private CompletableFuture<?> lastStore = lastPrepare;
 
@@ -142,11 +137,10 @@ public final class ArchiveReplay {
         var prepared = archived.thenCombineAsync(
                 lastPrepare, (block, _) -> executor.prepare(height, block.getBlock(), storedHeight), threads.prepare());
         var executed = prepared.thenCombineAsync(lastExecute, (block, _) -> executor.execute(block), threads.execute());
-        var encoded = executed.thenCombineAsync(lastEncode, (block, _) -> executor.encode(block), threads.encode());
-        var sealed = encoded.thenCombineAsync(lastSeal, (block, _) -> executor.seal(block), threads.seal());
+        var sealed = executed.thenCombineAsync(lastSeal, (block, _) -> executor.seal(block), threads.seal());
         lastPrepare = prepared;
         lastExecute = executed;
-        lastEncode = encoded;
+
         lastSeal = sealed;
         return sealed.thenCombineAsync(archived, this::checkBlock, threads.shared());
     }

@@ -6,7 +6,6 @@ import dev.troth.core.store.RowSource;
 import dev.troth.proto.LogHead;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * An entity whose state is the fold of its own numbered event log. Code that decides reads an actor and
@@ -43,12 +42,11 @@ public abstract class Actor {
         return lastHeight;
     }
 
-    protected final Supplier<LogHead> captureLogHead() {
-        LogHead log = LogHead.newBuilder()
+    protected final LogHead captureLogHead() {
+        return LogHead.newBuilder()
                 .setSequence(lastSequence)
                 .setHeight(lastHeight)
                 .build();
-        return () -> log;
     }
 
     /** Returns whether the actor may leave memory once it is stored. A retired actor never becomes live again. */
@@ -62,13 +60,13 @@ public abstract class Actor {
     /** Captures the main row of an actor that can retire. A restart loads only {@code liveTable}. */
     protected final RowSource captureRow(
             Function<LogHead, MessageLite> rowFactory, Table liveTable, Table retiredTable) {
-        Supplier<LogHead> log = captureLogHead();
+        LogHead log = captureLogHead();
         if (!isRetired()) {
-            return output -> output.accept(liveTable.encodeRow(rowFactory.apply(log.get()), id));
+            return output -> output.accept(liveTable.encodeRow(rowFactory.apply(log), id));
         }
         return output -> {
             output.accept(liveTable.encodeDeletion(id));
-            output.accept(retiredTable.encodeRow(rowFactory.apply(log.get()), id));
+            output.accept(retiredTable.encodeRow(rowFactory.apply(log), id));
         };
     }
 }

@@ -4,14 +4,15 @@ import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.StreamControl;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.StreamRow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -28,38 +29,42 @@ public final class Streams {
     /** Acknowledgements that no message carries are sent at multiples of this, so one block serves every peer. */
     private static final long ACKNOWLEDGE_INTERVAL_MILLIS = 1_000;
 
+    private static final int MAX_INITIAL_BATCH_CAPACITY = 64 << 10;
+
     private static final class Peer {
         long sentCount;
         long receivedCount;
         long acknowledgeAtMillis = TimerQueue.NEVER;
 
-        // The messages of the executing block: the start and the end of each in the output.
-        int[] ranges = new int[2];
-        int rangesEnd;
-        boolean urgent;
+        /** The messages of the executing block, if it has any. */
+        PackedBytes.@Nullable Builder batch;
 
-        void addMessage(int start, int end, boolean isUrgent) {
-            if (rangesEnd == ranges.length) {
-                ranges = Arrays.copyOf(ranges, ranges.length * 2);
+        boolean urgent;
+        // The size of the previous batch, which is the best estimate for the next.
+        int previousCount;
+        int previousByteCount;
+
+        void addMessage(WireWriter message, boolean isUrgent) {
+            if (batch == null) {
+                batch = new PackedBytes.Builder(addMargin(previousCount), addMargin(previousByteCount));
             }
-            ranges[rangesEnd++] = start;
-            ranges[rangesEnd++] = end;
+            batch.add(message.getBuffer(), 0, message.getSize());
             urgent |= isUrgent;
             sentCount++;
         }
 
-        MessageBatch takeBatch(String receiver, byte[] output) {
-            MessageBatch batch = new MessageBatch(
-                    receiver,
-                    sentCount - rangesEnd / 2,
-                    output,
-                    Arrays.copyOf(ranges, rangesEnd),
-                    receivedCount,
-                    urgent);
-            rangesEnd = 0;
+        OutgoingMessages endBatch(String receiver, PackedBytes messages) {
+            var outgoing = new OutgoingMessages(receiver, sentCount - messages.size(), messages, receivedCount, urgent);
+            previousCount = messages.size();
+            previousByteCount = messages.getByteCount();
+            batch = null;
             urgent = false;
             acknowledgeAtMillis = TimerQueue.NEVER;
-            return batch;
+            return outgoing;
+        }
+
+        private static int addMargin(int size) {
+            return Math.min(size + size / 4, MAX_INITIAL_BATCH_CAPACITY);
         }
     }
 
@@ -68,7 +73,9 @@ public final class Streams {
     /** The same entries as {@link #peers}, for the lookup that each message needs. */
     private final Map<String, Peer> peersById = new HashMap<>();
 
+    /** Holds the message that is being sent. */
     private final WireWriter output = new WireWriter();
+
     private final Deque<InboundMessage> localMessages = new ArrayDeque<>();
 
     public Streams(String organizationId, List<StreamRow> rows) {
@@ -82,29 +89,29 @@ public final class Streams {
     }
 
     public void send(String receiver, String roundId, StreamMessage message) {
-        int start = output.getSize();
+        output.clear();
         output.writeFields(message);
-        addMessage(receiver, roundId, start, message);
+        addMessage(receiver, roundId, message);
     }
 
     /** Sends an urgent message without building it. A message to this organization is parsed again. */
     public void send(String receiver, String roundId, WireBody message) {
-        int start = output.getSize();
+        output.clear();
         message.writeFields(output);
         if (receiver.equals(organizationId)) {
-            ByteString bytes = ByteString.copyFrom(output.getBuffer(), start, output.getSize() - start);
-            addMessage(receiver, roundId, start, Protobufs.parseTrusted(StreamMessage.parser(), bytes, "own message"));
+            ByteString bytes = output.toByteString();
+            addMessage(receiver, roundId, Protobufs.parseTrusted(StreamMessage.parser(), bytes, "own message"));
         } else {
-            getPeer(receiver).addMessage(start, output.getSize(), true);
+            getPeer(receiver).addMessage(output, true);
         }
     }
 
     /** Sends one message to each of {@code receivers}, and serializes it once. */
     public void broadcast(Iterable<String> receivers, String roundId, StreamMessage message) {
-        int start = output.getSize();
+        output.clear();
         output.writeFields(message);
         for (String receiver : receivers) {
-            addMessage(receiver, roundId, start, message);
+            addMessage(receiver, roundId, message);
         }
     }
 
@@ -142,18 +149,14 @@ public final class Streams {
     }
 
     /** Returns the block's batches, ascending by receiver, with any acknowledgements that are due. */
-    public List<MessageBatch> endBlock(long nowMillis) {
+    public List<OutgoingMessages> endBlock(long nowMillis) {
+        List<OutgoingMessages> outgoing = new ArrayList<>();
         peers.forEach((receiver, peer) -> {
-            if (peer.rangesEnd == 0 && peer.acknowledgeAtMillis <= nowMillis) {
+            if (peer.batch == null && peer.acknowledgeAtMillis <= nowMillis) {
                 sendControl(receiver, STREAM_CONTROL_ACKNOWLEDGE);
             }
-        });
-        byte[] bytes = Arrays.copyOf(output.getBuffer(), output.getSize());
-        output.clear();
-        List<MessageBatch> outgoing = new ArrayList<>();
-        peers.forEach((receiver, peer) -> {
-            if (peer.rangesEnd > 0) {
-                outgoing.add(peer.takeBatch(receiver, bytes));
+            if (peer.batch != null) {
+                outgoing.add(peer.endBatch(receiver, peer.batch.build()));
             }
         });
         return outgoing;
@@ -174,10 +177,10 @@ public final class Streams {
         return rows;
     }
 
-    /** Adds {@code message}, which is the output from {@code start} on. */
-    private void addMessage(String receiver, String roundId, int start, StreamMessage message) {
+    /** Adds {@code message}, which {@link #output} holds. */
+    private void addMessage(String receiver, String roundId, StreamMessage message) {
         Peer peer = getPeer(receiver);
-        peer.addMessage(start, output.getSize(), isUrgent(message));
+        peer.addMessage(output, isUrgent(message));
         if (receiver.equals(organizationId)) {
             localMessages.addLast(new InboundMessage(organizationId, peer.receivedCount++, roundId, message));
         }

@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deterministic function from an organization's blocks to their headers, in four stages: {@link #prepare}, {@link
- * #execute}, {@link #encode} and {@link #seal}. Call each stage serially and in height order. The stages share no
+ * The deterministic function from an organization's blocks to their headers, in three stages: {@link #prepare}, {@link
+ * #execute} and {@link #seal}. Call each stage serially and in height order. The stages share no
  * mutable state, so each may run on its own thread, ahead of the next.
  */
 public final class BlockExecutor {
@@ -65,13 +65,8 @@ public final class BlockExecutor {
         return new PreparedBlock(verified, machine.prepare(height, verified.block(), deliveries, storedHeight));
     }
 
-    public FoldedBlock execute(PreparedBlock block) {
-        return new FoldedBlock(block.verified, machine.execute(block.input));
-    }
-
-    /** Splits the block's serialized messages. */
-    public ExecutedBlock encode(FoldedBlock block) {
-        return new ExecutedBlock(block.input, block.output.encode());
+    public ExecutedBlock execute(PreparedBlock block) {
+        return new ExecutedBlock(block.verified, machine.execute(block.input));
     }
 
     public SealedBlock seal(ExecutedBlock block) {

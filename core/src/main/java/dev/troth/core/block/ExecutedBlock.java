@@ -3,7 +3,7 @@ package dev.troth.core.block;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.proto.Block;
 
-/** An executed block whose events and messages are serialized, on its way to the seal stage. */
+/** A block that the state machine has executed, on its way to the seal stage. */
 public final class ExecutedBlock {
     final VerifiedBlock input;
     private final BlockOutput output;

@@ -1,2 +1,2 @@
-/** Executes a block in four stages, from its stored bytes to the header that replicas sign. */
+/** Executes a block in three stages, from its stored bytes to the header that replicas sign. */
 package dev.troth.core.block;

@@ -23,7 +23,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The escrow actor of one resource. Its events also change the pledges that they name. */
@@ -155,11 +154,11 @@ final class ResourceActor extends Actor {
 
     @Override
     public void captureChanges(List<RowSource> sources) {
-        Supplier<LogHead> log = captureLogHead();
+        LogHead log = captureLogHead();
         ResourceHeadRow.Builder head =
                 ResourceHeadRow.newBuilder().setPrunedUntilMillis(holdings.getPrunedUntilMillis());
-        sources.add(output -> output.accept(
-                Table.RESOURCE_HEAD.encodeRow(head.setLog(log.get()).build(), getId())));
+        sources.add(output ->
+                output.accept(Table.RESOURCE_HEAD.encodeRow(head.setLog(log).build(), getId())));
         if (rowChanged) {
             ResourceRow row = ResourceRow.newBuilder()
                     .setId(getId())

@@ -1,15 +1,16 @@
 package dev.troth.core.machine;
 
-import dev.troth.core.actor.MessageBatch;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.escrow.EscrowHost;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Block;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.MachineRow;
@@ -76,7 +77,7 @@ public final class StateMachine {
     }
 
     /** Executes a block's messages, then its commands, then the due timers. */
-    public FoldOutput execute(PreparedInput input) {
+    public BlockOutput execute(PreparedInput input) {
         beginBlock(input);
         Dispatcher dispatcher = new Dispatcher(actors, input);
         dispatcher.deliverMessages();
@@ -84,9 +85,9 @@ public final class StateMachine {
         dispatcher.fireTimers(discontinuityMillis);
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
-        List<MessageBatch> outgoing = actors.streams.endBlock(timeMillis);
+        List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);
         EscrowHost.Output pledges = actors.escrow.endBlock();
-        return new FoldOutput(
+        return new BlockOutput(
                 timeMillis,
                 results,
                 actors.log.endBlock(),

@@ -24,7 +24,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state of the organization itself. Its actor id is empty. */
@@ -105,11 +104,11 @@ final class OrganizationActor extends Actor {
 
         digestByOrganizationId.forEach((id, digest) -> builder.addOrganizations(
                 KnownOrganization.newBuilder().setId(id).setDigest(digest)));
-        Supplier<LogHead> log = captureLogHead();
+        LogHead log = captureLogHead();
         Map<String, TokenRow> tokenRows = changedTokens;
         changedTokens = new LinkedHashMap<>();
         sources.add(output -> {
-            output.accept(Table.ORGANIZATION.encodeRow(builder.setLog(log.get()).build(), ""));
+            output.accept(Table.ORGANIZATION.encodeRow(builder.setLog(log).build(), ""));
             tokenRows.forEach((name, token) -> output.accept(Table.TOKEN.encodeRow(token, name)));
         });
     }

@@ -79,10 +79,8 @@ final class TestOrganization {
             store.write(unstoredRows);
             storedHeight = checkpointHeight;
         }
-        BlockOutput output = machine.execute(input).encode();
-        BlockOutput restartedOutput = restarted
-                .execute(restarted.prepare(height, block, deliveries, checkpointHeight))
-                .encode();
+        BlockOutput output = machine.execute(input);
+        BlockOutput restartedOutput = restarted.execute(restarted.prepare(height, block, deliveries, checkpointHeight));
         assertThat(describeOutput(restartedOutput))
                 .as("block %d of %s after a restart", height, id)
                 .isEqualTo(describeOutput(output));

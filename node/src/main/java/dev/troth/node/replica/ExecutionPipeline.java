@@ -2,7 +2,6 @@ package dev.troth.node.replica;
 
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ExecutedBlock;
-import dev.troth.core.block.FoldedBlock;
 import dev.troth.core.block.PreparedBlock;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.node.replica.BlockSource.CommittedBlock;
@@ -15,7 +14,7 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * Moves committed blocks through the prepare, fold, encode and seal stages to the certifier. Under load the stages overlap, each on its own thread. A block occupies the pipeline until it is archived, and the pipeline pulls the next one only when it has room,
+ * Moves committed blocks through the prepare, fold and seal stages to the certifier. Under load the stages overlap, each on its own thread. A block occupies the pipeline until it is archived, and the pipeline pulls the next one only when it has room,
  * so a slow replica falls behind on disk and not in memory.
  */
 final class ExecutionPipeline {
@@ -111,13 +110,9 @@ final class ExecutionPipeline {
     }
 
     private void executeBlock(CommittedBlock block, PreparedBlock prepared) {
-        FoldedBlock folded = executor.execute(prepared);
+        ExecutedBlock executed = executor.execute(prepared);
         executedHeight = block.height();
-        stages.encode().execute(() -> encodeBlock(block, folded));
-    }
 
-    private void encodeBlock(CommittedBlock block, FoldedBlock folded) {
-        ExecutedBlock executed = executor.encode(folded);
         stages.seal().execute(() -> sealBlock(block, executed));
     }
 

@@ -8,7 +8,7 @@ record Stages(
         SerialExecutor propose,
         SerialExecutor prepare,
         SerialExecutor fold,
-        SerialExecutor encode,
+
         SerialExecutor seal,
         SerialExecutor publish,
         SerialExecutor archive,
@@ -18,7 +18,6 @@ record Stages(
                 environment.createExecutor("propose"),
                 environment.createExecutor("prepare"),
                 environment.createExecutor("fold"),
-                environment.createExecutor("encode"),
                 environment.createExecutor("seal"),
                 environment.createExecutor("publish"),
                 environment.createExecutor("archive"),

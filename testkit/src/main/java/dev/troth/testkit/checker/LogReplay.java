@@ -20,8 +20,7 @@ final class LogReplay {
     /** Returns whether the next block's inputs reproduce its header, events and messages. */
     boolean reproduces(ArchivedBlock block) {
         height++;
-        SealedBlock sealed = executor.seal(
-                executor.encode(executor.execute(executor.prepare(height, block.getBlock(), storedHeight))));
+        SealedBlock sealed = executor.seal(executor.execute(executor.prepare(height, block.getBlock(), storedHeight)));
         Checkpoint checkpoint = sealed.getCheckpoint();
         if (checkpoint != null) {
             store.write(checkpoint.getRows());

@@ -3,7 +3,6 @@ package dev.troth.testkit.load;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.Checkpoint;
 import dev.troth.core.block.ExecutedBlock;
-import dev.troth.core.block.FoldedBlock;
 import dev.troth.core.block.PreparedBlock;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.core.store.StateStore;
@@ -149,8 +148,7 @@ public final class ExecutorBenchmark {
         int executeBlock(RecordedOrganization.RecordedBlock block, StageCosts costs) {
             PreparedBlock prepared =
                     costs.measureStage("prepare", () -> executor.prepare(++height, block.bytes(), storedHeight));
-            FoldedBlock folded = costs.measureStage("fold", () -> executor.execute(prepared));
-            ExecutedBlock executed = costs.measureStage("encode", () -> executor.encode(folded));
+            ExecutedBlock executed = costs.measureStage("fold", () -> executor.execute(prepared));
             SealedBlock sealed = costs.measureStage("seal", () -> executor.seal(executed));
             costs.measureStage("archive", () -> archiveBlock(sealed.toArchived(block.certificate())));
             Checkpoint checkpoint = sealed.getCheckpoint();

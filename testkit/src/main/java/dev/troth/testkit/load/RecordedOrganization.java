@@ -119,8 +119,7 @@ final class RecordedOrganization {
                 .build()
                 .toByteString();
         nextBlock = Block.newBuilder();
-        SealedBlock sealed = executor.seal(
-                executor.encode(executor.execute(executor.prepare(blocks.size() + 1, bytes, storedHeight))));
+        SealedBlock sealed = executor.seal(executor.execute(executor.prepare(blocks.size() + 1, bytes, storedHeight)));
         nextTimerMillis = sealed.getOutput().nextTimerMillis();
         Checkpoint checkpoint = sealed.getCheckpoint();
         if (checkpoint != null) {

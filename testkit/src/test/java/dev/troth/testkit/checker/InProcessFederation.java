@@ -153,8 +153,7 @@ final class InProcessFederation {
                 .setCheckpoint(height % 5 == 0)
                 .build()
                 .toByteString();
-        SealedBlock sealed = node.executor.seal(
-                node.executor.encode(node.executor.execute(node.executor.prepare(height, bytes, 0))));
+        SealedBlock sealed = node.executor.seal(node.executor.execute(node.executor.prepare(height, bytes, 0)));
         Certificate.Builder certificate = Certificate.newBuilder().setHeader(sealed.getHeaderBytes());
         for (int index = 0; index < 2; index++) {
             certificate.addSignatures(ReplicaSignature.newBuilder()
