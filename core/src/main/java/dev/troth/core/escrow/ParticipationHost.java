@@ -4,6 +4,7 @@ import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.actor.RoundBudget;
 import dev.troth.core.state.Table;
 import dev.troth.core.state.WriteOnceIndex;
 import dev.troth.core.store.RowSource;
@@ -15,7 +16,9 @@ import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -38,6 +41,10 @@ public final class ParticipationHost {
     /** Round ids, keyed by the position, from 1, at which this organization applied the round's outcome. */
     private final WriteOnceIndex<String, DecidedRoundRow> decided;
 
+    private final long maxRoundBytes;
+    /** Of the undecided rounds, by home. */
+    private final Map<String, RoundBudget> budgets = new HashMap<>();
+
     private long decidedCount;
 
     /**
@@ -50,11 +57,13 @@ public final class ParticipationHost {
             EventLog log,
             Resources resources,
             long decidedCount,
+            long maxRoundBytes,
             Consumer<Participation> liveRoundVisitor) {
         this.store = store;
         this.log = log;
         this.resources = resources;
         this.decidedCount = decidedCount;
+        this.maxRoundBytes = maxRoundBytes;
         decided = new WriteOnceIndex<>(
                 Table.DECIDED_ROUND,
                 DecidedRoundRow.parser(),
@@ -70,7 +79,7 @@ public final class ParticipationHost {
             round.indexPledges();
             rounds.add(round);
             if (round.getOutcome() == null) {
-                undecided.add(round);
+                addUndecided(round);
             }
             liveRoundVisitor.accept(round);
         });
@@ -91,13 +100,18 @@ public final class ParticipationHost {
             throw new InvalidMessageException("round " + roundId + " was already announced");
         }
         RoundTerms terms = inbound.message().getAnnounce().getTerms();
+        RoundBudget budget = getBudget(inbound.sender());
+        if (!budget.hasRoomFor(terms)) {
+            throw new InvalidMessageException(
+                    "the undecided rounds of " + inbound.sender() + " have reached " + budget.describeLimit());
+        }
         Participation round = createRound(ParticipationRow.newBuilder()
                 .setRoundId(roundId)
                 .setTerms(terms)
                 .build());
         rounds.add(round);
         recordEvent(round, inbound, ParticipationEvent.newBuilder().setAnnounced(terms));
-        undecided.add(round);
+        addUndecided(round);
     }
 
     public void recordClosing(Participation round, InboundMessage prepare) {
@@ -114,6 +128,7 @@ public final class ParticipationHost {
                 ParticipationEvent.newBuilder()
                         .setOutcomeApplied(outcome.message().getOutcome().getSummary()));
         undecided.remove(round);
+        getBudget(round.getHomeId()).removeRound(round.getTerms());
         decided.put(Long.toString(++decidedCount), round.getId());
     }
 
@@ -160,6 +175,15 @@ public final class ParticipationHost {
             recentWindows[slot] = recent;
         }
         return new Participation(row, recent, store, resources);
+    }
+
+    private void addUndecided(Participation round) {
+        undecided.add(round);
+        getBudget(round.getHomeId()).addRound(round.getTerms());
+    }
+
+    private RoundBudget getBudget(String homeId) {
+        return budgets.computeIfAbsent(homeId, _ -> new RoundBudget(maxRoundBytes));
     }
 
     private void recordEvent(Participation round, InboundMessage cause, ParticipationEvent.Builder event) {

@@ -31,11 +31,16 @@ final class Actors {
         organizationId = organizationRow.getId().intern();
         streams = new Streams(organizationId, machineRow.getStreamsList());
         organization = new OrganizationHost(organizationRow, store, log, streams);
-        rounds = new RoundHost(organizationId, store, log, streams, Limits.MAX_UNSETTLED_ROUNDS);
+        rounds = new RoundHost(organizationId, store, log, streams, Limits.MAX_ROUND_BYTES_PER_HOME);
         List<Participation> liveRounds = new ArrayList<>();
         resources = new Resources(store);
-        participations =
-                new ParticipationHost(store, log, resources, machineRow.getDecidedRoundCount(), liveRounds::add);
+        participations = new ParticipationHost(
+                store,
+                log,
+                resources,
+                machineRow.getDecidedRoundCount(),
+                Limits.MAX_ROUND_BYTES_PER_HOME,
+                liveRounds::add);
         escrow = new EscrowHost(store, log, streams, resources, participations.getTable(), liveRounds);
     }
 

@@ -14,6 +14,7 @@ import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Refusals;
+import dev.troth.core.actor.RoundBudget;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.state.Prefetcher;
@@ -55,12 +56,11 @@ public final class RoundHost {
     private final ActorTable<RoundActor> rounds;
     private final TimerQueue<RoundActor> timers = new TimerQueue<>();
     private final Audience.Cache audiences = new Audience.Cache();
-    private final int maxUnsettledCount;
-    private int unsettledCount;
+    private final RoundBudget budget;
     private int runningGraceCount;
 
-    public RoundHost(String organizationId, StateReader store, EventLog log, Streams streams, int maxUnsettledCount) {
-        this.maxUnsettledCount = maxUnsettledCount;
+    public RoundHost(String organizationId, StateReader store, EventLog log, Streams streams, long maxRoundBytes) {
+        this.budget = new RoundBudget(maxRoundBytes);
         this.organizationId = organizationId;
         this.store = store;
         this.log = log;
@@ -72,7 +72,7 @@ public final class RoundHost {
         Table.LIVE_ROUND.scanRows(store, RoundRow.parser(), row -> {
             RoundActor round = restoreRound(row);
             rounds.add(round);
-            unsettledCount++;
+            budget.addRound(round.getTerms());
             timers.schedule(round, round.getDueMillis());
             runningGraceCount += round.isGraceRunning() ? 1 : 0;
         });
@@ -118,12 +118,12 @@ public final class RoundHost {
                         ERROR_CODE_INVALID_ARGUMENT, "audience names the unknown organization " + memberId);
             }
         }
-        if (unsettledCount >= maxUnsettledCount) {
+        if (!budget.hasRoomFor(terms)) {
             return Refusals.refuse(
                     ERROR_CODE_OVERLOADED,
-                    organizationId + " has reached the limit of " + maxUnsettledCount + " unsettled rounds");
+                    "the unsettled rounds of " + organizationId + " have reached " + budget.describeLimit());
         }
-        unsettledCount++;
+        budget.addRound(terms);
         Audience audience = audiences.getAudience(
                 terms.getAudienceCount() == 0 ? organizationIds : addHome(terms.getAudienceList(), organizationId));
         RoundOpened opened = RoundOpened.newBuilder()
@@ -311,7 +311,9 @@ public final class RoundHost {
         runningGraceCount -= round.isGraceRunning() ? 1 : 0;
         round.applyEvent(event, log.getTimeMillis());
         runningGraceCount += round.isGraceRunning() ? 1 : 0;
-        unsettledCount -= event.hasSettled() ? 1 : 0;
+        if (event.hasSettled()) {
+            budget.removeRound(round.getTerms());
+        }
         rounds.markChanged(round);
         createMessages(round).sendMessages(event, log.getTimeMillis());
     }

@@ -31,8 +31,8 @@ public final class Limits {
     public static final long MAX_ENERGY_PERIOD_MILLIS = 31 * DAY_MILLIS;
     public static final long MAX_GRACE_MILLIS = 3_600_000;
 
-    /** Counts a home's rounds from their opening until they settle, which is while they are in memory. */
-    public static final int MAX_UNSETTLED_ROUNDS = 1_000_000;
+    /** The memory of one home's unsettled rounds, in each organization. It allows 524,288 rounds that name no audience. */
+    public static final long MAX_ROUND_BYTES_PER_HOME = 256 << 20;
 
     /** Counts every accepted pledge, including withdrawn and replaced ones. */
     public static final int MAX_PLEDGES_PER_ROUND = 600_000;

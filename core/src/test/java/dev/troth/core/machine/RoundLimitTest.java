@@ -6,23 +6,34 @@ import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Streams;
+import dev.troth.core.escrow.ParticipationHost;
+import dev.troth.core.escrow.Resources;
 import dev.troth.core.round.RoundHost;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.view.CommandResult;
+import dev.troth.proto.Announce;
 import dev.troth.proto.ApiError;
+import dev.troth.proto.Outcome;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.StreamMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RoundLimitTest {
-    private static final int MAX_UNSETTLED_COUNT = 2;
+    private static final long TWO_ROUNDS_BYTES = 1_024;
 
     private final MemoryStateStore store = new MemoryStateStore();
     private final EventLog log = new EventLog();
@@ -37,7 +48,7 @@ class RoundLimitTest {
 
         assertThat(refusal.getCode()).isEqualTo(ERROR_CODE_OVERLOADED);
         assertThat(refusal.getRetryable()).isTrue();
-        assertThat(refusal.getMessage()).contains("2 unsettled rounds");
+        assertThat(refusal.getMessage()).contains("unsettled rounds", "1024 bytes");
         assertThat(openRound(host, "second")).as("a retry of an open round").isNull();
         settleRound(host, "first");
         assertThat(openRound(host, "third")).isNull();
@@ -50,12 +61,7 @@ class RoundLimitTest {
         openRound(host, "settled");
         openRound(host, "open");
         settleRound(host, "settled");
-        log.endBlock();
-        List<RowSource> sources = new ArrayList<>();
-        host.getTable().captureChanges(1, sources);
-        List<EncodedRow> rows = new ArrayList<>();
-        sources.forEach(source -> source.encodeRows(rows::add));
-        store.write(rows);
+        storeChanges(host.getTable());
 
         RoundHost restarted = loadHost();
 
@@ -63,9 +69,66 @@ class RoundLimitTest {
         assertThat(openRound(restarted, "fourth")).isNotNull();
     }
 
+    @Test
+    void ignoresOneHomesAnnouncementsBeyondItsLimitUntilAnOutcomeArrives() throws Exception {
+        ParticipationHost host = loadParticipations();
+        announceRound(host, "faulty", "first");
+        announceRound(host, "faulty", "second");
+
+        assertThatThrownBy(() -> announceRound(host, "faulty", "third")).isInstanceOf(InvalidMessageException.class);
+        assertThat(host.getTable().find("faulty:third")).isNull();
+        announceRound(host, "honest", "first");
+        host.recordOutcome(
+                host.getTable().find("faulty:first"),
+                new InboundMessage(
+                        "faulty",
+                        0,
+                        "faulty:first",
+                        StreamMessage.newBuilder()
+                                .setOutcome(Outcome.newBuilder()
+                                        .setSummary(OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_ABORTED)))
+                                .build()));
+        announceRound(host, "faulty", "fourth");
+    }
+
+    @Test
+    void countsTheSameAnnouncementsAfterARestart() throws Exception {
+        ParticipationHost host = loadParticipations();
+        announceRound(host, "faulty", "first");
+        storeChanges(host.getTable());
+
+        ParticipationHost restarted = loadParticipations();
+
+        assertThatThrownBy(() -> announceRound(restarted, "faulty", "with-audience", "own"))
+                .isInstanceOf(InvalidMessageException.class);
+        announceRound(restarted, "faulty", "second");
+    }
+
+    private void storeChanges(ActorTable<?> table) {
+        log.endBlock();
+        List<RowSource> sources = new ArrayList<>();
+        table.captureChanges(1, sources);
+        List<EncodedRow> rows = new ArrayList<>();
+        sources.forEach(source -> source.encodeRows(rows::add));
+        store.write(rows);
+    }
+
+    private ParticipationHost loadParticipations() {
+        log.beginBlock(1, START);
+        return new ParticipationHost(store, log, new Resources(store), 0, TWO_ROUNDS_BYTES, _ -> {});
+    }
+
+    private static void announceRound(ParticipationHost host, String homeId, String name, String... audience)
+            throws InvalidMessageException {
+        StreamMessage message = StreamMessage.newBuilder()
+                .setAnnounce(Announce.newBuilder().setTerms(createRoundTerms(10).addAllAudience(List.of(audience))))
+                .build();
+        host.handleAnnounce(new InboundMessage(homeId, 0, homeId + ":" + name, message), Set.of());
+    }
+
     private RoundHost loadHost() {
         log.beginBlock(1, START);
-        return new RoundHost("home", store, log, new Streams("home", List.of()), MAX_UNSETTLED_COUNT);
+        return new RoundHost("home", store, log, new Streams("home", List.of()), TWO_ROUNDS_BYTES);
     }
 
     private static CommandResult openRound(RoundHost host, String name) {

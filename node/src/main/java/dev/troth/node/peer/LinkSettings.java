@@ -10,9 +10,10 @@ record LinkSettings(int organizationCount) {
         return Math.clamp(4L * organizationCount, 100, 250);
     }
 
-    /** Returns the longest delay of a batch that is not urgent: 10 ms for 4 organizations, rising to 500 ms for 60. */
+    /** Returns the longest delay of a batch that is not urgent: 10 ms for 4 organizations, 500 ms for 60, and at
+     * most 1 s, which a pledge's wait for its round's announcement outlasts. */
     long getBatchingIntervalMillis() {
-        return Math.clamp(10 + (organizationCount - 4) * 490L / 56, 10, 500);
+        return Math.clamp(10 + (organizationCount - 4) * 490L / 56, 10, 1_000);
     }
 
     /** Returns the bytes that one stream may have in flight or waiting for a block. All windows total about 64 MiB. */
