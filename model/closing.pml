@@ -16,6 +16,9 @@
 #define REPLACEMENT_RELEASES_EARLY 10
 #define CANCEL_AFTER_DECISION 11
 #define NO_DEFERRAL 12
+#define PRECOMMIT_BELOW_TARGET 13
+#define PRECOMMIT_RECALLED 14
+#define CANCEL_AFTER_PRECOMMIT 15
 
 #include "sets.pml"
 #include "configuration.pml"
@@ -51,9 +54,12 @@ end:
         phase[round] = GRACE_ELAPSED;
         dueRounds = dueRounds | BIT(round)
     }
-    /* A cancellation, or decide_by. */
+    /* The step has no effect on the evaluation, so it need not make the round due. */
+    :: d_step { MAY_PRECOMMIT(round) -> precommitLocks(round); skip }
+    /* A cancellation, or decide_by, which a round that precommits does not have. */
     :: d_step {
-        HAS(cancellableRounds, round) && phase[round] < (BUG == CANCEL_AFTER_DECISION -> ABORTED : FINALIZED) ->
+        HAS(cancellableRounds, round) && phase[round] < (BUG == CANCEL_AFTER_DECISION -> ABORTED : FINALIZED) &&
+                ((homePrecommitted & pledgesOfRound[round]) == 0 || BUG == CANCEL_AFTER_PRECOMMIT) ->
         decideRound(round, ABORTED)
     }
     od

@@ -1,7 +1,7 @@
 /* The escrow actor. An assertion here is a check that the implementation reports as InvalidMessage. */
 
-/* Capacity.getFreeKw: sets freeKw to what fits throughout `slots`, beside commitments, firm holds and maybe locks. */
-inline getFreeKw(organization, slots, withLocks) {
+/* Capacity.getFreeKw: sets freeKw to what fits throughout `slots`, beside commitments, firm holds and some locks. */
+inline getFreeKw(organization, slots, countedLocks) {
     freeKw = capacityKw[organization];
     for (slot : 0 .. SLOT_COUNT - 1) {
         usedKw = 0;
@@ -10,7 +10,7 @@ inline getFreeKw(organization, slots, withLocks) {
             :: ownerOf[other] == organization && HAS((slots) & window[roundOf[other]], slot) &&
                     (BUG != ONLY_EQUAL_WINDOWS_COMPETE || window[roundOf[other]] == (slots)) ->
                 usedKw = usedKw + (HAS(firm, other) -> heldKw[other] : 0) +
-                        (HAS(committed, other) || (withLocks && IS_LOCKED(other)) -> kw[other] : 0)
+                        (HAS(committed, other) || (IS_LOCKED(other) && HAS(countedLocks, other)) -> kw[other] : 0)
             :: else
             fi
         }
@@ -20,7 +20,7 @@ inline getFreeKw(organization, slots, withLocks) {
 
 /* SharedClaim.getFittingKw: sets fittingKw, and leaves in freeKw what is unreserved in the round's window. */
 inline getFittingKw(round, organization) {
-    getFreeKw(organization, window[round], false);
+    getFreeKw(organization, window[round], 0);
     fittingKw = 0;
     for (other : 0 .. PLEDGE_COUNT - 1) {
         if
@@ -35,13 +35,13 @@ inline getFittingKw(round, organization) {
 inline getAdmissionLimitKw(pledge) {
     if
     :: HAS(firm, pledge) ->
-        getFreeKw(ownerOf[pledge], window[roundOf[pledge]], BUG != FIRM_PLEDGE_IGNORES_SHARED);
+        getFreeKw(ownerOf[pledge], window[roundOf[pledge]], (BUG == FIRM_PLEDGE_IGNORES_SHARED -> 0 : ALL_PLEDGES));
         limitKw = freeKw;
         for (rival : 0 .. ROUND_COUNT - 1) {
             getFittingKw(rival, ownerOf[pledge]);
             if
             :: fittingKw > 0 && (window[rival] & window[roundOf[pledge]]) != 0 && BUG != FIRM_PLEDGE_IGNORES_SHARED ->
-                getFreeKw(ownerOf[pledge], window[rival] & window[roundOf[pledge]], false);
+                getFreeKw(ownerOf[pledge], window[rival] & window[roundOf[pledge]], 0);
                 limitKw = (freeKw - fittingKw < limitKw -> freeKw - fittingKw : limitKw)
             :: else
             fi
@@ -111,8 +111,9 @@ inline applyToPledge(pledge) {
     if
     :: kind == PREPARE && HAS(firm, pledge) -> confirmedFirm = confirmedFirm | BIT(pledge)
     :: kind == PREPARE && !HAS(firm, pledge) -> assert(lockState[pledge] == UNLOCKED); lockState[pledge] = QUEUED
-    :: kind == REQUEUE -> assert(IS_LOCKED(pledge)); lockState[pledge] = QUEUED
-    :: kind == RELEASE -> assert(IS_LOCKED(pledge)); lockState[pledge] = UNLOCKED
+    :: kind == REQUEUE -> assert(IS_RELEASABLE(pledge)); lockState[pledge] = QUEUED
+    :: kind == RELEASE -> assert(IS_RELEASABLE(pledge)); lockState[pledge] = UNLOCKED
+    :: kind == PRECOMMIT -> assert(IS_RELEASABLE(pledge)); lockState[pledge] = PRECOMMITTED
     :: kind == OUTCOME ->
         assert(!HAS(second & ~firm, pledge) || IS_LOCKED(pledge));
         lockState[pledge] = UNLOCKED;
@@ -173,13 +174,13 @@ inline findBlockedRival(pledge) {
 
 /* LockPass.tryAnswer, for a waiter or a subscriber. */
 inline tryAnswer(pledge) {
-    set = 0;
+    set = pledgesOfRound[roundOf[pledge]];
     for (other : 0 .. PLEDGE_COUNT - 1) {
-        set = set | (HAS(PLEDGES_OF(roundOf[pledge], ownerOf[pledge]), other) && IS_LOCKED(other) -> BIT(other) : 0)
+        set = set | (lockState[other] == PRECOMMITTED -> BIT(other) : 0)
     }
-    getFreeKw(ownerOf[pledge], window[roundOf[pledge]], false);
-    limitKw = freeKw - totalKw[set];
-    getFreeKw(ownerOf[pledge], window[roundOf[pledge]], true);
+    getFreeKw(ownerOf[pledge], window[roundOf[pledge]], set);
+    limitKw = freeKw;
+    getFreeKw(ownerOf[pledge], window[roundOf[pledge]], ALL_PLEDGES);
     findBlockedRival(pledge);
     if
     :: kw[pledge] > (BUG == TAKEN_BY_A_LOCK -> freeKw : limitKw) ->
@@ -250,7 +251,7 @@ inline runLockPass(organization) {
     dueOrganizations = dueOrganizations & ~BIT(organization)
 }
 
-#define MAY_EXPIRE(pledge) ((lockState[pledge] == QUEUED || IS_LOCKED(pledge)) && !HAS(queueExpired, pledge))
+#define MAY_EXPIRE(pledge) ((lockState[pledge] == QUEUED || IS_RELEASABLE(pledge)) && !HAS(queueExpired, pledge))
 
 inline expireQueueTime(pledge) {
     queueExpired = queueExpired | BIT(pledge);

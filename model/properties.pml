@@ -29,6 +29,8 @@ inline checkFinalState() {
     assert(settledRounds == BIT(ROUND_COUNT) - 1);
     assert(accepted == homeAccepted && withdrawn == homeWithdrawn && resolved == accepted && changePending == 0);
     assert(committed == homeCommitted && effectIssued == committed);
+    /* Other rounds were told TAKEN on the strength of these. */
+    assert(IS_SUBSET(homePrecommitted, committed));
     finalizedCount = 0;
     for (other : 0 .. ROUND_COUNT - 1) {
         finalizedCount = finalizedCount + (phase[other] == FINALIZED -> 1 : 0)

@@ -37,7 +37,7 @@ inline receiveAtHome(round, organization) {
         taken = taken | third;
         dueRounds = dueRounds | BIT(round)
     :: kind == RECALL && !IS_DECIDED(round) ->
-        recalled = recalled | (first & ready);
+        recalled = recalled | (first & ready & ~(BUG == PRECOMMIT_RECALLED -> 0 : homePrecommitted));
         dueRounds = dueRounds | BIT(round)
     :: kind == APPLIED ->
         assert((homeApplied & first) == 0 && second == (homeCommitted & first));
@@ -75,6 +75,21 @@ inline finalizeRound(round) {
     }
     checkDecision(round);
     decideRound(round, FINALIZED)
+}
+
+/*
+ * RoundEvaluation.tryPrecommit. The implementation takes this step only after a BUSY vote. The model has no such vote,
+ * and may take it, or not, whenever the other conditions hold.
+ */
+#define CARRYING(round) solve[pledgesOfRound[round] & ready]
+#define MAY_PRECOMMIT(round) \
+    (phase[round] == ATTEMPT && !HAS(dueRounds, round) && (CARRYING(round) & ~firm & ~homePrecommitted) != 0 && \
+    (MEETS_TARGET(round, CARRYING(round)) || BUG == PRECOMMIT_BELOW_TARGET))
+
+inline precommitLocks(round) {
+    changed = CARRYING(round) & ~firm & ~homePrecommitted;
+    homePrecommitted = homePrecommitted | changed;
+    sendToOwners(round, PRECOMMIT, changed, 0, 0)
 }
 
 /* RoundEvaluation.decideSettlement and Outcomes.findActivated. */

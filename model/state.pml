@@ -14,7 +14,8 @@ hidden byte totalKw[SET_COUNT], solve[SET_COUNT];
 /* Each round has its own streams. That allows every order that the streams between two organizations allow, and more. */
 mtype = {
     OFFER, WITHDRAW, VOTES, RECALL, APPLIED,
-    OFFER_ACCEPTED, OFFER_REFUSED, WITHDRAW_ACCEPTED, WITHDRAW_REFUSED, PREPARE, RELEASE, REQUEUE, OUTCOME, ACTIVATE
+    OFFER_ACCEPTED, OFFER_REFUSED, WITHDRAW_ACCEPTED, WITHDRAW_REFUSED, PREPARE, RELEASE, REQUEUE, PRECOMMIT,
+    OUTCOME, ACTIVATE
 };
 #define STREAM_CAPACITY 6
 #define STREAM(round, organization) ((round) * ORGANIZATION_COUNT + (organization))
@@ -30,7 +31,7 @@ chan toEscrow[ROUND_COUNT * ORGANIZATION_COUNT] = [STREAM_CAPACITY] of { mtype, 
 #define ABORTED 5
 byte phase[ROUND_COUNT];
 byte homeAccepted, homeWithdrawn, outstanding, ready, recalled, taken, homeCommitted, homeDeferred, homeApplied;
-byte dueRounds, settledRounds;
+byte homePrecommitted, dueRounds, settledRounds;
 #define IS_DECIDED(round) (phase[round] >= FINALIZED)
 
 /* The escrow actors (ResourceActor, Participation). Each organization has one resource. */
@@ -40,13 +41,15 @@ byte dueRounds, settledRounds;
 #define LOCKED 3
 #define RECALLED 4
 #define TAKEN 5
+#define PRECOMMITTED 6
 byte lockState[PLEDGE_COUNT], heldKw[PLEDGE_COUNT];
 byte submitted, accepted, withdrawn, changePending, withdrawalRequested, resolved, committed, effectIssued;
 byte queueExpired;   /* The pledges whose queued_until has passed. */
 byte closed;         /* The pledges whose organization has received their round's Prepare or Outcome. */
 byte confirmedFirm;  /* The firm pledges whose READY vote leaves with the next lock pass. */
 byte dueOrganizations;
-#define IS_LOCKED(pledge) (lockState[pledge] == LOCKED || lockState[pledge] == RECALLED)
+#define IS_RELEASABLE(pledge) (lockState[pledge] == LOCKED || lockState[pledge] == RECALLED)
+#define IS_LOCKED(pledge) (IS_RELEASABLE(pledge) || lockState[pledge] == PRECOMMITTED)
 
 bool timersEnabled;
 byte earlyTimeoutCount;

@@ -84,6 +84,9 @@ public final class EventDescriptions {
                 "recalled the locks of " + listPledges(event.getRecallReceived().getNumbersList());
             case LOCKS_RELEASED ->
                 "released the locks of " + listPledges(event.getLocksReleased().getNumbersList());
+            case PRECOMMITTED ->
+                "became certain to finalize, and precommitted "
+                        + listPledges(event.getPrecommitted().getNumbersList());
             case GRACE_RESTARTED -> "restarted the grace period after a leader change or a jump in block time";
             case GRACE_ELAPSED -> "the grace period elapsed";
             case PARKED -> "parked the round until the votes show that it could finalize";

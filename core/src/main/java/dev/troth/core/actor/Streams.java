@@ -188,7 +188,7 @@ public final class Streams {
 
     private static boolean isUrgent(StreamMessage message) {
         return switch (message.getKindCase()) {
-            case ANNOUNCE, EFFECT_REPORT -> false;
+            case ANNOUNCE, APPLIED, EFFECT_REPORT -> false;
             case OUTCOME -> message.getOutcome().getDispositions().getNumbersCount() > 0;
             case CONTROL -> message.getControl() != STREAM_CONTROL_ACKNOWLEDGE;
             default -> true;

@@ -5,6 +5,7 @@ import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 import static dev.troth.proto.LockState.LOCK_STATE_UNSPECIFIED;
 
 import dev.troth.core.actor.Streams;
+import dev.troth.proto.Applied;
 import dev.troth.proto.EffectReport;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.LockChanged;
@@ -95,7 +96,20 @@ final class EscrowMessages {
         pendingByRound.clear();
     }
 
-    void sendToHome(Participation round, StreamMessage.Builder message) {
+    /** Unless it is {@code urgent}, an Applied may wait for a later message, and so costs the home no certificate check. */
+    void sendApplied(Participation round, Applied applied, boolean urgent) {
+        StreamMessage message = StreamMessage.newBuilder()
+                .setRoundName(round.getName())
+                .setApplied(applied)
+                .build();
+        if (urgent) {
+            streams.send(round.getHomeId(), round.getId(), fields -> fields.writeFields(message));
+        } else {
+            streams.send(round.getHomeId(), round.getId(), message);
+        }
+    }
+
+    private void sendToHome(Participation round, StreamMessage.Builder message) {
         streams.send(
                 round.getHomeId(),
                 round.getId(),
@@ -125,7 +139,7 @@ final class EscrowMessages {
                 }
             }
             case LOCK_STATE_RECALLED -> pending.recall.addNumbers(number);
-            case LOCK_STATE_SUBSCRIBED, LOCK_STATE_UNSPECIFIED, UNRECOGNIZED -> {}
+            case LOCK_STATE_SUBSCRIBED, LOCK_STATE_PRECOMMITTED, LOCK_STATE_UNSPECIFIED, UNRECOGNIZED -> {}
         }
     }
 

@@ -206,7 +206,12 @@ final class Holdings {
         Stream<String> claiming = getClaims().stream()
                 .filter(claim -> claimFilter.test(claim) && Windows.overlap(claim.round.getWindow(), span))
                 .map(claim -> claim.round.getId());
-        return Stream.concat(listReservingRoundIds(span).stream(), claiming)
+        return listHolderIds(span, claiming);
+    }
+
+    /** Returns the ids of a few rounds that have committed or firm capacity in {@code span}, or are in {@code otherIds}. */
+    List<String> listHolderIds(Window span, Stream<String> otherIds) {
+        return Stream.concat(listReservingRoundIds(span).stream(), otherIds)
                 .distinct()
                 .limit(Holders.MAX_NAMED_ROUNDS)
                 .toList();

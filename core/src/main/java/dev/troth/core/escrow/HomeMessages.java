@@ -2,6 +2,7 @@ package dev.troth.core.escrow;
 
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNSPECIFIED;
+import static dev.troth.proto.LockState.LOCK_STATE_PRECOMMITTED;
 import static dev.troth.proto.LockState.LOCK_STATE_QUEUED;
 import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 
@@ -14,6 +15,7 @@ import dev.troth.proto.Applied;
 import dev.troth.proto.EffectIssued;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.LockChanged;
+import dev.troth.proto.LockState;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PledgeAnswered;
@@ -56,6 +58,9 @@ public final class HomeMessages {
             case WITHDRAW_ANSWER -> handleWithdrawAnswer(round, message.getWithdrawAnswer());
             case PREPARE -> handlePrepare(round, inbound);
             case RELEASE_LOCKS -> handleReleaseLocks(round, message.getReleaseLocks());
+            case PRECOMMIT ->
+                findReleasableLocks(round, message.getPrecommit().getNumbersList())
+                        .forEach(pledge -> changeLockState(pledge, LOCK_STATE_PRECOMMITTED));
             case OUTCOME -> handleOutcome(round, inbound);
             case ACTIVATE ->
                 findPledges(round, message.getActivate().getNumbersList(), OwnPledge::isDeferred, "is not deferred")
@@ -125,15 +130,11 @@ public final class HomeMessages {
     }
 
     private void handleReleaseLocks(Participation round, ReleaseLocks release) throws InvalidMessageException {
-        for (OwnPledge pledge : findPledges(round, release.getNumbersList(), OwnPledge::isLocked, "is not locked")) {
+        for (OwnPledge pledge : findReleasableLocks(round, release.getNumbersList())) {
             if (release.getRequeue()) {
                 queuePledge(pledge, pledge.getQueuedUntilMillis());
             } else {
-                escrow.recordEvent(
-                        pledge,
-                        new PledgeEvent.LockStateChanged(LockChanged.newBuilder()
-                                .setState(LOCK_STATE_UNLOCKED)
-                                .build()));
+                changeLockState(pledge, LOCK_STATE_UNLOCKED);
             }
         }
     }
@@ -164,7 +165,14 @@ public final class HomeMessages {
                 issueEffect(pledge);
             }
         }
-        escrow.getMessages().sendToHome(round, StreamMessage.newBuilder().setApplied(applied));
+        escrow.getMessages().sendApplied(round, applied.build(), outcome.getHasDeferredEffects());
+    }
+
+    private void changeLockState(OwnPledge pledge, LockState state) {
+        escrow.recordEvent(
+                pledge,
+                new PledgeEvent.LockStateChanged(
+                        LockChanged.newBuilder().setState(state).build()));
     }
 
     private void queuePledge(OwnPledge pledge, long untilMillis) {
@@ -181,6 +189,15 @@ public final class HomeMessages {
                 .setKw(pledge.getCommittedKw())
                 .setLate(escrow.getTimeMillis() > pledge.getWindow().getStartMillis());
         escrow.recordEvent(pledge, new PledgeEvent.Issued(effect.build()));
+    }
+
+    private static List<OwnPledge> findReleasableLocks(Participation round, List<Integer> numbers)
+            throws InvalidMessageException {
+        return findPledges(
+                round,
+                numbers,
+                pledge -> pledge.isLocked() && !pledge.isPrecommitted(),
+                "is not locked, or is precommitted");
     }
 
     /** Resolves ascending pledge numbers, each of which must be an accepted pledge that meets {@code requirement}. */

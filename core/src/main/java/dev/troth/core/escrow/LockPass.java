@@ -9,11 +9,13 @@ import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Window;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ final class LockPass {
     /** For each window that has a blocked waiter, the round of the first one. Priority descends. */
     private final Map<Window, Participation> blocked = new LinkedHashMap<>();
 
+    /** The part of each round's locks that is precommitted. */
+    private final Map<Participation, Long> precommittedKwByRound = new HashMap<>();
+
     /** @param recorder must apply each event before it returns, because later decisions depend on it */
     LockPass(ResourceActor resource, BiConsumer<OwnPledge, LockChanged> recorder) {
         this.holdings = resource.getHoldings();
@@ -35,6 +40,7 @@ final class LockPass {
     }
 
     void run(long nowMillis) {
+        countPrecommittedAsReserved(1);
         for (OwnPledge waiter : List.copyOf(queue.waiters)) {
             if (waiter.getQueuedUntilMillis() <= nowMillis) {
                 // Its round has parked, or its home is unreachable. Either way it must not block or take capacity.
@@ -46,6 +52,7 @@ final class LockPass {
         for (OwnPledge subscriber : List.copyOf(queue.subscribers)) {
             tryAnswer(subscriber, LOCK_STATE_UNLOCKED);
         }
+        countPrecommittedAsReserved(-1);
         if (blocked.isEmpty()) {
             return;
         }
@@ -57,14 +64,31 @@ final class LockPass {
         }
     }
 
+    /** A precommitted lock is as good as a commitment to the requests behind it, and is a lock for every other purpose. */
+    private void countPrecommittedAsReserved(int sign) {
+        for (OwnPledge holder : queue.precommitted) {
+            long kw = sign * holder.getKw();
+            holdings.getCapacity().add(holder.getWindow(), kw, -kw);
+            precommittedKwByRound.merge(holder.getRound(), kw, Long::sum);
+        }
+    }
+
+    private List<String> listTakerIds(Window span) {
+        Stream<String> precommitting = queue.precommitted.stream()
+                .filter(holder -> Windows.overlap(holder.getWindow(), span))
+                .map(holder -> holder.getRound().getId());
+        return holdings.listHolderIds(span, precommitting);
+    }
+
     /** Moves a request to TAKEN or to {@code stateIfFree}. Returns false if it must keep waiting. */
     private boolean tryAnswer(OwnPledge request, LockState stateIfFree) {
         Capacity capacity = holdings.getCapacity();
         Window window = request.getWindow();
         long kw = request.getKw();
-        long ownLockedKw = Objects.requireNonNull(holdings.findClaim(request.getRound())).lockedKw;
+        long ownLockedKw = Objects.requireNonNull(holdings.findClaim(request.getRound())).lockedKw
+                - precommittedKwByRound.getOrDefault(request.getRound(), 0L);
         if (kw + ownLockedKw > capacity.getUnreservedKw(window)) {
-            List<String> takenBy = holdings.listReservingRoundIds(capacity.getConflictSpan(window));
+            List<String> takenBy = listTakerIds(capacity.getConflictSpan(window));
             recorder.accept(
                     request,
                     LockChanged.newBuilder()

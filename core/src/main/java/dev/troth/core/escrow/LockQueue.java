@@ -14,6 +14,9 @@ final class LockQueue {
     /** The holders that have not been recalled yet. */
     final NavigableSet<OwnPledge> recallable = new TreeSet<>(OwnPledge.PRIORITY);
 
+    /** The holders that their homes will commit. */
+    final NavigableSet<OwnPledge> precommitted = new TreeSet<>(OwnPledge.PRIORITY);
+
     /** The sum of the first two sizes. Every event of the resource reads it. */
     private int requestCount;
 
@@ -46,6 +49,7 @@ final class LockQueue {
             case LOCK_STATE_QUEUED -> waiters;
             case LOCK_STATE_SUBSCRIBED -> subscribers;
             case LOCK_STATE_LOCKED -> recallable;
+            case LOCK_STATE_PRECOMMITTED -> precommitted;
             default -> null;
         };
     }

@@ -159,7 +159,13 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
     }
 
     final boolean isLocked() {
-        return hasLockState(LockState.LOCK_STATE_LOCKED_VALUE) || hasLockState(LockState.LOCK_STATE_RECALLED_VALUE);
+        return hasLockState(LockState.LOCK_STATE_LOCKED_VALUE)
+                || hasLockState(LockState.LOCK_STATE_RECALLED_VALUE)
+                || isPrecommitted();
+    }
+
+    final boolean isPrecommitted() {
+        return hasLockState(LockState.LOCK_STATE_PRECOMMITTED_VALUE);
     }
 
     /** Returns whether the pledge is committed and its effect waits for Activate. */

@@ -73,6 +73,7 @@ final class InputPreparer {
                     WITHDRAW_ANSWER,
                     PREPARE,
                     RELEASE_LOCKS,
+                    PRECOMMIT,
                     OUTCOME,
                     ACTIVATE,
                     CONTROL,

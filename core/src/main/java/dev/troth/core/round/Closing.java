@@ -35,6 +35,9 @@ final class Closing {
     /** A subset of {@link #ready}. */
     private final BitSet recalled;
 
+    /** A subset of {@link #ready}, disjoint from {@link #recalled}. Once it has a member, the round can only finalize. */
+    private final BitSet precommitted;
+
     private final NavigableMap<Integer, TakenVote> takenByIndex = new TreeMap<>();
     /** The total of {@link #ready}. */
     private long readyKw;
@@ -44,6 +47,7 @@ final class Closing {
     private long graceStartMillis;
     private boolean graceElapsed;
     private boolean parked;
+    private boolean contended;
 
     /** Caches {@link #getPossible}, which only a TAKEN vote changes. */
     private @Nullable BitSet possible;
@@ -62,6 +66,8 @@ final class Closing {
         graceStartMillis = row.getGraceStartMillis();
         graceElapsed = row.getGraceElapsed();
         parked = row.getParked();
+        precommitted = PledgeSets.decode(row.getPrecommitted());
+        contended = row.getContended();
         readyKw = solver.getTotalKw(ready);
     }
 
@@ -118,12 +124,17 @@ final class Closing {
             takenByIndex.put(vote.getNumber() - 1, vote);
             possible = null;
         }
+        contended |= votes.getBusyCount() > 0;
         return parked || votes.getIdleCount() > 0 || votes.getTakenCount() > 0 || readyMeetsTarget();
     }
 
-    /** A recall can cross the home's own release of the lock, and then has nothing left to recall. */
+    /** A recall can cross the home's release or precommit of the lock, and then has nothing left to recall. */
     void addRecall(List<Integer> numbers) {
-        recalled.or(PledgeSets.intersect(PledgeSets.fromNumbers(numbers), ready));
+        recalled.or(PledgeSets.intersect(PledgeSets.fromNumbers(numbers), PledgeSets.subtract(ready, precommitted)));
+    }
+
+    void precommit(List<Integer> numbers) {
+        precommitted.or(PledgeSets.fromNumbers(numbers));
     }
 
     void releaseLocks(LocksReleased event) {
@@ -202,6 +213,10 @@ final class Closing {
         return ready;
     }
 
+    BitSet getPrecommitted() {
+        return precommitted;
+    }
+
     BitSet getRecalled() {
         return recalled;
     }
@@ -231,6 +246,11 @@ final class Closing {
         return graceElapsed;
     }
 
+    /** Returns whether a request has had to wait for another round's lock. */
+    boolean isContended() {
+        return contended;
+    }
+
     boolean isParked() {
         return parked;
     }
@@ -246,6 +266,8 @@ final class Closing {
                 .setReady(PledgeSets.encode(ready))
                 .setRecalled(PledgeSets.encode(recalled))
                 .addAllTaken(takenByIndex.values())
+                .setPrecommitted(PledgeSets.encode(precommitted))
+                .setContended(contended)
                 .build();
     }
 

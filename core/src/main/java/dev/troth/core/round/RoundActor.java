@@ -111,6 +111,7 @@ public final class RoundActor extends Actor {
                 requestEvaluation(timeMillis);
             }
             case LOCKS_RELEASED -> getClosing().releaseLocks(event.getLocksReleased());
+            case PRECOMMITTED -> getClosing().precommit(event.getPrecommitted().getNumbersList());
             case GRACE_RESTARTED ->
                 getClosing().restartGrace(event.getGraceRestarted().getStartMillis());
             case GRACE_ELAPSED -> getClosing().endGrace();
@@ -215,6 +216,10 @@ public final class RoundActor extends Actor {
         }
         AcceptedPledgeState state = pledges.getState(index);
         return state.getDetail().getCommittedKw() != 0 ? state.getDetail().getCommittedKw() : pledges.getKw(index);
+    }
+
+    boolean isCancellable() {
+        return outcome == null && (closing == null || closing.getPrecommitted().isEmpty());
     }
 
     boolean hasClosing() {

@@ -8,6 +8,7 @@ import dev.troth.proto.AttemptStarted;
 import dev.troth.proto.GraceElapsed;
 import dev.troth.proto.GraceRestarted;
 import dev.troth.proto.LocksReleased;
+import dev.troth.proto.Precommit;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundParked;
@@ -83,7 +84,33 @@ final class RoundEvaluation {
                             .setGraceElapsed(GraceElapsed.getDefaultInstance())
                             .build();
         }
-        return releaseLocks(closing.getRecalled(), /* requeue= */ true);
+        return closing.getRecalled().isEmpty()
+                ? tryPrecommit(round)
+                : releaseLocks(closing.getRecalled(), /* requeue= */ true);
+    }
+
+    /**
+     * Shortens chains of waits. Once the carrying set meets the target, further votes can only add to it, so its locks will
+     * be committed. Saying so lets the rounds that queue behind them proceed while this one still queues behind others.
+     * A cap could drop a member, and an expiry could abort the round.
+     */
+    private static @Nullable RoundEvent tryPrecommit(RoundActor round) {
+        Closing closing = round.getClosing();
+        RoundTerms terms = round.getTerms();
+        if (!closing.isContended()
+                || !closing.readyMeetsTarget()
+                || terms.getCapKw() != 0
+                || terms.getDecideByMillis() != 0) {
+            return null;
+        }
+        BitSet carrying = closing.solveCarrying();
+        BitSet locks = PledgeSets.subtract(carrying, PledgeSets.unite(closing.getFirm(), closing.getPrecommitted()));
+        if (locks.isEmpty() || !closing.meetsTarget(carrying)) {
+            return null;
+        }
+        Precommit.Builder precommit = Precommit.newBuilder();
+        PledgeSets.forEachNumber(locks, precommit::addNumbers);
+        return RoundEvent.newBuilder().setPrecommitted(precommit).build();
     }
 
     private static @Nullable RoundDecided tryFinalize(RoundActor round, long nowMillis) {

@@ -149,11 +149,13 @@ public final class RoundHost {
         if (!isOpener && caller.getRole() != ROLE_ADMIN) {
             return Refusals.denyPermission(caller, "cancel round " + roundId);
         }
-        OutcomeSummary outcome = round.getOutcome();
-        if (outcome != null) {
-            return outcome.getAbortReason() == ABORT_REASON_CANCELLED
+        if (!round.isCancellable()) {
+            OutcomeSummary outcome = round.getOutcome();
+            return outcome != null && outcome.getAbortReason() == ABORT_REASON_CANCELLED
                     ? null
-                    : Refusals.refuse(ERROR_CODE_ROUND_DECIDED, "round " + roundId + " is already decided");
+                    : Refusals.refuse(
+                            ERROR_CODE_ROUND_DECIDED,
+                            "round " + roundId + (outcome == null ? " is certain to finalize" : " is already decided"));
         }
         recordEvent(round, Outcomes.cancelRound(round, caller, log.getTimeMillis()));
         timers.schedule(round, round.getDueMillis());

@@ -8,6 +8,7 @@ import dev.troth.proto.LocksReleased;
 import dev.troth.proto.OfferAnswered;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.PledgeAnswer;
+import dev.troth.proto.Precommit;
 import dev.troth.proto.Prepare;
 import dev.troth.proto.ReleaseLocks;
 import dev.troth.proto.RoundDecided;
@@ -77,6 +78,13 @@ final class RoundMessages {
                         ReleaseLocks.Builder::addNumbers,
                         StreamMessage.Builder::setReleaseLocks);
             }
+            case PRECOMMITTED ->
+                sendToOwners(
+                        event.getPrecommitted().getNumbersList(),
+                        _ -> true,
+                        Precommit::newBuilder,
+                        Precommit.Builder::addNumbers,
+                        StreamMessage.Builder::setPrecommit);
             case DECIDED -> sendOutcome(event.getDecided());
             case ACTIVATED ->
                 sendToOwners(
@@ -162,8 +170,11 @@ final class RoundMessages {
             if (own == null) {
                 idsWithoutPledge.add(audience.getOrganizationId(ownerIndex));
             } else {
-                Outcome.Builder outcome =
-                        Outcome.newBuilder().setSummary(decision.getSummary()).setDispositions(own);
+                Outcome.Builder outcome = Outcome.newBuilder()
+                        .setSummary(decision.getSummary())
+                        .setDispositions(own)
+                        .setHasDeferredEffects(
+                                !round.getSettlement().getDeferred().isEmpty());
                 sink.send(
                         audience.getOrganizationId(ownerIndex),
                         newMessage().setOutcome(outcome).build());

@@ -107,7 +107,7 @@ public final class RoundReplay {
             InboundMessage inbound = new InboundMessage(cause.getSender(), cause.getSequence(), round.getId(), message);
             return ParticipantMessages.decideEvent(round, inbound, nowMillis);
         }
-        if (logged.getDecided().hasCancelledBy() && round.getOutcome() == null) {
+        if (logged.getDecided().hasCancelledBy() && round.isCancellable()) {
             return Outcomes.cancelRound(round, logged.getDecided().getCancelledBy(), nowMillis);
         }
         // A discontinuity is a fact about the home's blocks, so the round's own log is taken at its word.

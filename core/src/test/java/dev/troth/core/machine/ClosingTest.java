@@ -1,5 +1,7 @@
 package dev.troth.core.machine;
 
+import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
+import dev.troth.proto.RoundTerms;
 import static dev.troth.core.machine.Requests.ADMIN;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.HOUR;
@@ -302,6 +304,51 @@ class ClosingTest extends Scenario {
     }
 
     @Test
+    void resolvesAChainOfContendedRoundsInParallel() {
+        List<String> roundIds =
+                IntStream.range(10, 30).mapToObj(number -> "home:r" + number).toList();
+        putResources(40, "east:link0");
+        for (int index = 0; index < roundIds.size(); index++) {
+            putResources(40, "east:link" + (index + 1));
+            openRound(roundIds.get(index), createRoundTerms(40));
+            submitAccepted(roundIds.get(index), "left" + index, createShared("east:link" + index, 40));
+            submitAccepted(roundIds.get(index), "right" + index, createShared("east:link" + (index + 1), 40));
+        }
+
+        // Two round trips. One round after another would take twenty.
+        federation.runUntil(DEADLINE + 150);
+
+        assertThat(roundIds).allMatch(roundId -> getRound(roundId).getStatus() == ROUND_STATUS_FINALIZED);
+        assertThat(getRound("home:r29").getPledgesList())
+                .extracting(Pledge::getDisposition, Pledge::getTakenByList)
+                .containsExactly(
+                        tuple(DISPOSITION_CAPACITY_TAKEN, List.of("home:r28")),
+                        tuple(DISPOSITION_COMMITTED, List.of()));
+    }
+
+    @Test
+    void refusesToCancelARoundThatHasPrecommitted() {
+        openRoundsBehindAStalledOne(createRoundTerms(40));
+
+        CommandResult cancellation = federation.execute("home", OPERATOR, createCancel("home:second"));
+
+        assertThat(getRefusal(cancellation).getMessage()).isEqualTo("round home:second is certain to finalize");
+        assertThat(getRound("home:third").getAbortReason()).isEqualTo(ABORT_REASON_TARGET_NOT_MET);
+        federation.runUntil(HEAL + 300);
+        assertThat(getPledge("west:second").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+    }
+
+    @Test
+    void doesNotPrecommitARoundThatCanExpire() {
+        openRoundsBehindAStalledOne(createRoundTerms(40).setDecideByMillis(DEADLINE + 1_000));
+
+        federation.runUntil(DEADLINE + 1_200);
+
+        assertThat(getRound("home:second").getAbortReason()).isEqualTo(ABORT_REASON_EXPIRED);
+        assertThat(getRound("home:third").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+    }
+
+    @Test
     void spreadsSimultaneousDeadlinesOverBlocks() {
         int roundCount = 5_000;
         federation.executeCommands(
@@ -341,6 +388,20 @@ class ClosingTest extends Scenario {
         assertThat(output.events().list())
                 .filteredOn(event -> event.getRound().hasDecided())
                 .hasSize(1_800);
+    }
+
+    /** The second round locks west's plant and queues behind the first for east's. The third needs west's plant. */
+    private void openRoundsBehindAStalledOne(RoundTerms.Builder secondTerms) {
+        openRound("home:first", createRoundTerms(80));
+        openRound("home:second", secondTerms);
+        openRound("home:third", createRoundTerms(40));
+        submitAccepted("home:first", "first", createFirm("north:plant", 40));
+        submitAccepted("home:first", "first", createShared("east:plant", 40));
+        submitAccepted("home:second", "second", createShared("east:plant", 40));
+        submitAccepted("home:second", "second", createShared("west:plant", 40));
+        submitAccepted("home:third", "third", createShared("west:plant", 40));
+        federation.isolate("north", HEAL);
+        federation.runUntil(DEADLINE + 500);
     }
 
     private void openRoundWithSilentSharedPledge() {

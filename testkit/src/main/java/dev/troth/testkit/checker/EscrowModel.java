@@ -172,6 +172,15 @@ final class EscrowModel {
 
     private void applyLockChanged(String name, LocalPledge pledge, LockState state, BlockContext block)
             throws InvalidProtocolBufferException {
+        if (pledge.precommitted || (state == LockState.LOCK_STATE_PRECOMMITTED && !pledge.locked)) {
+            violations.add(CORRECT_ANSWERS, "the lock of %s cannot become %s", getId(name), state);
+        }
+        if (state == LockState.LOCK_STATE_PRECOMMITTED) {
+            // Its claim now justifies TAKEN votes, so applyResolved requires that all of it is committed.
+            pledge.precommitted = true;
+            pledge.setLocked(false);
+            return;
+        }
         boolean locked = state == LockState.LOCK_STATE_LOCKED || state == LockState.LOCK_STATE_RECALLED;
         if (pledge.locked && !locked && !block.delivers(StreamMessage.KindCase.RELEASE_LOCKS, pledge)) {
             violations.add(CORRECT_ANSWERS, "the lock of %s was released without its home's message", getId(name));
@@ -203,6 +212,14 @@ final class EscrowModel {
                     getId(name),
                     pledge.committedKw,
                     pledge.claimedKw);
+        }
+        if (pledge.precommitted && pledge.committedKw != pledge.kw) {
+            violations.add(
+                    NO_AVOIDABLE_ABORT,
+                    "%s was precommitted, but commits %d of %d kW",
+                    getId(name),
+                    pledge.committedKw,
+                    pledge.kw);
         }
         pledge.setLocked(false);
         claim(name, pledge, pledge.committedKw);

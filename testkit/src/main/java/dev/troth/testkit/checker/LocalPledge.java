@@ -29,6 +29,7 @@ final class LocalPledge {
     long claimedKw;
 
     boolean locked;
+    boolean precommitted;
     boolean votedTaken;
     Disposition disposition = Disposition.DISPOSITION_UNSPECIFIED;
     long committedKw;

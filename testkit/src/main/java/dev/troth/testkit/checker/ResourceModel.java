@@ -15,7 +15,7 @@ final class ResourceModel {
     private static final BigInteger MILLIS_PER_HOUR = BigInteger.valueOf(3_600_000);
 
     final String id;
-    /** The shared pledges that hold a lock. */
+    /** The shared pledges that hold a lock which is not precommitted. */
     final Set<LocalPledge> locked = new LinkedHashSet<>();
     /** The replacements that the home has not answered. */
     final List<LocalPledge> pendingReplacements = new ArrayList<>();

@@ -81,7 +81,13 @@ final class RoundModel {
             }
             case ACTIVATED -> applyActivation(event.getActivated().getNumbersList());
             case SETTLED -> settled = true;
-            case ATTEMPT_STARTED, RECALL_RECEIVED, GRACE_RESTARTED, GRACE_ELAPSED, EFFECT_REPORTED, KIND_NOT_SET -> {}
+            case ATTEMPT_STARTED,
+                    RECALL_RECEIVED,
+                    PRECOMMITTED,
+                    GRACE_RESTARTED,
+                    GRACE_ELAPSED,
+                    EFFECT_REPORTED,
+                    KIND_NOT_SET -> {}
         }
     }
 

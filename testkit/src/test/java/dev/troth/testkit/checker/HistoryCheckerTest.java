@@ -263,6 +263,20 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void catchesAPrecommittedLockThatIsNotCommitted() {
+        run.replaceEvent("east", matchLock("first", LockState.LOCK_STATE_LOCKED), locked -> {
+            Event.Builder precommitted = locked.toBuilder();
+            precommitted.getEscrowBuilder().getLockChangedBuilder().setState(LockState.LOCK_STATE_PRECOMMITTED);
+            return List.of(locked, precommitted.build());
+        });
+        run.editEvent(
+                "east",
+                matchEscrow("first", EscrowEvent::hasResolved),
+                event -> event.getEscrowBuilder().getResolvedBuilder().setDisposition(DISPOSITION_ROUND_ABORTED).clearCommittedKw());
+        assertViolation(Check.NO_AVOIDABLE_ABORT, "east:first was precommitted, but commits 0 of 40 kW");
+    }
+
+    @Test
     void catchesALeakedHold() {
         run.replaceEvent("east", matchEscrow("released", EscrowEvent::hasResolved), _ -> List.of());
         assertViolation(Check.NO_LEAKED_HOLD, "east:released is unresolved");
