@@ -1,7 +1,5 @@
 package dev.troth.core.machine;
 
-import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
-import dev.troth.proto.RoundTerms;
 import static dev.troth.core.machine.Requests.ADMIN;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.HOUR;
@@ -19,6 +17,7 @@ import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.proto.AbortReason.ABORT_REASON_CANCELLED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
+import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
 import static dev.troth.proto.Disposition.DISPOSITION_ROUND_ABORTED;
@@ -42,6 +41,7 @@ import dev.troth.proto.Effect;
 import dev.troth.proto.Event;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
+import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -272,7 +272,10 @@ class HistoryCheckerTest {
         run.editEvent(
                 "east",
                 matchEscrow("first", EscrowEvent::hasResolved),
-                event -> event.getEscrowBuilder().getResolvedBuilder().setDisposition(DISPOSITION_ROUND_ABORTED).clearCommittedKw());
+                event -> event.getEscrowBuilder()
+                        .getResolvedBuilder()
+                        .setDisposition(DISPOSITION_ROUND_ABORTED)
+                        .clearCommittedKw());
         assertViolation(Check.NO_AVOIDABLE_ABORT, "east:first was precommitted, but commits 0 of 40 kW");
     }
 
