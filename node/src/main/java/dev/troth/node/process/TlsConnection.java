@@ -24,7 +24,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Length-prefixed frames over an authenticated channel. Senders only enqueue. One event loop task copies everything
+ * Length-prefixed frames over an authenticated channel. Other threads only enqueue. One event loop task copies everything
  * that is queued into shared buffers and flushes once, so concurrent frames share a TLS record and a system call.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel, which is reported.
@@ -33,8 +33,7 @@ final class TlsConnection implements Connection {
     private static final int COALESCED_BYTES = 256 << 10;
 
     private final ReplicaName remote;
-    private final EventLoop eventLoop;
-    private final Consumer<Throwable> failureHandler;
+    private final EventLoopExecutor eventLoop;
     private final Queue<ByteString> queuedFrames = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
@@ -46,11 +45,11 @@ final class TlsConnection implements Connection {
 
     /** {@code listener} is null for an inbound connection, which gets one in {@link #accept}. */
     TlsConnection(
-            ReplicaName remote, EventLoop eventLoop, @Nullable Listener listener, Consumer<Throwable> failureHandler) {
+            ReplicaName remote, EventLoopExecutor eventLoop, @Nullable Listener listener) {
         this.remote = remote;
         this.eventLoop = eventLoop;
         this.listener = listener;
-        this.failureHandler = failureHandler;
+        
     }
 
     @Override
@@ -70,8 +69,11 @@ final class TlsConnection implements Connection {
         }
         queuedBytes.addAndGet(LENGTH_BYTES + frame.size());
         queuedFrames.add(frame);
-        if (!flushScheduled.getAndSet(true)) {
-            runOnEventLoop(() -> {
+        if (eventLoop.isCurrentThread()) {
+            // The caller's next task may sync a disk, and the frame should travel meanwhile.
+            flushFrames();
+        } else if (!flushScheduled.getAndSet(true)) {
+            eventLoop.execute(() -> {
                 flushScheduled.set(false);
                 flushFrames();
             });
@@ -86,7 +88,7 @@ final class TlsConnection implements Connection {
     @Override
     public void close() {
         closed = true;
-        runOnEventLoop(() -> {
+        eventLoop.execute(() -> {
             flushFrames();
             queuedFrames.clear();
             if (channel != null) {
@@ -101,7 +103,7 @@ final class TlsConnection implements Connection {
 
     /** Completes an inbound connection. Runs on the event loop. */
     void accept(Channel authenticated, Function<Connection, Listener> acceptor) {
-        runGuarded(() -> listener = acceptor.apply(this));
+        eventLoop.runGuarded(() -> listener = acceptor.apply(this));
         attachChannel(authenticated);
     }
 
@@ -122,7 +124,7 @@ final class TlsConnection implements Connection {
         authenticated.pipeline().addBefore(TlsNetwork.HANDSHAKE_HANDLER, "decoder", decoder);
         authenticated.pipeline().addAfter("decoder", "frames", new FrameHandler());
         authenticated.closeFuture().addListener(_ -> close());
-        runOnEventLoop(this::flushFrames);
+        eventLoop.execute(this::flushFrames);
     }
 
     /** Leaves frames queued while the socket is full, so that a slow peer holds heap references, not direct copies. */
@@ -162,24 +164,7 @@ final class TlsConnection implements Connection {
     private void notifyListener(Consumer<Listener> notification) {
         Listener current = listener;
         if (current != null) {
-            runGuarded(() -> notification.accept(current));
-        }
-    }
-
-    private void runOnEventLoop(Runnable task) {
-        try {
-            eventLoop.execute(() -> runGuarded(task));
-        } catch (RejectedExecutionException networkClosed) {
-            closed = true;
-        }
-    }
-
-    /** Netty would log the exception and continue with a listener whose state is unknown. */
-    private void runGuarded(Runnable task) {
-        try {
-            task.run();
-        } catch (Throwable failure) {
-            failureHandler.accept(failure);
+            eventLoop.runGuarded(() -> notification.accept(current));
         }
     }
 
@@ -196,7 +181,7 @@ final class TlsConnection implements Connection {
         @Override
         public void channelWritabilityChanged(ChannelHandlerContext context) {
             if (context.channel().isWritable()) {
-                runOnEventLoop(TlsConnection.this::flushFrames);
+                eventLoop.execute(TlsConnection.this::flushFrames);
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.troth.node.process;
 
+import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
 import dev.troth.node.tls.FederationTrustManager;
@@ -82,8 +83,8 @@ final class TlsNetwork implements Network, AutoCloseable {
     private final SslContext clientContext;
     private final String ownOrganizationId;
     private final EventLoopGroup eventLoops;
-    private final EventLoop groupLoop;
-    private final EventLoop peerLoop;
+    private final EventLoopExecutor groupLoop;
+private final EventLoopExecutor peerLoop;
 
     TlsNetwork(TlsIdentity identity, String listenAddress, Consumer<Throwable> failureHandler) {
         this.listenAddress = listenAddress;
@@ -97,8 +98,8 @@ final class TlsNetwork implements Network, AutoCloseable {
                 SslContextBuilder.forClient().keyManager(key, certificate).endpointIdentificationAlgorithm(null));
         this.eventLoops = new MultiThreadIoEventLoopGroup(
                 2, new DefaultThreadFactory("troth-network", true), EpollIoHandler.newFactory());
-        this.groupLoop = eventLoops.next();
-        this.peerLoop = eventLoops.next();
+        this.groupLoop = new EventLoopExecutor(eventLoops.next(), failureHandler);
+        this.peerLoop = new EventLoopExecutor(eventLoops.next(), failureHandler);
         this.ownOrganizationId = readOrganizationId(certificate);
     }
 
@@ -110,7 +111,7 @@ final class TlsNetwork implements Network, AutoCloseable {
     @Override
     public void listen(Function<Connection, Connection.Listener> acceptor) {
         ChannelFuture binding = new ServerBootstrap()
-                .group(peerLoop)
+                .group(peerLoop.eventLoop())
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(
@@ -128,10 +129,10 @@ final class TlsNetwork implements Network, AutoCloseable {
     @Override
     public Connection connect(String organizationId, String replicaId, String address, Connection.Listener listener) {
         var expected = new ReplicaName(organizationId, replicaId);
-        EventLoop eventLoop = getEventLoop(expected);
-        var connection = new TlsConnection(expected, eventLoop, listener, failureHandler);
+        EventLoopExecutor executor = getExecutor(expected);
+        var connection = new TlsConnection(expected, executor, listener);
         Bootstrap bootstrap = new Bootstrap()
-                .group(eventLoop)
+                .group(executor.eventLoop())
                 .channel(EpollSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(createInitializer(clientContext, (channel, actual) -> {
@@ -167,23 +168,27 @@ final class TlsNetwork implements Network, AutoCloseable {
         eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    private EventLoop getEventLoop(ReplicaName remote) {
+    SerialExecutor getGroupExecutor() {
+        return groupLoop;
+    }
+
+    private EventLoopExecutor getExecutor(ReplicaName remote) {
         return remote.organizationId().equals(ownOrganizationId) ? groupLoop : peerLoop;
     }
 
     /** Only the handshake tells which event loop an inbound channel belongs on, so the channel may have to move. */
     private void acceptChannel(
             Channel channel, ReplicaName remote, Function<Connection, Connection.Listener> acceptor) {
-        EventLoop eventLoop = getEventLoop(remote);
-        var connection = new TlsConnection(remote, eventLoop, null, failureHandler);
-        if (eventLoop.inEventLoop()) {
+        EventLoopExecutor executor = getExecutor(remote);
+        var connection = new TlsConnection(remote, executor, null);
+        if (executor.isCurrentThread()) {
             connection.accept(channel, acceptor);
             return;
         }
         var heldBytes = new ByteHolder();
         channel.pipeline().addBefore(HANDSHAKE_HANDLER, null, heldBytes);
         channel.deregister()
-                .addListener(_ -> eventLoop.register(channel).addListener(registration -> {
+                .addListener(_ -> executor.eventLoop().register(channel).addListener(registration -> {
                     if (registration.isSuccess() && channel.isActive()) {
                         connection.accept(channel, acceptor);
                         channel.pipeline().remove(heldBytes);

@@ -58,10 +58,10 @@ final class BlockPacer {
         backlogged = full;
     }
 
-    /** Reports that all but the last {@code count} proposed blocks are certified. */
-    void setUncertifiedCount(long count, long nowNanos) {
+    /** Reports that all but the last {@code count} proposed blocks were certified by {@code certifiedNanos}. */
+void setUncertifiedCount(long count, long certifiedNanos) {
         while (proposalTimesNanos.size() > count) {
-            latenciesNanos[nextLatencyIndex] = nowNanos - proposalTimesNanos.removeFirst();
+            latenciesNanos[nextLatencyIndex] = certifiedNanos - proposalTimesNanos.removeFirst();
             nextLatencyIndex = (nextLatencyIndex + 1) % LATENCY_SAMPLE_COUNT;
         }
     }

@@ -44,20 +44,24 @@ final class BlockProposer {
     private final GroupClock clock;
     private final PeerStreams peers;
     private final CommandQueue commands = new CommandQueue();
-    private volatile @Nullable ChainState certifiedState;
+    private volatile Certified certified;
     /** The archive's height at start. The pipeline may not have executed that far when this replica is elected. */
     private final long initialArchiveHeight;
 
     private volatile Sealed sealed;
 
-    /** Set while no input is waiting. Otherwise a timer or a certificate ends the wait, and an input wakes nothing. */
+    // Only an event that the proposer waits for wakes it. Each flag is set before the condition is read, so an event
+    // that happens in between is not missed.
     private final AtomicBoolean awaitingInput = new AtomicBoolean();
+    private final AtomicBoolean awaitingCertificate = new AtomicBoolean();
 
     private volatile @Nullable Leadership leadership;
     private @Nullable ScheduledTask wakeUp;
     private long wakeUpNanos;
 
-    private record Sealed(long height, long nextTimerMillis) {}
+    private record Certified(@Nullable ChainState state, long timeNanos) {}
+
+ private record Sealed(long height, long nextTimerMillis) {}
 
     /** The state of one term as leader. */
     private static final class Leadership {
@@ -96,7 +100,7 @@ final class BlockProposer {
         this.log = log;
         this.clock = clock;
         this.peers = peers;
-        this.certifiedState = loadedState.getLoadedChainState();
+        this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
         this.sealed = new Sealed(loadedState.getLoadedHeight(), loadedState.getLoadedNextTimerMillis());
     }
 
@@ -130,19 +134,22 @@ final class BlockProposer {
         proposeWhenDue();
     }
 
-    /** Any thread may call this. */
+    /** Called on the seal executor. */
     void onSealed(SealedBlock block) {
-        sealed = new Sealed(block.getHeight(), block.getOutput().nextTimerMillis());
-        // A timer that is not yet due can wait for the block's certificate, which also wakes the proposer.
-        if (block.getOutput().nextTimerMillis() <= block.getHeader().getTimeMillis()) {
+        long previousTimerMillis = sealed.nextTimerMillis();
+        long nextTimerMillis = block.getOutput().nextTimerMillis();
+        sealed = new Sealed(block.getHeight(), nextTimerMillis);
+        if (nextTimerMillis != previousTimerMillis || nextTimerMillis <= block.getHeader().getTimeMillis()) {
             wakeIfLeading();
         }
     }
 
-    /** Any thread may call this. */
+    /** Called on the publish executor. */
     void onCertified(ChainState state) {
-        certifiedState = state;
-        wakeIfLeading();
+        certified = new Certified(state, environment.getMonotonicNanos());
+        if (awaitingCertificate.getAndSet(false)) {
+            wakeIfLeading();
+        }
     }
 
     /** Waking a thread is a noticeable part of a small block's cost, and a follower has no use for it. */
@@ -165,9 +172,11 @@ final class BlockProposer {
         }
         long nowNanos = environment.getMonotonicNanos();
         OptionalLong clockMillis = clock.getTimeMillis();
-        ChainState state = certifiedState;
+        awaitingCertificate.set(true);
+Certified lastCertified = certified;
+ChainState state = lastCertified.state();
         long certifiedHeight = state == null ? 0 : state.getHeight();
-        current.pacer.setUncertifiedCount(Math.max(0, current.proposedHeight - certifiedHeight), nowNanos);
+        current.pacer.setUncertifiedCount(Math.max(0, current.proposedHeight - certifiedHeight), lastCertified.timeNanos());
         boolean caughtUp = certifiedHeight >= current.inheritedHeight;
         if ((!caughtUp || clock.isOutlier()) && nowNanos - current.nextHandoverNanos >= 0) {
             current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
@@ -177,7 +186,9 @@ final class BlockProposer {
             scheduleWakeUp(nowNanos, MAX_SLEEP.toNanos());
             return;
         }
-        if (!current.receiving && state != null) {
+        // Receiving needs the state of a certified block.
+awaitingCertificate.set(state == null);
+if (!current.receiving && state != null) {
             current.receiving = true;
             peers.startReceiving(state.getInboxState(), this::onInputReady);
         }
@@ -191,7 +202,7 @@ final class BlockProposer {
     }
 
     private long getDelayNanos(Leadership current, long timeMillis, long nowNanos) {
-        // The flag is set before the queues are read, so an input that arrives in between is not missed.
+        
         awaitingInput.set(true);
         long idleNanos = getIdleNanos(current, timeMillis);
         if (idleNanos == 0) {

@@ -15,7 +15,7 @@ record Stages(
         SerialExecutor checkpoint) {
     static Stages create(Environment environment) {
         return new Stages(
-                environment.createExecutor("propose"),
+                environment.createGroupIoExecutor("propose"),
                 environment.createExecutor("prepare"),
                 environment.createExecutor("fold"),
                 environment.createExecutor("seal"),

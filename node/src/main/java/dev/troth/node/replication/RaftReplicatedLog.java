@@ -59,7 +59,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         this.replicaId = replicaId;
         this.initialKeySet = initialKeySet;
         this.options = options;
-        executor = new ObservedExecutor(environment.createExecutor("raft"), this::reportChanges);
+        executor = new ObservedExecutor(environment.createGroupIoExecutor("raft"), this::reportChanges);
         readHeights = new ReadHeights(environment, executor, mesh, replicaId, this::describeState);
         register(GroupChannel.RAFT, RaftEnvelope.parser(), this::receiveEnvelope);
         register(GroupChannel.READ_INDEX, StateProbe.parser(), this::receiveReadProbe);

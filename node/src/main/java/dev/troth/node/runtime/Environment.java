@@ -21,6 +21,15 @@ public interface Environment {
     /** Creates an executor. A task that throws halts the replica. */
     SerialExecutor createExecutor(String name);
 
+    /**
+     * Creates an executor that may share one thread with the others of its kind and with the connections inside the
+     * organization, so that a frame is received, handled and answered without waking another thread. A long task, such
+     * as a sync, then delays that traffic.
+     */
+    default SerialExecutor createGroupIoExecutor(String name) {
+        return createExecutor(name);
+    }
+
     /** Opens the subdirectory {@code name} of the data directory, and creates it if it does not exist. */
     Disk openDisk(String name);
 
