@@ -67,7 +67,8 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     @Override
     public SerialExecutor createExecutor(String name) {
-        return workers.createExecutor(name); }
+        return workers.createExecutor(name);
+    }
 
     @Override
     public SerialExecutor createGroupIoExecutor(String name) {

@@ -9,14 +9,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -44,12 +42,10 @@ final class TlsConnection implements Connection {
     private @Nullable Channel channel;
 
     /** {@code listener} is null for an inbound connection, which gets one in {@link #accept}. */
-    TlsConnection(
-            ReplicaName remote, EventLoopExecutor eventLoop, @Nullable Listener listener) {
+    TlsConnection(ReplicaName remote, EventLoopExecutor eventLoop, @Nullable Listener listener) {
         this.remote = remote;
         this.eventLoop = eventLoop;
         this.listener = listener;
-        
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.troth.node.process;
 
-import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
+import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.tls.FederationTrustManager;
 import dev.troth.node.tls.ReplicaName;
 import dev.troth.node.tls.TlsIdentity;
@@ -17,7 +17,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
@@ -84,7 +83,7 @@ final class TlsNetwork implements Network, AutoCloseable {
     private final String ownOrganizationId;
     private final EventLoopGroup eventLoops;
     private final EventLoopExecutor groupLoop;
-private final EventLoopExecutor peerLoop;
+    private final EventLoopExecutor peerLoop;
 
     TlsNetwork(TlsIdentity identity, String listenAddress, Consumer<Throwable> failureHandler) {
         this.listenAddress = listenAddress;

@@ -59,7 +59,7 @@ final class BlockPacer {
     }
 
     /** Reports that all but the last {@code count} proposed blocks were certified by {@code certifiedNanos}. */
-void setUncertifiedCount(long count, long certifiedNanos) {
+    void setUncertifiedCount(long count, long certifiedNanos) {
         while (proposalTimesNanos.size() > count) {
             latenciesNanos[nextLatencyIndex] = certifiedNanos - proposalTimesNanos.removeFirst();
             nextLatencyIndex = (nextLatencyIndex + 1) % LATENCY_SAMPLE_COUNT;

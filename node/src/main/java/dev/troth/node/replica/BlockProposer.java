@@ -61,7 +61,7 @@ final class BlockProposer {
 
     private record Certified(@Nullable ChainState state, long timeNanos) {}
 
- private record Sealed(long height, long nextTimerMillis) {}
+    private record Sealed(long height, long nextTimerMillis) {}
 
     /** The state of one term as leader. */
     private static final class Leadership {
@@ -139,7 +139,8 @@ final class BlockProposer {
         long previousTimerMillis = sealed.nextTimerMillis();
         long nextTimerMillis = block.getOutput().nextTimerMillis();
         sealed = new Sealed(block.getHeight(), nextTimerMillis);
-        if (nextTimerMillis != previousTimerMillis || nextTimerMillis <= block.getHeader().getTimeMillis()) {
+        if (nextTimerMillis != previousTimerMillis
+                || nextTimerMillis <= block.getHeader().getTimeMillis()) {
             wakeIfLeading();
         }
     }
@@ -173,10 +174,11 @@ final class BlockProposer {
         long nowNanos = environment.getMonotonicNanos();
         OptionalLong clockMillis = clock.getTimeMillis();
         awaitingCertificate.set(true);
-Certified lastCertified = certified;
-ChainState state = lastCertified.state();
+        Certified lastCertified = certified;
+        ChainState state = lastCertified.state();
         long certifiedHeight = state == null ? 0 : state.getHeight();
-        current.pacer.setUncertifiedCount(Math.max(0, current.proposedHeight - certifiedHeight), lastCertified.timeNanos());
+        current.pacer.setUncertifiedCount(
+                Math.max(0, current.proposedHeight - certifiedHeight), lastCertified.timeNanos());
         boolean caughtUp = certifiedHeight >= current.inheritedHeight;
         if ((!caughtUp || clock.isOutlier()) && nowNanos - current.nextHandoverNanos >= 0) {
             current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
@@ -187,8 +189,8 @@ ChainState state = lastCertified.state();
             return;
         }
         // Receiving needs the state of a certified block.
-awaitingCertificate.set(state == null);
-if (!current.receiving && state != null) {
+        awaitingCertificate.set(state == null);
+        if (!current.receiving && state != null) {
             current.receiving = true;
             peers.startReceiving(state.getInboxState(), this::onInputReady);
         }
@@ -202,7 +204,7 @@ if (!current.receiving && state != null) {
     }
 
     private long getDelayNanos(Leadership current, long timeMillis, long nowNanos) {
-        
+
         awaitingInput.set(true);
         long idleNanos = getIdleNanos(current, timeMillis);
         if (idleNanos == 0) {
