@@ -1,5 +1,9 @@
 package dev.troth.client;
 
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.EventLoop;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
@@ -28,7 +32,7 @@ final class ReplicaChannel {
     private final CallOptions watchedCallOptions = CallOptions.DEFAULT.withStreamTracerFactory(new ProgressTracers());
     private volatile long lastProgressNanos = System.nanoTime();
 
-    ReplicaChannel(String url, SslContext sslContext) {
+    ReplicaChannel(String url, SslContext sslContext, EventLoop eventLoop) {
         URI uri = url.startsWith("https://") ? URI.create(url) : null;
         if (uri == null || uri.getHost() == null || uri.getPort() < 0) {
             throw new IllegalArgumentException("url=" + url + " must have the form https://host:port");
@@ -36,6 +40,8 @@ final class ReplicaChannel {
         this.url = url;
         this.channel = NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort())
                 .sslContext(sslContext)
+                .eventLoopGroup(eventLoop)
+                .channelType(NioSocketChannel.class)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_RESPONSE_BYTES)
                 .disableRetry()
@@ -102,6 +108,10 @@ final class ReplicaChannel {
 
     void close() {
         channel.shutdownNow();
+    }
+
+    void awaitClosed(Duration timeout) throws InterruptedException {
+        channel.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /**

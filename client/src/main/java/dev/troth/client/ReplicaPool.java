@@ -1,5 +1,9 @@
 package dev.troth.client;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.EventLoop;
 import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.TrothGrpc;
@@ -28,7 +32,12 @@ import java.util.concurrent.atomic.AtomicReference;
 final class ReplicaPool implements AutoCloseable {
     private static final long CHECK_INTERVAL_MILLIS = 50;
     private static final Duration ALTERNATIVE_PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
     private static final ScheduledThreadPoolExecutor TIMER = createTimer();
+
+    /** Not gRPC's shared one, which outlives the client: a JVM delays its exit while a thread waits in native code. */
+    private final EventLoop eventLoop =
+            new SingleThreadIoEventLoop(null, new DefaultThreadFactory("troth-client", true), NioIoHandler.newFactory());
 
     private final List<ReplicaChannel> channels;
     private final AtomicReference<ReplicaChannel> current;
@@ -40,7 +49,7 @@ final class ReplicaPool implements AutoCloseable {
 
     ReplicaPool(List<String> urls, SslContext sslContext, String token, Duration failoverTimeout) {
         this.channels =
-                urls.stream().map(url -> new ReplicaChannel(url, sslContext)).toList();
+                urls.stream().map(url -> new ReplicaChannel(url, sslContext, eventLoop)).toList();
         this.current = new AtomicReference<>(channels.getFirst());
         this.token = token;
         this.failoverTimeout = failoverTimeout;
@@ -163,5 +172,13 @@ final class ReplicaPool implements AutoCloseable {
         closed = true;
         periodicCheck.cancel(false);
         channels.forEach(ReplicaChannel::close);
+        try {
+            for (ReplicaChannel channel : channels) {
+                channel.awaitClosed(CLOSE_TIMEOUT);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(CLOSE_TIMEOUT.toMillis());
     }
 }
