@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             AlignedCommand.class,
             GridlockCommand.class,
             FailoverCommand.class,
+            PathsCommand.class,
             RecoveryCommand.class,
             GrowthCommand.class
         })

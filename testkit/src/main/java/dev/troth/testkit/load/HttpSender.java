@@ -1,5 +1,6 @@
 package dev.troth.testkit.load;
 
+import io.vertx.core.http.HttpResponseExpectation;
 import dev.troth.client.PledgeResponse;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.proto.ApiError;
@@ -67,6 +68,14 @@ final class HttpSender implements PledgeSender {
         Submission submission = new Submission(organizationIndex, resourceIndex, request);
         submission.sendAttempt(resourceIndex);
         return submission.result;
+    }
+
+    /** Returns the body of one GET request, which must succeed. */
+    Buffer fetchBody(String url, String token) {
+        RequestOptions options = new RequestOptions().setAbsoluteURI(url).putHeader("Authorization", "Bearer " + token);
+        return client.request(options)
+                .compose(call -> call.send().expecting(HttpResponseExpectation.SC_OK).compose(HttpClientResponse::body))
+                .await();
     }
 
     @Override

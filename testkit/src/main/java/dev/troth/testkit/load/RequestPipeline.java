@@ -15,10 +15,14 @@ final class RequestPipeline {
 
     /** Returns how long the requests took. It throws the first failure. */
     static Duration sendAll(int count, IntFunction<CompletableFuture<?>> sender) {
+        return sendAll(count, MAX_OUTSTANDING_COUNT, sender);
+    }
+
+    static Duration sendAll(int count, int maxOutstandingCount, IntFunction<CompletableFuture<?>> sender) {
         long startNanos = System.nanoTime();
         Queue<CompletableFuture<?>> outstanding = new ArrayDeque<>();
         for (int index = 0; index < count; index++) {
-            if (outstanding.size() == MAX_OUTSTANDING_COUNT) {
+            if (outstanding.size() == maxOutstandingCount) {
                 TrothClient.await(outstanding.remove());
             }
             outstanding.add(sender.apply(index));
