@@ -1,9 +1,5 @@
 package dev.troth.client;
 
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.EventLoop;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
@@ -12,10 +8,14 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** The connection to one replica, with the calls that are open on it. */
 final class ReplicaChannel {

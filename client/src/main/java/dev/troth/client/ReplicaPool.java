@@ -1,16 +1,16 @@
 package dev.troth.client;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.EventLoop;
 import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.TrothGrpc;
 import io.grpc.CallOptions;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +36,8 @@ final class ReplicaPool implements AutoCloseable {
     private static final ScheduledThreadPoolExecutor TIMER = createTimer();
 
     /** Not gRPC's shared one, which outlives the client: a JVM delays its exit while a thread waits in native code. */
-    private final EventLoop eventLoop =
-            new SingleThreadIoEventLoop(null, new DefaultThreadFactory("troth-client", true), NioIoHandler.newFactory());
+    private final EventLoop eventLoop = new SingleThreadIoEventLoop(
+            null, new DefaultThreadFactory("troth-client", true), NioIoHandler.newFactory());
 
     private final List<ReplicaChannel> channels;
     private final AtomicReference<ReplicaChannel> current;
@@ -48,8 +48,9 @@ final class ReplicaPool implements AutoCloseable {
     private volatile boolean closed;
 
     ReplicaPool(List<String> urls, SslContext sslContext, String token, Duration failoverTimeout) {
-        this.channels =
-                urls.stream().map(url -> new ReplicaChannel(url, sslContext, eventLoop)).toList();
+        this.channels = urls.stream()
+                .map(url -> new ReplicaChannel(url, sslContext, eventLoop))
+                .toList();
         this.current = new AtomicReference<>(channels.getFirst());
         this.token = token;
         this.failoverTimeout = failoverTimeout;

@@ -4,7 +4,6 @@ import static dev.troth.cli.bench.Ranges.MAX_RATE;
 import static dev.troth.cli.bench.Ranges.MAX_ROUND_COUNT;
 import static dev.troth.cli.bench.Ranges.requireInRange;
 
-import dev.troth.cli.cluster.LaunchOptions;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterSpec;
@@ -38,16 +37,34 @@ final class PathsCommand implements Callable<Integer> {
     @Nullable
     Path directory;
 
-    @Option(names = "--seconds", paramLabel = "S", defaultValue = "3", description = "Of each measurement of pledges. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--seconds",
+            paramLabel = "S",
+            defaultValue = "3",
+            description = "Of each measurement of pledges. Default: ${DEFAULT-VALUE}.")
     int stepSeconds;
 
-    @Option(names = "--rates", paramLabel = "N", split = ",", defaultValue = "556,5560", description = "Pledges a second at which to measure latency. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--rates",
+            paramLabel = "N",
+            split = ",",
+            defaultValue = "556,5560",
+            description = "Pledges a second at which to measure latency. Default: ${DEFAULT-VALUE}.")
     List<Integer> rates = List.of();
 
-    @Option(names = "--round-sizes", paramLabel = "N", split = ",", defaultValue = "300,3000,100000", description = "Pledges in the rounds that are read. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--round-sizes",
+            paramLabel = "N",
+            split = ",",
+            defaultValue = "300,3000,100000",
+            description = "Pledges in the rounds that are read. Default: ${DEFAULT-VALUE}.")
     List<Integer> roundSizes = List.of();
 
-    @Option(names = "--open-rounds", paramLabel = "N", defaultValue = "50000", description = "Rounds to open and list. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--open-rounds",
+            paramLabel = "N",
+            defaultValue = "50000",
+            description = "Rounds to open and list. Default: ${DEFAULT-VALUE}.")
     int listedRoundCount;
 
     @Option(
@@ -63,8 +80,14 @@ final class PathsCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         var options = new PathsBenchmark.Options(
                 Duration.ofSeconds(requireInRange("--seconds", stepSeconds, 1, MAX_STEP_SECONDS)),
-                rates.stream().map(rate -> requireInRange("--rates", rate, 1, MAX_RATE)).distinct().toList(),
-                roundSizes.stream().map(size -> requireInRange("--round-sizes", size, 1, MAX_ROUND_SIZE)).distinct().toList(),
+                rates.stream()
+                        .map(rate -> requireInRange("--rates", rate, 1, MAX_RATE))
+                        .distinct()
+                        .toList(),
+                roundSizes.stream()
+                        .map(size -> requireInRange("--round-sizes", size, 1, MAX_ROUND_SIZE))
+                        .distinct()
+                        .toList(),
                 requireInRange("--open-rounds", listedRoundCount, 1, MAX_ROUND_COUNT),
                 pythonInterpreter);
         if (directory != null) {

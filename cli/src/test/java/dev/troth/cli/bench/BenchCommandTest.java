@@ -78,7 +78,8 @@ class BenchCommandTest {
         JsonObject report = runBenchmark("paths --seconds 1 --rates 20 --round-sizes 70 --open-rounds 30");
 
         assertThat(report.fieldNames()).contains("stream_highest", "unary_at_20", "http_at_20", "open_round_70");
-        assertThat(report.getJsonObject("finalized_round_70").getDouble("bundle_http_ms")).isPositive();
+        assertThat(report.getJsonObject("finalized_round_70").getDouble("bundle_http_ms"))
+                .isPositive();
         assertThat(report.getJsonObject("listing").getInteger("rounds")).isGreaterThanOrEqualTo(30);
     }
 

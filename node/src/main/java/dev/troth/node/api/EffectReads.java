@@ -45,9 +45,11 @@ final class EffectReads {
     }
 
     /** Call it on the API executor. */
-    void onEffectIssued(IssuedEffect effect) {
-        waiters.signal(effect.resourceId());
-        waiters.signal(ANY_RESOURCE);
+    void onEffectsIssued(List<IssuedEffect> effects) {
+        if (!waiters.isEmpty()) {
+            effects.forEach(effect -> waiters.signal(effect.resourceId()));
+            waiters.signal(ANY_RESOURCE);
+        }
     }
 
     CompletableFuture<ListEffectsResponse> listEffects(Caller caller, ListEffectsRequest request) {

@@ -4,10 +4,13 @@ import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Event;
 import dev.troth.proto.OutcomeBatch;
+import dev.troth.proto.RoundOutcome;
 import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -42,7 +45,26 @@ final class OutcomeSubscriptions {
         stream.write(OutcomeBatch.getDefaultInstance());
     }
 
-    void publish(OutcomeBatch batch) {
+    boolean hasSubscribers() {
+        return !unsentBytesByStream.isEmpty();
+    }
+
+    /** Sends the outcomes among one block's participation events. */
+    void publish(List<Event> events) {
+        OutcomeBatch.Builder applied = OutcomeBatch.newBuilder();
+        for (Event event : events) {
+            if (event.getParticipation().hasOutcomeApplied()) {
+                applied.addOutcomes(RoundOutcome.newBuilder()
+                        .setRoundId(event.getActorId())
+                        .setSummary(event.getParticipation().getOutcomeApplied()));
+            }
+        }
+        if (applied.getOutcomesCount() > 0) {
+            send(applied.build());
+        }
+    }
+
+    private void send(OutcomeBatch batch) {
         int bytes = batch.getSerializedSize();
         unsentBytesByStream.forEach((stream, unsentBytes) -> {
             if (unsentBytes.getAndAdd(bytes) > MAX_UNSENT_BYTES) {

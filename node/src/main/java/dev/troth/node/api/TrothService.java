@@ -51,7 +51,6 @@ import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Round;
-import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.WithdrawPledgeRequest;
@@ -306,32 +305,24 @@ public final class TrothService {
 
     private void onCertified(CertifiedBlock block) {
         pledges.onCertified(block);
-        OutcomeBatch.Builder applied = OutcomeBatch.newBuilder();
         BlockEvents events = block.output().events();
-        for (Event event : events.list(Event.KindCase.PARTICIPATION)) {
-            roundWaiters.signal(event.getActorId());
-            if (event.getParticipation().hasOutcomeApplied()) {
-                applied.addOutcomes(RoundOutcome.newBuilder()
-                        .setRoundId(event.getActorId())
-                        .setSummary(event.getParticipation().getOutcomeApplied()));
-            }
+        // Listing parses the events, and most replicas have no request that waits for one.
+        if (!roundWaiters.isEmpty() || outcomes.hasSubscribers()) {
+            List<Event> roundEvents = events.list(Event.KindCase.PARTICIPATION);
+            roundEvents.forEach(event -> roundWaiters.signal(event.getActorId()));
+            outcomes.publish(roundEvents);
         }
-        block.output().effects().forEach(this::onEffectIssued);
+        List<IssuedEffect> effects = block.output().effects();
+        if (!effects.isEmpty()) {
+            effectReads.onEffectsIssued(effects);
+            effectCount.addAndGet(effects.size());
+            lateEffectCount.addAndGet(
+                    effects.stream().filter(IssuedEffect::late).count());
+        }
         for (Event event : events.list(Event.KindCase.ORGANIZATION)) {
             if (event.getOrganization().hasTokenRevoked()) {
                 access.endRevokedStreams();
             }
-        }
-        if (applied.getOutcomesCount() > 0) {
-            outcomes.publish(applied.build());
-        }
-    }
-
-    private void onEffectIssued(IssuedEffect effect) {
-        effectReads.onEffectIssued(effect);
-        effectCount.incrementAndGet();
-        if (effect.late()) {
-            lateEffectCount.incrementAndGet();
         }
     }
 

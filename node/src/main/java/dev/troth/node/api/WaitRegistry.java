@@ -64,6 +64,10 @@ final class WaitRegistry {
         return waiter;
     }
 
+    boolean isEmpty() {
+        return waitersByKey.isEmpty();
+    }
+
     void signal(String key) {
         Set<Waiter> waiters = waitersByKey.remove(key);
         if (waiters != null) {

@@ -1,6 +1,5 @@
 package dev.troth.testkit.load;
 
-import io.vertx.core.http.HttpResponseExpectation;
 import dev.troth.client.PledgeResponse;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.proto.ApiError;
@@ -18,6 +17,7 @@ import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
@@ -74,7 +74,8 @@ final class HttpSender implements PledgeSender {
     Buffer fetchBody(String url, String token) {
         RequestOptions options = new RequestOptions().setAbsoluteURI(url).putHeader("Authorization", "Bearer " + token);
         return client.request(options)
-                .compose(call -> call.send().expecting(HttpResponseExpectation.SC_OK).compose(HttpClientResponse::body))
+                .compose(call ->
+                        call.send().expecting(HttpResponseExpectation.SC_OK).compose(HttpClientResponse::body))
                 .await();
     }
 

@@ -16,7 +16,6 @@ import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
-
 import dev.troth.protocol.Identifiers;
 import io.vertx.core.buffer.Buffer;
 import java.time.Duration;
@@ -104,7 +103,8 @@ final class PathFixture implements AutoCloseable {
 
     /** Returns once the participant has released the round's pledges. */
     void cancelRound(String roundId) {
-        await(getClient(HOME).cancelRound(CancelRoundRequest.newBuilder().setRoundId(roundId).build()));
+        await(getClient(HOME)
+                .cancelRound(CancelRoundRequest.newBuilder().setRoundId(roundId).build()));
         await(getClient(PARTICIPANT).awaitOutcome(roundId));
     }
 
@@ -126,7 +126,8 @@ final class PathFixture implements AutoCloseable {
                 .build();
         return sender.submit(PARTICIPANT, index % CONNECTION_COUNT, request).thenApply(response -> {
             if (!response.isAccepted()) {
-                throw new IllegalStateException("pledge " + request.getName() + " was not accepted: " + response.error());
+                throw new IllegalStateException(
+                        "pledge " + request.getName() + " was not accepted: " + response.error());
             }
             return response;
         });
@@ -149,6 +150,7 @@ final class PathFixture implements AutoCloseable {
 
     /** A sender chooses both the token and the connection by a pledge's resource index. */
     private List<String> listTokens() {
-        return Collections.nCopies(CONNECTION_COUNT, getOrganization(PARTICIPANT).adminToken());
+        return Collections.nCopies(
+                CONNECTION_COUNT, getOrganization(PARTICIPANT).adminToken());
     }
 }

@@ -80,7 +80,9 @@ public final class PathsBenchmark implements AutoCloseable {
         String prefix = transport.name().toLowerCase(Locale.ROOT);
         PledgePaths pledges = new PledgePaths(fixture, transport);
         // The replicas and this process compile the transport's code meanwhile.
-        addResult(prefix + "_cold", pledges.measureHighestRate(options.stepDuration().multipliedBy(2)));
+        addResult(
+                prefix + "_cold",
+                pledges.measureHighestRate(options.stepDuration().multipliedBy(2)));
         addResult(prefix + "_highest", pledges.measureHighestRate(options.stepDuration()));
         for (int rate : options.pledgeRates()) {
             addResult(prefix + "_at_" + rate, pledges.measureLatency(rate, options.stepDuration()));

@@ -35,7 +35,8 @@ final class PledgePaths {
         sender = fixture.getSender(transport);
         maxOutstandingCount = transport == Transport.STREAM ? MAX_OUTSTANDING_STREAMED_PLEDGES : MAX_OUTSTANDING_CALLS;
         roundIds = IntStream.range(0, ROUND_COUNT)
-                .mapToObj(index -> await(fixture.openRound(transport.name() + index, 0)).getId())
+                .mapToObj(index ->
+                        await(fixture.openRound(transport.name() + index, 0)).getId())
                 .toList();
         resourceIds = IntStream.range(0, RESOURCE_COUNT)
                 .mapToObj(index -> fixture.putResource(transport.name() + index))
@@ -59,14 +60,19 @@ final class PledgePaths {
         int count = sentCount - firstIndex;
         return new JsonObject()
                 .put("per_s", Math.round(count * NANOS_PER_SECOND / (end.nanos() - start.nanos())))
-                .put("server_cpu_us", end.local() ? Math.round(1e6 * (end.serverCpuSeconds() - start.serverCpuSeconds()) / count) : null)
+                .put(
+                        "server_cpu_us",
+                        end.local()
+                                ? Math.round(1e6 * (end.serverCpuSeconds() - start.serverCpuSeconds()) / count)
+                                : null)
                 .put("client_cpu_us", Math.round(1e6 * (end.driverCpuSeconds() - start.driverCpuSeconds()) / count));
     }
 
     /** Sends open-loop, and times each acknowledgement from its pledge's intended send time. */
     JsonObject measureLatency(int pledgesPerSecond, Duration duration) {
         long startNanos = System.nanoTime();
-        List<CompletableFuture<Long>> latencies = IntStream.range(0, (int) (pledgesPerSecond * duration.toMillis() / 1_000))
+        List<CompletableFuture<Long>> latencies = IntStream.range(
+                        0, (int) (pledgesPerSecond * duration.toMillis() / 1_000))
                 .mapToObj(index -> {
                     long dueNanos = startNanos + (long) (index * NANOS_PER_SECOND / pledgesPerSecond);
                     while (dueNanos - System.nanoTime() > 0) {
@@ -86,6 +92,7 @@ final class PledgePaths {
 
     private CompletableFuture<?> submitNext() {
         int index = sentCount++;
-        return PathFixture.submit(sender, roundIds.get(index % ROUND_COUNT), resourceIds.get(index % RESOURCE_COUNT), index);
+        return PathFixture.submit(
+                sender, roundIds.get(index % ROUND_COUNT), resourceIds.get(index % RESOURCE_COUNT), index);
     }
 }

@@ -1,9 +1,9 @@
 package dev.troth.testkit.load;
 
-import static java.util.Objects.requireNonNull;
 import static dev.troth.client.TrothClient.await;
 import static dev.troth.testkit.load.PathFixture.HOME;
 import static dev.troth.testkit.load.PathFixture.PARTICIPANT;
+import static java.util.Objects.requireNonNull;
 
 import dev.troth.client.TrothClient;
 import dev.troth.proto.GetPledgeRequest;
@@ -13,7 +13,6 @@ import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
-
 import dev.troth.protocol.Identifiers;
 import io.vertx.core.json.JsonObject;
 import java.time.Duration;
@@ -51,7 +50,12 @@ final class ReadPaths {
                     .build();
             report.put("round" + suffix, timeRead(pledgeCount, () -> countPledges(roundId, stale)))
                     .put("pledge" + suffix, timeRead(1, () -> countReceipts(roundId, pledgeCount / 2, stale)))
-                    .put("resource" + suffix, timeRead(Math.min(pledgeCount, MAX_HOLDER_COUNT), () -> await(participant.getResource(resource)).getHoldersCount()));
+                    .put(
+                            "resource" + suffix,
+                            timeRead(
+                                    Math.min(pledgeCount, MAX_HOLDER_COUNT),
+                                    () -> await(participant.getResource(resource))
+                                            .getHoldersCount()));
         }
         return report.put("round_first_page_http_ms", timeFetch(HOME, "/v1/rounds/" + roundId));
     }
@@ -64,13 +68,18 @@ final class ReadPaths {
         long deadlineMillis = System.currentTimeMillis() + fillTime.toMillis();
         String roundId = await(fixture.openRound(label, 0, deadlineMillis)).getId();
         fixture.fillRound(roundId, resourceId, pledgeCount);
-        var poll = ListEffectsRequest.newBuilder().setAfter(cursor).setResource(resourceId).setLimit(1);
+        var poll = ListEffectsRequest.newBuilder()
+                .setAfter(cursor)
+                .setResource(resourceId)
+                .setLimit(1);
         await(participant.listEffects(poll.setWaitMillis(POLL_WAIT_MILLIS).build()));
         return new JsonObject()
                 .put("deadline_to_first_effect_ms", System.currentTimeMillis() - deadlineMillis)
                 .put("effects_ms", timeRead(pledgeCount, () -> countEffects(cursor, "")))
                 .put("effects_of_resource_ms", timeRead(pledgeCount, () -> countEffects(cursor, resourceId)))
-                .put("effects_first_page_http_ms", timeFetch(PARTICIPANT, "/v1/effects?limit=" + MAX_PAGE_SIZE + "&after=" + cursor))
+                .put(
+                        "effects_first_page_http_ms",
+                        timeFetch(PARTICIPANT, "/v1/effects?limit=" + MAX_PAGE_SIZE + "&after=" + cursor))
                 .put("round_ms", timeRead(pledgeCount, () -> countPledges(roundId, false)))
                 .put("pledge_ms", timeRead(1, () -> countReceipts(roundId, pledgeCount / 2, false)))
                 .put("bundle_http_ms", timeFetch(HOME, "/v1/rounds/" + roundId + "/bundle"));
@@ -84,14 +93,21 @@ final class ReadPaths {
         return new JsonObject()
                 .put("rounds", expectedCount)
                 .put("opened_per_s", Math.round(1e9 * roundCount / openTime.toNanos()))
-                .put("first_page_ms", timeRead(Math.min(expectedCount, DEFAULT_PAGE_SIZE), () -> await(home.listRounds(firstPage)).getRoundsCount()))
+                .put(
+                        "first_page_ms",
+                        timeRead(
+                                Math.min(expectedCount, DEFAULT_PAGE_SIZE),
+                                () -> await(home.listRounds(firstPage)).getRoundsCount()))
                 .put("first_page_http_ms", timeFetch(HOME, "/v1/rounds"))
                 .put("all_pages_ms", timeRead(expectedCount, this::countRounds))
                 .put("metrics_http_ms", timeFetch(HOME, "/metrics"));
     }
 
     private int countPledges(String roundId, boolean stale) {
-        return await(home.getRoundWithAllPledges(GetRoundRequest.newBuilder().setRoundId(roundId).setStale(stale).build()))
+        return await(home.getRoundWithAllPledges(GetRoundRequest.newBuilder()
+                        .setRoundId(roundId)
+                        .setStale(stale)
+                        .build()))
                 .getPledgesCount();
     }
 
@@ -105,12 +121,16 @@ final class ReadPaths {
 
     /** {@code resourceId} has no effect, so the first page skips the whole feed. */
     private String findFeedEnd(String resourceId) {
-        return await(participant.listEffects(ListEffectsRequest.newBuilder().setResource(resourceId).build()))
+        return await(participant.listEffects(
+                        ListEffectsRequest.newBuilder().setResource(resourceId).build()))
                 .getNextCursor();
     }
 
     private int countEffects(String cursor, String resourceId) {
-        var request = ListEffectsRequest.newBuilder().setAfter(cursor).setResource(resourceId).setLimit(MAX_PAGE_SIZE);
+        var request = ListEffectsRequest.newBuilder()
+                .setAfter(cursor)
+                .setResource(resourceId)
+                .setLimit(MAX_PAGE_SIZE);
         for (int count = 0; ; ) {
             ListEffectsResponse page = await(participant.listEffects(request.build()));
             count += page.getEffectsCount();

@@ -1,7 +1,5 @@
 package dev.troth.node.api.feed;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.IssuedEffect;
@@ -72,12 +70,10 @@ public final class EffectFeed implements Projection {
 
     @Override
     public void onCertified(CertifiedBlock block) {
-        append(
-                block.height(),
-                block.output().effects().stream().map(IssuedEffect::toProto).toList());
+        append(block.height(), block.output().effects());
     }
 
-    synchronized void append(long blockHeight, List<Effect> effects) {
+    synchronized void append(long blockHeight, List<IssuedEffect> effects) {
         height = blockHeight;
         effects.forEach(segments.getLast()::add);
     }
@@ -99,21 +95,23 @@ public final class EffectFeed implements Projection {
 
     private List<Effect> load(List<Long> sequences) {
         List<Effect> effects = new ArrayList<>(sequences.size());
-        EffectRows.Chunk chunk = new EffectRows.Chunk(0, List.of());
-        for (long sequence : sequences) {
-            Effect effect = findInMemory(sequence);
-            if (effect == null && chunk.find(sequence) == null) {
-                chunk = rows.readChunk(sequence);
+        while (effects.size() < sequences.size()) {
+            int start = effects.size();
+            EffectChunk found = findInMemory(sequences.get(start));
+            EffectChunk chunk = found != null ? found : rows.readChunk(sequences.get(start));
+            int end = start + 1;
+            while (end < sequences.size() && sequences.get(end) <= chunk.getLastSequence()) {
+                end++;
             }
-            effects.add(effect != null ? effect : requireNonNull(chunk.find(sequence)));
+            chunk.decodeEffects(sequences.subList(start, end), effects);
         }
         return effects;
     }
 
-    private synchronized @Nullable Effect findInMemory(long sequence) {
+    private synchronized @Nullable EffectChunk findInMemory(long sequence) {
         for (EffectSegment segment : segments) {
             if (sequence >= segment.getFirstSequence() && sequence < segment.getEndSequence()) {
-                return segment.get(sequence);
+                return segment.getChunk(sequence);
             }
         }
         return null;

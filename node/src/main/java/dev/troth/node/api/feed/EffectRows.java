@@ -5,18 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.StateReader;
-import dev.troth.proto.Effect;
-import dev.troth.proto.ListEffectsResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The feed's rows in the state store. Sequence numbers in keys are 8 bytes, big-endian. A key ends with the <em>last
@@ -24,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 0x61                          the number of effects
- * 0x62, last                    up to 32 consecutive effects, as a ListEffectsResponse
+ * 0x62, last                    an {@link EffectChunk}
  * 0x63, resource id, 0, last    the resource's sequence numbers in one checkpoint interval, as varint deltas
  * </pre>
  */
@@ -32,18 +27,8 @@ final class EffectRows {
     private static final byte COUNT_PREFIX = 0x61;
     private static final byte CHUNK_PREFIX = 0x62;
     private static final byte INDEX_PREFIX = 0x63;
-    private static final int CHUNK_SIZE = 32;
     private static final int INDEX_ROWS_PER_SCAN = 16;
     private static final int MAX_VARINT_BYTES = 10;
-
-    /** Consecutive effects. */
-    record Chunk(long firstSequence, List<Effect> effects) {
-        @Nullable
-        Effect find(long sequence) {
-            long offset = sequence - firstSequence;
-            return offset >= 0 && offset < effects.size() ? effects.get((int) offset) : null;
-        }
-    }
 
     private final StateReader store;
 
@@ -51,20 +36,14 @@ final class EffectRows {
         this.store = store;
     }
 
-    static void encodeEffects(long firstSequence, List<Effect> effects, Consumer<EncodedRow> output) {
-        for (int start = 0; start < effects.size(); start += CHUNK_SIZE) {
-            int end = Math.min(start + CHUNK_SIZE, effects.size());
-            ListEffectsResponse chunk = ListEffectsResponse.newBuilder()
-                    .addAllEffects(effects.subList(start, end))
-                    .build();
-            output.accept(new EncodedRow(getChunkKey(firstSequence + end - 1), chunk.toByteArray()));
-        }
-        if (!effects.isEmpty()) {
-            byte[] count = ByteBuffer.allocate(Long.BYTES)
-                    .putLong(firstSequence + effects.size())
-                    .array();
-            output.accept(new EncodedRow(new byte[] {COUNT_PREFIX}, count));
-        }
+    static EncodedRow encodeChunk(EffectChunk chunk) {
+        return new EncodedRow(getChunkKey(chunk.getLastSequence()), chunk.getBytes());
+    }
+
+    static EncodedRow encodeCount(long count) {
+        return new EncodedRow(
+                new byte[] {COUNT_PREFIX},
+                ByteBuffer.allocate(Long.BYTES).putLong(count).array());
     }
 
     static EncodedRow encodeIndex(String resourceId, long[] sequences) {
@@ -88,15 +67,10 @@ final class EffectRows {
     }
 
     /** Returns the chunk that holds the stored effect {@code sequence}. */
-    Chunk readChunk(long sequence) {
+    EffectChunk readChunk(long sequence) {
         EncodedRow row = store.scan(getChunkKey(sequence), getChunkKey(Long.MAX_VALUE), 1)
                 .getFirst();
-        try {
-            List<Effect> effects = ListEffectsResponse.parseFrom(row.value()).getEffectsList();
-            return new Chunk(getLastSequence(row) + 1 - effects.size(), effects);
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException("the stored effect " + sequence + " is corrupt", e);
-        }
+        return new EffectChunk(getLastSequence(row), requireNonNull(row.value()));
     }
 
     /**

@@ -1,7 +1,7 @@
 package dev.troth.node.api.feed;
 
 import dev.troth.core.store.EncodedRow;
-import dev.troth.proto.Effect;
+import dev.troth.core.view.IssuedEffect;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -25,8 +25,10 @@ final class EffectSegment {
     }
 
     private final long firstSequence;
-    private final List<Effect> effects = new ArrayList<>();
+    private final List<EffectChunk> fullChunks = new ArrayList<>();
+    private final EffectChunk.Writer lastChunk = new EffectChunk.Writer();
     private final Map<String, Offsets> offsetsByResource = new LinkedHashMap<>();
+    private int effectCount;
     private long checkpointHeight = Long.MAX_VALUE;
 
     EffectSegment(long firstSequence) {
@@ -38,7 +40,7 @@ final class EffectSegment {
     }
 
     long getEndSequence() {
-        return firstSequence + effects.size();
+        return firstSequence + effectCount;
     }
 
     /** Returns the height of the checkpoint that stores this segment, or {@link Long#MAX_VALUE} while it grows. */
@@ -46,11 +48,15 @@ final class EffectSegment {
         return checkpointHeight;
     }
 
-    void add(Effect effect) {
+    void add(IssuedEffect effect) {
         offsetsByResource
-                .computeIfAbsent(effect.getResource(), _ -> new Offsets())
-                .add(effects.size());
-        effects.add(effect);
+                .computeIfAbsent(effect.resourceId(), _ -> new Offsets())
+                .add(effectCount++);
+        lastChunk.add(effect);
+        if (effectCount % EffectChunk.MAX_EFFECT_COUNT == 0) {
+            fullChunks.add(lastChunk.toChunk(getEndSequence() - 1));
+            lastChunk.clear();
+        }
     }
 
     /** After this call the segment is immutable. */
@@ -58,8 +64,10 @@ final class EffectSegment {
         checkpointHeight = height;
     }
 
-    Effect get(long sequence) {
-        return effects.get(Math.toIntExact(sequence - firstSequence));
+    /** Returns the chunk that holds the effect {@code sequence}. */
+    EffectChunk getChunk(long sequence) {
+        int index = Math.toIntExact((sequence - firstSequence) / EffectChunk.MAX_EFFECT_COUNT);
+        return index < fullChunks.size() ? fullChunks.get(index) : lastChunk.toChunk(getEndSequence() - 1);
     }
 
     /** Offers the resource's sequence numbers from {@code start} on, until {@code selection} declines one. */
@@ -76,7 +84,12 @@ final class EffectSegment {
     }
 
     void encodeRows(Consumer<EncodedRow> output) {
-        EffectRows.encodeEffects(firstSequence, effects, output);
+        for (long sequence = firstSequence; sequence < getEndSequence(); sequence += EffectChunk.MAX_EFFECT_COUNT) {
+            output.accept(EffectRows.encodeChunk(getChunk(sequence)));
+        }
+        if (effectCount > 0) {
+            output.accept(EffectRows.encodeCount(getEndSequence()));
+        }
         offsetsByResource.forEach((resourceId, offsets) -> output.accept(EffectRows.encodeIndex(
                 resourceId,
                 Arrays.stream(offsets.values, 0, offsets.size)

@@ -157,7 +157,7 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
 
     private Future<Void> writeNow(R message) {
         addHeaders();
-        return response.write(Buffer.buffer(message.toByteArray())).onSuccess(_ -> writeListener.accept(message));
+        return response.write(Requests.wrapBytes(message.toByteArray())).onSuccess(_ -> writeListener.accept(message));
     }
 
     private void endNow(@Nullable ApiError error) {

@@ -5,7 +5,6 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.BundleChunk;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -32,7 +31,7 @@ final class HttpBundleStream implements ResponseStream<BundleChunk> {
             if (!response.headWritten()) {
                 call.setHead(200, CONTENT_TYPE).setChunked(true);
             }
-            return response.write(Buffer.buffer(chunk.getData().toByteArray()));
+            return response.write(Requests.wrapBytes(chunk.getData().toByteArray()));
         });
     }
 

@@ -9,10 +9,13 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.json.Times;
+import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.internal.buffer.BufferInternal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -40,6 +43,11 @@ final class Requests {
         if (timeMillis > 0) {
             headers.set(BLOCK_TIME_HEADER, Times.formatTime(timeMillis));
         }
+    }
+
+    /** Unlike {@link Buffer#buffer(byte[])}, this does not copy {@code bytes}. */
+    static Buffer wrapBytes(byte[] bytes) {
+        return BufferInternal.buffer(Unpooled.wrappedBuffer(bytes));
     }
 
     static ApiError createTooLargeError() {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
+import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.Effect;
+import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,12 +35,12 @@ class EffectFeedTest {
         Map<Long, Integer> countsByHeight = new HashMap<>();
         int storedCount = 0;
         for (long height = 1; height <= 120; height++) {
-            List<Effect> effects = new ArrayList<>();
-            for (int remaining = random.nextInt(4) * random.nextInt(20); remaining > 0; remaining--) {
+            List<IssuedEffect> effects = new ArrayList<>();
+            for (int remaining = random.nextInt(4) * random.nextInt(30); remaining > 0; remaining--) {
                 effects.add(createEffect(height + "-" + remaining, RESOURCES.get(random.nextInt(RESOURCES.size()))));
             }
             feed.append(height, effects);
-            issued.addAll(effects);
+            effects.forEach(effect -> issued.add(effect.toProto()));
             if (random.nextBoolean()) {
                 unstoredByHeight.put(height, feed.captureChanges());
                 countsByHeight.put(height, issued.size());
@@ -75,7 +77,7 @@ class EffectFeedTest {
                         .mapToObj(index -> createEffect("p" + index, "org:r" + index % 1_000))
                         .toList());
 
-        assertThat(encode(feed.captureChanges())).hasSize(64_000 / 32 + 1_000 + 1);
+        assertThat(encode(feed.captureChanges())).hasSize(64_000 / EffectChunk.MAX_EFFECT_COUNT + 1_000 + 1);
     }
 
     private static void assertReadMatches(EffectFeed feed, List<Effect> issued, Random random) {
@@ -97,8 +99,11 @@ class EffectFeedTest {
                 .isEqualTo(expected.size() == limit ? issued.indexOf(expected.getLast()) + 1 : end);
     }
 
-    private static Effect createEffect(String id, String resourceId) {
-        return Effect.newBuilder().setId(id).setResource(resourceId).build();
+    /** Runs of consecutive effects share a round. */
+    private static IssuedEffect createEffect(String name, String resourceId) {
+        int roundNumber = name.hashCode() / 4;
+        Window window = Window.newBuilder().setStartMillis(roundNumber).build();
+        return new IssuedEffect("home:r" + roundNumber, resourceId, name, name.hashCode(), window, name.endsWith("7"));
     }
 
     private static List<EncodedRow> encode(RowSource source) {

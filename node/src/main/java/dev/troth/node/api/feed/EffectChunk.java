@@ -1,0 +1,93 @@
+package dev.troth.node.api.feed;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.core.actor.WireWriter;
+import dev.troth.core.view.IssuedEffect;
+import dev.troth.proto.Effect;
+import dev.troth.proto.StoredEffect;
+import dev.troth.proto.StoredEffects;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+
+/** Consecutive effects, serialized as {@code StoredEffects}. The same bytes serve in memory and as a row's value. */
+final class EffectChunk {
+    static final int MAX_EFFECT_COUNT = 64;
+
+    private final long lastSequence;
+    private final byte[] bytes;
+
+    EffectChunk(long lastSequence, byte[] bytes) {
+        this.lastSequence = lastSequence;
+        this.bytes = bytes;
+    }
+
+    long getLastSequence() {
+        return lastSequence;
+    }
+
+    /** The caller must not change the array. */
+    byte[] getBytes() {
+        return bytes;
+    }
+
+    /** Adds the effects with {@code sequences}, which this chunk holds and which ascend, to {@code output}. */
+    void decodeEffects(List<Long> sequences, List<Effect> output) {
+        List<StoredEffect> effects = parseEffects();
+        long firstSequence = lastSequence + 1 - effects.size();
+        StoredEffect round = StoredEffect.getDefaultInstance();
+        int nextIndex = 0;
+        for (long sequence : sequences) {
+            for (; nextIndex <= sequence - firstSequence; nextIndex++) {
+                round = effects.get(nextIndex).hasWindow() ? effects.get(nextIndex) : round;
+            }
+            StoredEffect effect = effects.get(nextIndex - 1);
+            output.add(new IssuedEffect(
+                            round.getRoundId(),
+                            effect.getResourceId(),
+                            effect.getPledgeName(),
+                            effect.getKw(),
+                            round.getWindow(),
+                            effect.getLate())
+                    .toProto());
+        }
+    }
+
+    private List<StoredEffect> parseEffects() {
+        try {
+            return StoredEffects.parseFrom(bytes).getEffectsList();
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException("the effect chunk that ends at " + lastSequence + " is corrupt", e);
+        }
+    }
+
+    /** Serializes effects without a message object, because every replica does so for every effect. */
+    static final class Writer {
+        private final WireWriter output = new WireWriter();
+        private String lastRoundId = "";
+
+        void add(IssuedEffect effect) {
+            int mark = output.beginMessage(StoredEffects.EFFECTS_FIELD_NUMBER);
+            if (!effect.roundId().equals(lastRoundId)) {
+                lastRoundId = effect.roundId();
+                output.writeString(StoredEffect.ROUND_ID_FIELD_NUMBER, effect.roundId());
+                output.writeMessage(StoredEffect.WINDOW_FIELD_NUMBER, effect.window());
+            }
+            output.writeString(StoredEffect.RESOURCE_ID_FIELD_NUMBER, effect.resourceId());
+            output.writeString(StoredEffect.PLEDGE_NAME_FIELD_NUMBER, effect.pledgeName());
+            output.writeLong(StoredEffect.KW_FIELD_NUMBER, effect.kw());
+            output.writeLong(StoredEffect.LATE_FIELD_NUMBER, effect.late() ? 1 : 0);
+            output.endMessage(mark);
+        }
+
+        /** Returns a copy of the effects added since {@link #clear}. */
+        EffectChunk toChunk(long lastSequence) {
+            return new EffectChunk(lastSequence, Arrays.copyOf(output.getBuffer(), output.getSize()));
+        }
+
+        void clear() {
+            output.clear();
+            lastRoundId = "";
+        }
+    }
+}
