@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Times each path of the API by itself, on a cluster's first two organizations. A wrong answer throws. */
 public final class PathsBenchmark implements AutoCloseable {
     /**
+     * The sizes of a run.
+     *
      * @param stepDuration of each measurement of pledges; a read is repeated for an eighth of it
      * @param pythonInterpreter one that can import the Python client, or null to skip that client
      */
