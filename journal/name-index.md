@@ -1,0 +1,56 @@
+# The index of pledge names
+
+## Problem
+
+A pledge's name is its idempotency key at any age, so every new pledge needs an exact answer to "was this name ever used?",
+and memory must not grow with history. Each name was a RocksDB row, looked up before the fold, and until its checkpoint
+it was a hash map node, a string and a record on the heap. That cost 5 µs a name for the load generator's sequential names
+and 11 µs for UUIDs, against a budget of 10 µs for the whole pledge. The load generator had hidden half of the cost:
+sequential names sort almost for free, share filter blocks, and land in neighboring hash buckets.
+
+## Options
+
+Only the last was built. The rest is reasoning, apart from the cited measurements.
+
+| Option | Why not |
+| --- | --- |
+| Tune RocksDB further | Tried twice ([state-store.md](state-store.md)). The cost is per row: a key, a sort, a JNI call, a skip list insertion, and a comparison in each compaction |
+| A Bloom filter of all names in front of RocksDB | Saves only the lookup, and takes 1.5 B of memory a name for ever |
+| One hash table in a memory-mapped file | A checkpoint of 170,000 names dirties 170,000 pages |
+| Hash buckets as RocksDB rows | A bucket is rewritten whole at each checkpoint, and grows without bound |
+| **Packed rows, and sorted hash files that point at them** | |
+
+## Design
+
+- The fold serializes a name and its binding straight into a 4 KiB *pack*, and enters its location in a `long[]` table. A
+  checkpoint hands the packs over as rows, about 90 names each, in the order of arrival. Nothing is sorted or encoded.
+- After the write, the store sorts the names' hashes into a file, with the pack's number in the low bits of each. The file
+  has a gap for every four entries, so it is a hash table as well as a sorted run: a lookup reads one cache line, and a merge
+  is sequential. A background thread merges runs whose sizes are within a factor of 3.
+- A match is only a candidate. The pack is then read and the name compared, so the answer is exact.
+- The files are derived data. RocksDB alone is written atomically, and a start indexes whatever the files lack. Each page has
+  a checksum, because a zeroed page would otherwise say "never used".
+- Clients choose the names, so the hash has a random seed for each store. No result depends on it.
+
+## Measurement
+
+A throwaway loop ran 60 checkpoints of 170,000 names through the lookup, the fold's map, the checkpoint's digest and the real
+store, on 4 cores of a busy machine. The figures are CPU µs a name over the second half, old and new alternately, twice each.
+"Process" includes compaction, merging and garbage collection.
+
+| Names | Index | Lookup | Fold | Checkpoint | Process |
+| --- | --- | --- | --- | --- | --- |
+| Sequential | Rows | 1.84, 1.93 | 0.18, 0.22 | 0.89, 0.96 | 4.96, 5.19 |
+| | Packs | 0.56, 0.44 | 0.82, 0.52 | 0.30, 0.26 | 2.17, 1.69 |
+| UUIDs | Rows | 3.48, 3.47 | 0.46, 0.46 | 3.41, 3.25 | 10.85, 10.72 |
+| | Packs | 0.49, 0.56 | 0.66, 0.93 | 0.37, 0.40 | 2.46, 2.84 |
+
+## What it costs
+
+- I expected the fold to get cheaper, and it got dearer by about 0.4 µs. It now serializes the binding, and a good hash takes
+  away the locality that `String.hashCode` gave sequential names. A quarter of the new figure is the loop's own cold round ids.
+- The store grew from 14 to 25 B a sequential name, because sorted keys had compressed better. 10 B of it are the hash files.
+- Finding a name that exists reads a 4 KiB pack. That was not timed.
+- The files are in the page cache, so they show in a replica's resident size although the kernel can evict them. Beyond the
+  machine's memory, at about a billion names for each 10 GB, a lookup becomes a disk read in each large run. That regime was
+  not measured. The old filters outgrew their cache at 85 million rows.
