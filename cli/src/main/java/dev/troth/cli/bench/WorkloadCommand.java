@@ -12,6 +12,7 @@ import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.TemporaryCluster;
+import dev.troth.proto.LaunchSettings;
 import dev.troth.testkit.load.BenchmarkSeries;
 import dev.troth.testkit.load.LoadOptions;
 import dev.troth.testkit.workload.Traffic;
@@ -102,6 +103,8 @@ abstract class WorkloadCommand implements Callable<Integer> {
         ClusterSpec shape =
                 new ClusterSpec(size.getOrganizationCount(DEFAULT_ORGANIZATION_COUNT), size.getReplicaCounts());
         try (TemporaryCluster temporary = TemporaryCluster.create(shape)) {
+            // A benchmark measures the options of a lasting cluster.
+            temporary.getCluster().setLaunchSettings(LaunchSettings.getDefaultInstance());
             launchOptions.applyTo(temporary.getCluster());
             return runOn(temporary.getCluster(), /* temporary= */ true);
         }

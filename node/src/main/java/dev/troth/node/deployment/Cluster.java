@@ -135,7 +135,7 @@ public final class Cluster {
 
     /** Stores the settings. They apply to replicas that start from now on. */
     public void setLaunchSettings(LaunchSettings settings) {
-        if (!settings.getHeap().matches("|[1-9][0-9]*[mMgG]")) {
+        if (!settings.getHeap().matches("|[1-9][0-9]{0,6}[mMgG]")) {
             throw new DeploymentException("heap=" + settings.getHeap() + " must be a size such as 512m or 4g");
         }
         ConfigFiles.writePublic(getLaunchFile(), settings);

@@ -29,6 +29,9 @@ final class NodeCommandLine {
 
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_HEAP_MIB = 8192;
+    /** Below this, the initial heap and the young generation of replica.options are too large a share. */
+    private static final long SMALL_HEAP_MIB = 3072;
+
     private static final int MIN_PROCESSOR_COUNT = 2;
     /** Replicas are rarely all busy at once, so each sizes its thread pools for more than its share of the cores. */
     private static final int PROCESSOR_OVERCOMMIT = 2;
@@ -47,10 +50,14 @@ final class NodeCommandLine {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(readOptions("common.options"));
         command.addAll(readOptions("replica.options"));
+        long heapMib = settings.getHeap().isEmpty() ? computeHeapMib(colocatedCount) : parseMib(settings.getHeap());
+        if (heapMib < SMALL_HEAP_MIB) {
+            command.addAll(List.of("-Xms" + heapMib / 4 + "m", "-Xmn" + heapMib / 16 + "m"));
+        }
         command.addAll(List.of(
                 "-XX:ParallelGCThreads=" + Math.min(coreCount, PROCESSOR_OVERCOMMIT * processorCount),
                 "-XX:ActiveProcessorCount=" + processorCount,
-                "-Xmx" + (settings.getHeap().isEmpty() ? computeHeapMib(colocatedCount) + "m" : settings.getHeap())));
+                "-Xmx" + heapMib + "m"));
         for (String property : INHERITED_PROPERTIES) {
             String value = System.getProperty(property);
             if (value != null) {
@@ -85,6 +92,12 @@ final class NodeCommandLine {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         return Math.clamp((memoryBytes >> 20) / 2 / colocatedCount, MIN_HEAP_MIB, MAX_HEAP_MIB);
+    }
+
+    /** {@code size} is a number followed by m or g, in either case. */
+    private static long parseMib(String size) {
+        long count = Long.parseLong(size.substring(0, size.length() - 1));
+        return Character.toLowerCase(size.charAt(size.length() - 1)) == 'g' ? count << 10 : count;
     }
 
     private static List<String> readOptions(String resourceName) throws IOException {

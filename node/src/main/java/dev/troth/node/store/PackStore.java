@@ -17,7 +17,7 @@ import org.rocksdb.WriteOptions;
 
 /**
  * Stores {@link Packs} in RocksDB under consecutive numbers, and finds their entries through a {@link PackIndex}. RocksDB
- * is the only record: whatever the index lacks after a crash is indexed again when the store opens. Thread-safe.
+ * is the only record: whatever the index lacks after a crash is indexed again when the store opens.
  */
 final class PackStore implements AutoCloseable {
     /** No owner of rows uses this first byte. */
@@ -57,8 +57,8 @@ final class PackStore implements AutoCloseable {
         return hasher;
     }
 
-    /** Writes {@code batch} and {@code packs} atomically. */
-    synchronized void writeBatch(WriteBatch batch, List<byte[]> packs) throws RocksDBException, IOException {
+    /** Writes {@code batch} and {@code packs} atomically. Calls must be serial. */
+    void writeBatch(WriteBatch batch, List<byte[]> packs) throws RocksDBException, IOException {
         long nextPackCount = packCount;
         for (byte[] pack : packs) {
             batch.put(getPackKey(nextPackCount++), pack);

@@ -49,6 +49,9 @@ public final class RocksStateStore implements StateStore {
     private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final Options options = createOptions(cache, filter);
     private final WriteOptions writeOptions = new WriteOptions().setSync(true);
+    /** Keeps its buffer between writes, because growing a new one faults in every page, twice. */
+    private final WriteBatch batch = new WriteBatch();
+
     private final RocksDB database;
     private final PackStore packs;
 
@@ -61,14 +64,14 @@ public final class RocksStateStore implements StateStore {
             Files.createDirectories(directory);
             this.database = RocksDB.open(options, directory.toString());
         } catch (RocksDBException | IOException e) {
-            closeOptions();
+            closeNativeObjects();
             throw createFailure("open", e);
         }
         try {
             this.packs = new PackStore(database, writeOptions, directory);
         } catch (RocksDBException | IOException e) {
             database.close();
-            closeOptions();
+            closeNativeObjects();
             throw createFailure("open", e);
         }
     }
@@ -105,23 +108,22 @@ public final class RocksStateStore implements StateStore {
     }
 
     @Override
-    public void write(List<EncodedRow> rows) {
+    public synchronized void write(List<EncodedRow> rows) {
         runOperation("write", () -> {
-            try (var batch = new WriteBatch()) {
-                List<byte[]> newPacks = new ArrayList<>();
-                for (EncodedRow row : rows) {
-                    byte[] value = row.value();
-                    if (value == null) {
-                        batch.delete(row.key());
-                    } else if (Packs.isPacked(row.key())) {
-                        newPacks.add(value);
-                    } else {
-                        batch.put(row.key(), value);
-                    }
+            batch.clear();
+            List<byte[]> newPacks = new ArrayList<>();
+            for (EncodedRow row : rows) {
+                byte[] value = row.value();
+                if (value == null) {
+                    batch.delete(row.key());
+                } else if (Packs.isPacked(row.key())) {
+                    newPacks.add(value);
+                } else {
+                    batch.put(row.key(), value);
                 }
-                packs.writeBatch(batch, newPacks);
-                return batch.count();
             }
+            packs.writeBatch(batch, newPacks);
+            return batch.count();
         });
     }
 
@@ -131,7 +133,7 @@ public final class RocksStateStore implements StateStore {
         try {
             packs.close();
             database.close();
-            closeOptions();
+            closeNativeObjects();
         } finally {
             lifecycleLock.writeLock().unlock();
         }
@@ -198,7 +200,8 @@ public final class RocksStateStore implements StateStore {
         }
     }
 
-    private void closeOptions() {
+    private void closeNativeObjects() {
+        batch.close();
         writeOptions.close();
         options.close();
         filter.close();
