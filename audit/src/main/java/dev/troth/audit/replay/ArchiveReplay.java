@@ -12,6 +12,8 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.KeySets;
+import dev.troth.ledger.stream.InboxState;
+import dev.troth.ledger.stream.SliceSignatures;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
@@ -59,7 +61,7 @@ public final class ArchiveReplay {
         }
     }
 
-    private static final int SHARED_THREAD_COUNT = 6;
+    private static final int SHARED_THREAD_COUNT = 12;
     private static final int MAX_PENDING_BLOCKS = 64;
 
     private final Federation federation;
@@ -76,6 +78,8 @@ public final class ArchiveReplay {
     private CompletableFuture<?> lastStore = lastPrepare;
 
     private volatile long storedHeight;
+    /** As of the last block that passed. */
+    private volatile @Nullable InboxState recentInboxState;
 
     private ArchiveReplay(
             Federation federation, LongFunction<ArchivedBlock> readBlock, StateStore store, Threads threads) {
@@ -120,6 +124,7 @@ public final class ArchiveReplay {
             checkOrganizations(
                     block,
                     result == null ? 0 : getKnownFederation(result.chainState()).getOrganizationsCount());
+            recentInboxState = block.getChainState().getInboxState();
             storeCheckpoint(block);
             listener.accept(block);
             result = addBlock(
@@ -133,7 +138,7 @@ public final class ArchiveReplay {
     }
 
     private CompletableFuture<Outcome> submitBlock(long height) {
-        var archived = CompletableFuture.supplyAsync(() -> readBlock.apply(height), threads.shared());
+        var archived = CompletableFuture.supplyAsync(() -> readAndVerifyAhead(height), threads.shared());
         var prepared = archived.thenCombineAsync(
                 lastPrepare, (block, _) -> executor.prepare(height, block.getBlock(), storedHeight), threads.prepare());
         var executed = prepared.thenCombineAsync(lastExecute, (block, _) -> executor.execute(block), threads.execute());
@@ -143,6 +148,16 @@ public final class ArchiveReplay {
 
         lastSeal = sealed;
         return sealed.thenCombineAsync(archived, this::checkBlock, threads.shared());
+    }
+
+    /** In an archive of small blocks, the peers' signatures would otherwise make the serial prepare stage the slowest. */
+    private ArchivedBlock readAndVerifyAhead(long height) {
+        ArchivedBlock block = readBlock.apply(height);
+        InboxState inbox = recentInboxState;
+        if (inbox != null) {
+            SliceSignatures.findSlices(block.getBlock()).forEach(slice -> SliceSignatures.verifyAhead(slice, inbox));
+        }
+        return block;
     }
 
     private Outcome checkBlock(SealedBlock sealed, ArchivedBlock archived) {

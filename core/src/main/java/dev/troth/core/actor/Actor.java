@@ -24,7 +24,7 @@ public abstract class Actor {
     long capturedHeight;
 
     // Maintained by TimerQueue.
-    int timerIndex = TimerQueue.NOT_SCHEDULED;
+    long timerMillis = TimerQueue.NEVER;
 
     protected Actor(String id, LogHead log) {
         this.id = id;

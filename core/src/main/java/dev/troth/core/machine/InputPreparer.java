@@ -2,7 +2,6 @@ package dev.troth.core.machine;
 
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -11,6 +10,7 @@ import dev.troth.core.state.Table;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.validation.Defaults;
 import dev.troth.core.validation.Validation;
+import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Block;
@@ -19,6 +19,7 @@ import dev.troth.proto.CommandBatch;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.PledgeNameRow;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -87,18 +88,19 @@ final class InputPreparer {
         // Each accepted pledge refers to its sender, and one instance per organization makes comparing them cheap.
         String sender = delivery.sender().intern();
         boolean needsAcknowledgement = false;
-        for (ByteString bytes : delivery.messages()) {
-            PreparedInput.Message message = prepareMessage(sender, delivery.firstSequence() + messages.size(), bytes);
+        for (int index = 0; index < delivery.messages().size(); index++) {
+            PreparedInput.Message message =
+                    prepareMessage(sender, delivery.firstSequence() + index, delivery.messages(), index);
             needsAcknowledgement |= message.inbound().message().getControl() != STREAM_CONTROL_ACKNOWLEDGE;
             messages.add(message);
         }
         return new PreparedInput.Messages(delivery, messages, needsAcknowledgement);
     }
 
-    private PreparedInput.Message prepareMessage(String sender, long sequence, ByteString bytes) {
+    private PreparedInput.Message prepareMessage(String sender, long sequence, PackedBytes batch, int index) {
         StreamMessage message;
         try {
-            message = PARSER.parseFrom(bytes);
+            message = PARSER.parseFrom(batch.getArray(), batch.getOffset(index), batch.getLength(index));
         } catch (InvalidProtocolBufferException _) {
             // The library's text is not part of the rules, so it stays out of the log.
             InboundMessage empty = new InboundMessage(sender, sequence, "", StreamMessage.getDefaultInstance());
@@ -108,7 +110,7 @@ final class InputPreparer {
                 ? Identifiers.join(isAddressedToHome(message) ? organizationId : sender, message.getRoundName())
                 : "";
         InboundMessage inbound = new InboundMessage(sender, sequence, roundId, message);
-        String defect = findDefect(inbound, bytes.size());
+        String defect = findDefect(inbound, batch.getLength(index));
         if (defect == null && message.hasAnnounce()) {
             newRoundIds.add(roundId);
         }
@@ -168,7 +170,11 @@ final class InputPreparer {
         switch (command.getKindCase()) {
             case SUBMIT_PLEDGE -> {
                 SubmitPledgeRequest request = command.getSubmitPledge();
-                canonical.setSubmitPledge(request.toBuilder().setTerms(Defaults.apply(request.getTerms())));
+                PledgeTerms terms = Defaults.apply(request.getTerms());
+                if (terms.equals(request.getTerms())) {
+                    return command;
+                }
+                canonical.setSubmitPledge(request.toBuilder().setTerms(terms));
             }
             case OPEN_ROUND -> {
                 OpenRoundRequest request = command.getOpenRound();
