@@ -266,6 +266,9 @@ final class ReceivedStream {
                 .setReceivedBytes(subscription.receivedBytes)
                 .setWindowBytes(freeBytes)
                 .setRequestNanos(context.getEnvironment().getMonotonicNanos());
+        if (cursor.getReceivedCount() == 0) {
+            request.setFederationId(context.getFederation().getId());
+        }
         if (subscription.relayed) {
             request.setRelay(receiver.getGrants()
                     .authorizeRelay(request, subscription.link.getOrganizationId())

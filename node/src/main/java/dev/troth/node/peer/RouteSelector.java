@@ -94,6 +94,11 @@ final class RouteSelector {
 
     /** Call it after {@code subscription} has taken a heartbeat. */
     void onHeartbeat(Subscription subscription) {
+        // A slice before the heartbeat may have removed this route's replica from the key set. As the active route, an
+        // ended subscription would get no ticks, and so never count as silent.
+        if (!subscriptions.contains(subscription)) {
+            return;
+        }
         if (!subscription.heartbeat.getCurrent()) {
             probeDirectRoutes();
             return;

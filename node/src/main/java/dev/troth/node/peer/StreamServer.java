@@ -9,6 +9,7 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.Member;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.StreamRequest;
+import dev.troth.protocol.json.InputErrors;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,9 +23,13 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves this organization's outgoing streams, and relays those of others. Runs on the sending executor. */
 final class StreamServer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StreamServer.class);
+
     private static final long SESSION_TIMEOUT_MILLIS = 3 * LinkSettings.RENEWAL_INTERVAL_MILLIS;
     private static final long MAX_PENDING_REQUEST_BYTES = 4 << 20;
     /** Beyond one connection per organization that it relays for. */
@@ -159,6 +164,7 @@ final class StreamServer {
         final Connection connection;
         final String remoteId;
         final Map<StreamId, Session> sessions = new LinkedHashMap<>();
+        boolean reportedOtherFederation;
 
         Client(Connection connection) {
             this.connection = connection;
@@ -176,7 +182,7 @@ final class StreamServer {
 
         @Override
         public void onMessage(StreamRequest request) {
-            if (!getSiblings().contains(this) || !isAllowed(request)) {
+            if (!getSiblings().contains(this) || !isSameFederation(request) || !isAllowed(request)) {
                 return;
             }
             getSiblings().addLast(this);
@@ -208,6 +214,23 @@ final class StreamServer {
         public void onClosed() {
             getSiblings().remove(this);
             List.copyOf(sessions.values()).forEach(Session::close);
+        }
+
+        /** Without an answer, both sides report the link as unreachable instead of rejecting each other's slices. */
+        private boolean isSameFederation(StreamRequest request) {
+            String federationId = context.getFederation().getId();
+            if (request.getFederationId().isEmpty() || request.getFederationId().equals(federationId)) {
+                return true;
+            }
+            if (!reportedOtherFederation) {
+                reportedOtherFederation = true;
+                LOGGER.warn(
+                        "Ignoring {}: its federation id is {}, expected {}",
+                        remoteId,
+                        InputErrors.quote(request.getFederationId()),
+                        federationId);
+            }
+            return false;
         }
 
         /** A stream is served to its receiver or to a relay that the receiver authorized, and relayed for one hop. */

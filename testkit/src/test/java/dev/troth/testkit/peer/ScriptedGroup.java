@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -120,13 +121,26 @@ final class ScriptedGroup {
 
     /** Ends the key epoch, with a batch on every stream as the state machine does. */
     void rotateKeys() {
+        rotateKeys(_ -> {});
+    }
+
+    /** Ends the key epoch, and replaces {@code replica} in the key set with one that never runs. */
+    void replaceReplica(ScriptedReplica replica) {
+        rotateKeys(next -> next.getMembersBuilder(replicas.indexOf(replica))
+                .setId("successor")
+                .setPeerAddress("successor:7000"));
+    }
+
+    private void rotateKeys(Consumer<KeySet.Builder> changeMembers) {
         generateKeys();
         SortedMap<String, List<ByteString>> messages = new TreeMap<>();
         getState()
                 .getInboxState()
                 .getStreams()
                 .forEach(peer -> messages.put(peer.getSender(), List.of(createMessage(8))));
-        appendBlock(Block.newBuilder(), messages, true, createKeySet(keysByEpoch.size() - 1));
+        KeySet.Builder next = createKeySet(keysByEpoch.size() - 1).toBuilder();
+        changeMembers.accept(next);
+        appendBlock(Block.newBuilder(), messages, true, next.build());
     }
 
     void addOrganization(Organization organization) {

@@ -45,6 +45,32 @@ class StreamRoutingTest {
     }
 
     @Test
+    void reportsAnOrganizationWithAnotherFederationIdAsUnreachable() {
+        receiver.listMachines().forEach(SimulatedMachine::crash);
+        receiver.start(federation.definition.toBuilder().setId("mistyped").build());
+        federation.runForMillis(5_000);
+
+        assertThat(receiver.leader.streams.isReachable(sender.id)).isFalse();
+        assertThat(sender.leader.streams.isReachable(receiver.id)).isFalse();
+        assertThat(sender.leader.streams.isReachable(federation.groups.get(2).id))
+                .isTrue();
+    }
+
+    @Test
+    void switchesWhenAHeartbeatFollowsTheSliceThatRemovesTheServingReplica() {
+        ScriptedReplica server =
+                federation.findServingReplicas(sender, receiver).getFirst();
+        receiver.leader.machine.stallThreads("peer-receive"::equals, Duration.ofMillis(250));
+
+        sender.replaceReplica(server);
+        federation.runForMillis(300);
+        server.machine.losePower();
+        sender.sendMessage(receiver);
+
+        assertThat(federation.awaitDeliveryMillis(sender, receiver)).isLessThan(1_000);
+    }
+
+    @Test
     void switchesWhenTheServingReplicaCannotReadItsArchive() {
         ScriptedReplica server =
                 federation.findServingReplicas(sender, receiver).getFirst();
