@@ -23,7 +23,21 @@ These were weighed by reasoning; only the last was built.
 refused. `curl`, and Python's `ssl` with `VERIFY_X509_STRICT`, accepted an issued certificate from `openssl s_server`, with a CA
 file that held two organizations: `curl` for an IP address, and Python for both a DNS name and an IP address.
 
+## Replacing a CA
+
+At first a CA could not be changed, so a leaked TLS key was valid for 10 years. The options were weighed by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| Put the CA in the certified key set | A peer learns a key set over a link that needs the CA. A replica with an empty disk, a new organization and every client start from the federation file, so they would still need a new one. |
+| Refuse the certificates of former members | A removed member must stay connected until it has left the Raft voters. It does nothing for clients, or for a leaked CA key. |
+| Revocation lists | They must be distributed and kept fresh, and do nothing for a leaked or lost CA key |
+| **Take the CA from the local federation file, which may list two** | Chosen. No log or proof depends on a CA, so nothing certified changes. |
+
+The price is that every organization restarts its replicas twice, one at a time. `ManualTest` runs the documented procedure on
+real processes and then clears a round.
+
 ## Limits
 
-There is no revocation, and an organization's CA cannot be changed. A removed replica's certificate stays valid for its 10 years.
+A removed replica's certificate stays valid for its 10 years, unless its organization replaces its CA.
 A client whose CA file holds every organization's CA trusts all of them for any host name; it should use its own organization's.

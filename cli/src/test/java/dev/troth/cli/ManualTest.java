@@ -31,6 +31,21 @@ class ManualTest {
     }
 
     @Test
+    void roundsClearAfterTheCaIsReplaced() throws Exception {
+        String setUp = ManualRunner.readBlocks("docs/operations.md", "set-up").getFirst();
+        String rotation = String.join("", ManualRunner.readBlocks("docs/operations.md", "ca-rotation"));
+        try (var runner = new ManualRunner(directory)) {
+            assertThat(runner.runScript(setUp + rotation + """
+                    unset TROTH_ORGANIZATION
+                    troth resource put org-02:plant --capacity 1MW
+                    troth open org-01:rotated --target 1MW --deadline +15s --window +1h/1h
+                    troth pledge org-01:rotated p1 --resource org-02:plant --power 1MW
+                    troth watch org-01:rotated --organization org-02
+                    """)).contains("FINALIZED");
+        }
+    }
+
+    @Test
     void operationsLoseNoAcknowledgedPledge() throws Exception {
         String setUp = ManualRunner.readBlocks("docs/operations.md", "set-up").getFirst();
         String exports = setUp.lines().findFirst().orElseThrow() + "\n";

@@ -24,7 +24,11 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "federation",
         description = "Build the federation file from the organizations' public files.",
-        subcommands = {FederationCommand.AssembleCommand.class, FederationCommand.ExtendCommand.class})
+        subcommands = {
+            FederationCommand.AssembleCommand.class,
+            FederationCommand.ExtendCommand.class,
+            FederationCommand.UpdateCaCommand.class
+        })
 public final class FederationCommand {
     abstract static class WriteCommand implements Callable<Integer> {
         @Parameters(index = "0", paramLabel = "FEDERATION_FILE")
@@ -40,16 +44,18 @@ public final class FederationCommand {
         @Spec
         CommandSpec spec = CommandSpec.create();
 
+        final List<Organization> readOrganizations() {
+            return organizationFiles.stream()
+                    .map(file -> Json.readFile(file, Organization.newBuilder()).build())
+                    .toList();
+        }
+
         /** Adds the organizations to {@code base}, and prints a digest for the organizations to compare. */
         final int writeFederation(Federation base) {
             List<Organization> organizations = new ArrayList<>(base.getOrganizationsList());
-            for (Path file : organizationFiles) {
-                Organization organization =
-                        Json.readFile(file, Organization.newBuilder()).build();
-                if (!base.getOrganizationsList().contains(organization)) {
-                    organizations.add(organization);
-                }
-            }
+            readOrganizations().stream()
+                    .filter(organization -> !base.getOrganizationsList().contains(organization))
+                    .forEach(organizations::add);
             ConfigFiles.writePublic(federationFile, Federations.assemble(base.getId(), organizations));
             ByteString digest = Hashes.sha256(ByteString.copyFromUtf8(ConfigFiles.read(federationFile)));
             spec.commandLine()
@@ -82,6 +88,24 @@ public final class FederationCommand {
         public Integer call() {
             return writeFederation(
                     Json.readFile(federationFile, Federation.newBuilder()).build());
+        }
+    }
+
+    @Command(name = "update-ca", description = "Replace the TLS CAs of organizations that a federation file lists.")
+    static final class UpdateCaCommand extends WriteCommand {
+        @Override
+        public Integer call() {
+            Federation.Builder federation = Json.readFile(federationFile, Federation.newBuilder());
+            for (Organization updated : readOrganizations()) {
+                federation.getOrganizationsBuilderList().stream()
+                        .filter(listed -> listed.getId().equals(updated.getId())
+                                && listed.getKeySet().equals(updated.getKeySet()))
+                        .findFirst()
+                        .orElseThrow(() -> new DeploymentException(federationFile + " does not list organization="
+                                + updated.getId() + " with the same initial key_set"))
+                        .setCaCertificate(updated.getCaCertificate());
+            }
+            return writeFederation(federation.build());
         }
     }
 }

@@ -23,8 +23,12 @@ import picocli.CommandLine.Spec;
 /** {@code troth organization}. */
 @Command(
         name = "organization",
-        description = "Generate an organization's keys, or admit another organization.",
-        subcommands = {OrganizationCommand.InitCommand.class, OrganizationCommand.AdmitCommand.class})
+        description = "Generate an organization's keys, replace its CA, or admit another organization.",
+        subcommands = {
+            OrganizationCommand.InitCommand.class,
+            OrganizationCommand.AdmitCommand.class,
+            OrganizationCommand.RotateCaCommand.class
+        })
 public final class OrganizationCommand {
     @Command(name = "init", description = "Generate an organization's CA, admin token and replica directories.")
     static final class InitCommand implements Callable<Integer> {
@@ -71,6 +75,32 @@ public final class OrganizationCommand {
             spec.commandLine()
                     .getOut()
                     .println("Created " + directory + ". Share only " + created.getPublicFile() + ".");
+            return ExitStatus.SUCCESS;
+        }
+    }
+
+    @Command(name = "rotate-ca", description = "Add a new TLS CA beside the current one, or drop the former one.")
+    static final class RotateCaCommand implements Callable<Integer> {
+        @Parameters(paramLabel = "DIRECTORY", description = "The organization's directory.")
+        Path directory = Path.of("");
+
+        @Option(names = "--finish", description = "Drop the former CA, once no replica uses its certificates.")
+        boolean finishes;
+
+        @Spec
+        CommandSpec spec = CommandSpec.create();
+
+        @Override
+        public Integer call() {
+            var organization = new OrganizationDirectory(directory);
+            if (finishes) {
+                organization.removeFormerAuthority();
+            } else {
+                organization.addAuthority();
+            }
+            spec.commandLine()
+                    .getOut()
+                    .println("Share " + organization.getPublicFile() + " for `troth federation update-ca`.");
             return ExitStatus.SUCCESS;
         }
     }

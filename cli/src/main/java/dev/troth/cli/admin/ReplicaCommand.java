@@ -41,6 +41,7 @@ import picocli.CommandLine.Spec;
             ReplicaCommand.AddCommand.class,
             ReplicaCommand.RemoveCommand.class,
             ReplicaCommand.RotateKeyCommand.class,
+            ReplicaCommand.RenewTlsCommand.class,
             ReplicaCommand.DeclareDiskIntactCommand.class
         })
 public final class ReplicaCommand {
@@ -60,6 +61,23 @@ public final class ReplicaCommand {
                 StatusText.print(List.copyOf(view.statuses().values()), json, getOut());
                 return allReady.test(view) ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
             }
+        }
+    }
+
+    @Command(name = "renew-tls", description = "Generate a replica's TLS key and certificate, using the latest CA.")
+    static final class RenewTlsCommand implements Callable<Integer> {
+        @Parameters(paramLabel = "REPLICA_DIRECTORY", description = "A subdirectory of the organization's directory.")
+        Path directory = Path.of("");
+
+        @Spec
+        CommandSpec spec = CommandSpec.create();
+
+        @Override
+        public Integer call() {
+            new OrganizationDirectory(ConfigFiles.getParent(directory))
+                    .renewTlsIdentity(new ReplicaDirectory(directory));
+            spec.commandLine().getOut().println("Renewed " + directory + ". The replica reads it at its next start.");
+            return ExitStatus.SUCCESS;
         }
     }
 

@@ -24,6 +24,7 @@ public record OrganizationDirectory(Path path) {
     static final String PUBLIC_FILE = "organization.json";
     private static final int MIN_REPLICA_COUNT = 3;
     private static final int MAX_REPLICA_COUNT = 5;
+    private static final String CA_FILE = "ca.pem";
     private static final String CA_KEY_FILE = "ca-key.pem";
     private static final String ADMIN_TOKEN_FILE = "admin.token";
     private static final String TEMPLATE_FILE = "node-template.json";
@@ -41,7 +42,7 @@ public record OrganizationDirectory(Path path) {
         var directory = new OrganizationDirectory(path);
         CertificateAuthority authority = CertificateAuthority.create(organizationId);
         ConfigFiles.writePrivate(path.resolve(CA_KEY_FILE), authority.getPrivateKeyPem());
-        ConfigFiles.writePublic(path.resolve("ca.pem"), authority.getCertificatePem());
+        ConfigFiles.writePublic(path.resolve(CA_FILE), authority.getCertificatePem());
         String adminToken = TokenSecrets.generate();
         ConfigFiles.writePrivate(path.resolve(ADMIN_TOKEN_FILE), adminToken + "\n");
         ConfigFiles.writePublic(path.resolve(TEMPLATE_FILE), createTemplate(organizationId, adminToken, paths));
@@ -64,9 +65,35 @@ public record OrganizationDirectory(Path path) {
     /** Creates the directory of a replica that is not yet in the key set. */
     public ReplicaDirectory createReplica(String replicaId, ReplicaAddress address) {
         requireValidName("replica id", replicaId);
-        CertificateAuthority authority = CertificateAuthority.fromPem(
-                readOrganization().getCaCertificate(), ConfigFiles.read(path.resolve(CA_KEY_FILE)));
-        return createReplica(authority, replicaId, address);
+        return createReplica(readAuthority(), replicaId, address);
+    }
+
+    /** Generates a CA, which issues all later certificates, and lists it before the current one. */
+    public void addAuthority() {
+        Organization organization = readOrganization();
+        if (listCaCertificates().size() > 1) {
+            throw new DeploymentException(getPublicFile() + " already lists two CAs; finish that rotation first");
+        }
+        CertificateAuthority authority = CertificateAuthority.create(organization.getId());
+        // The key comes first, so that the command can be repeated after a crash.
+        ConfigFiles.writePrivate(path.resolve(CA_KEY_FILE), authority.getPrivateKeyPem());
+        writeCaCertificates(authority.getCertificatePem() + organization.getCaCertificate());
+    }
+
+    /** Drops the CA that {@link #addAuthority} replaced, and with it every certificate that it issued. */
+    public void removeFormerAuthority() {
+        writeCaCertificates(listCaCertificates().getFirst());
+    }
+
+    /** Gives {@code replica} a new TLS key, and a certificate from the latest CA. */
+    public void renewTlsIdentity(ReplicaDirectory replica) {
+        NodeConfig config = replica.readConfig();
+        replica.writeTlsIdentity(
+                config,
+                readAuthority()
+                        .issue(
+                                config.getReplicaId(),
+                                List.of(replica.getAddress().host())));
     }
 
     public Path getPublicFile() {
@@ -85,6 +112,21 @@ public record OrganizationDirectory(Path path) {
         return ConfigFiles.listSubdirectories(path, ReplicaDirectory.CONFIG_FILE).stream()
                 .map(ReplicaDirectory::new)
                 .toList();
+    }
+
+    private CertificateAuthority readAuthority() {
+        return CertificateAuthority.fromPem(
+                listCaCertificates().getFirst(), ConfigFiles.read(path.resolve(CA_KEY_FILE)));
+    }
+
+    /** Returns them in PEM, the latest first. */
+    private List<String> listCaCertificates() {
+        return List.of(readOrganization().getCaCertificate().split("(?=-----BEGIN CERTIFICATE-----)"));
+    }
+
+    private void writeCaCertificates(String pem) {
+        ConfigFiles.writePublic(path.resolve(CA_FILE), pem);
+        ConfigFiles.writePublic(getPublicFile(), readOrganization().toBuilder().setCaCertificate(pem));
     }
 
     private ReplicaDirectory createReplica(CertificateAuthority authority, String replicaId, ReplicaAddress address) {

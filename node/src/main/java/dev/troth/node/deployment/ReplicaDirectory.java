@@ -28,8 +28,7 @@ public record ReplicaDirectory(Path path) {
                 .setApiListenAddress(address.getApiListenAddress())
                 .setPeerListenAddress(address.getPeerListenAddress())
                 .build();
-        ConfigFiles.writePublic(path.resolve(complete.getTlsCertificateFile()), identity.certificatePem());
-        ConfigFiles.writePrivate(path.resolve(complete.getTlsKeyFile()), identity.privateKeyPem());
+        directory.writeTlsIdentity(complete, identity);
         ConfigFiles.writePublic(
                 directory.getMemberFile(),
                 Member.newBuilder()
@@ -77,6 +76,11 @@ public record ReplicaDirectory(Path path) {
     /** Stores a new signing key beside the existing ones. The replica uses it once a key set names it. */
     public SigningKey addSigningKey() {
         return addSigningKey(readConfig());
+    }
+
+    void writeTlsIdentity(NodeConfig config, TlsIdentity identity) {
+        ConfigFiles.writePublic(path.resolve(config.getTlsCertificateFile()), identity.certificatePem());
+        ConfigFiles.writePrivate(path.resolve(config.getTlsKeyFile()), identity.privateKeyPem());
     }
 
     private SigningKey addSigningKey(NodeConfig config) {

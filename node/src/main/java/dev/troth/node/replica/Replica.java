@@ -156,7 +156,7 @@ public final class Replica implements ReplicaService {
                 });
 
         ChainState loadedState = executor.getLoadedChainState();
-        environment.getNetwork().setFederation(loadedState == null ? config.federation() : getFederation(loadedState));
+        trustOrganizations(loadedState == null ? config.federation() : getFederation(loadedState));
         if (loadedState != null) {
             applyKeySet(loadedState.getKeySet());
         }
@@ -270,7 +270,7 @@ public final class Replica implements ReplicaService {
         if (previousState == null
                 || getFederation(previousState).getOrganizationsCount()
                         != getFederation(state).getOrganizationsCount()) {
-            environment.getNetwork().setFederation(getFederation(state));
+            trustOrganizations(getFederation(state));
         }
         router.onCertified(block);
         listeners.forEach(listener -> listener.onCertified(block));
@@ -281,6 +281,10 @@ public final class Replica implements ReplicaService {
         }
         waiters.onPublished(block.height());
         readiness.onPublished(block.height());
+    }
+
+    private void trustOrganizations(Federation admitted) {
+        environment.getNetwork().setFederation(config.applyConfiguredCas(admitted));
     }
 
     private static Federation getFederation(ChainState state) {

@@ -36,6 +36,21 @@ public record ReplicaConfig(
         this(federation, organizationId, replicaId, signingKeys, adminToken, minBlockInterval, LogOptions.DEFAULT);
     }
 
+    /**
+     * Returns the organizations that the log has admitted, each with its CA from the federation file if that lists it.
+     * The file takes precedence so that a CA can be replaced: no log or proof depends on one.
+     */
+    Federation applyConfiguredCas(Federation admitted) {
+        Federation.Builder trusted = admitted.toBuilder();
+        for (Organization.Builder organization : trusted.getOrganizationsBuilderList()) {
+            federation.getOrganizationsList().stream()
+                    .filter(configured -> configured.getId().equals(organization.getId()))
+                    .findFirst()
+                    .ifPresent(configured -> organization.setCaCertificate(configured.getCaCertificate()));
+        }
+        return trusted.build();
+    }
+
     KeySet getInitialKeySet() {
         return federation.getOrganizationsList().stream()
                 .filter(organization -> organization.getId().equals(organizationId))

@@ -10,7 +10,7 @@ import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Collectors;
 import javax.net.ssl.X509TrustManager;
 
 /**
@@ -49,8 +49,10 @@ public final class FederationTrustManager implements X509TrustManager {
                 .orElseThrow(() -> new CertificateException(
                         "organizationId=" + name.organizationId() + " is not in the federation"));
         try {
-            var anchor = new TrustAnchor(Pem.parseCertificate(organization.getCaCertificate()), null);
-            var parameters = new PKIXParameters(Set.of(anchor));
+            // An organization has two CAs while it replaces one.
+            var parameters = new PKIXParameters(Pem.parseCertificates(organization.getCaCertificate()).stream()
+                    .map(authority -> new TrustAnchor(authority, null))
+                    .collect(Collectors.toSet()));
             parameters.setRevocationEnabled(false);
             var path = CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificate));
             CertPathValidator.getInstance("PKIX").validate(path, parameters);

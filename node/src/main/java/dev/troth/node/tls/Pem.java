@@ -11,6 +11,7 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
@@ -30,10 +31,20 @@ final class Pem {
         return encode("PRIVATE KEY", key.getEncoded());
     }
 
+    /** Returns the first certificate. */
     static X509Certificate parseCertificate(String pem) {
+        return parseCertificates(pem).stream()
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("not a PEM X.509 certificate: the text is empty"));
+    }
+
+    static List<X509Certificate> parseCertificates(String pem) {
         try {
-            return (X509Certificate) CertificateFactory.getInstance("X.509")
-                    .generateCertificate(new ByteArrayInputStream(pem.getBytes(UTF_8)));
+            return CertificateFactory.getInstance("X.509")
+                    .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))
+                    .stream()
+                    .map(X509Certificate.class::cast)
+                    .toList();
         } catch (CertificateException e) {
             throw new IllegalArgumentException("not a PEM X.509 certificate: " + e.getMessage(), e);
         }

@@ -72,6 +72,25 @@ class ReplicaFilesTest {
     }
 
     @Test
+    void acceptsTheFormerCaOnlyUntilItsRotationIsFinished() {
+        var organization = new OrganizationDirectory(directory.resolve("north"));
+        var renewed = new ReplicaDirectory(directory.resolve("north/replica-2"));
+        organization.addAuthority();
+        organization.renewTlsIdentity(renewed);
+        writeFederation("hiraeth", organization.readOrganization());
+
+        assertThat(openReplica("north").readTlsIdentity()).isNotNull();
+        assertThat(new ReplicaFiles(renewed.getConfigFile()).readTlsIdentity()).isNotNull();
+        assertThatThrownBy(organization::addAuthority).hasMessageContaining("finish that rotation first");
+
+        organization.removeFormerAuthority();
+        writeFederation("hiraeth", organization.readOrganization());
+
+        assertThatThrownBy(openReplica("north")::readTlsIdentity).hasMessageContaining("organization's CA");
+        assertThat(new ReplicaFiles(renewed.getConfigFile()).readTlsIdentity()).isNotNull();
+    }
+
+    @Test
     void refusesAnEmptySigningKeyDirectory() throws IOException {
         Path keyDirectory = directory.resolve("north/replica-1/signing-keys");
         Files.move(keyDirectory, directory.resolve("moved"));
