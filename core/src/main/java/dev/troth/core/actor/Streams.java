@@ -115,6 +115,10 @@ public final class Streams {
         }
     }
 
+    public boolean isLocal(String receiver) {
+        return receiver.equals(organizationId);
+    }
+
     public void sendControl(String receiver, StreamControl control) {
         send(receiver, "", StreamMessage.newBuilder().setControl(control).build());
     }

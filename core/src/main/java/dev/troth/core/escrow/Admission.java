@@ -9,6 +9,7 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.ApiErrors;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,10 @@ final class Admission {
             return null;
         }
         Capacity capacity = holdings.getCapacity();
-        List<String> holderIds =
-                holdings.listHolderIds(capacity.getConflictSpan(window), claim -> !shared || claim.round.equals(round));
+        Window span = capacity.getConflictSpan(window);
+        Stream<SharedClaim> claims =
+                shared ? Stream.ofNullable(holdings.getClaims().find(round)) : streamClaims(holdings, span);
+        List<String> holderIds = holdings.listHolderIds(span, claims.map(claim -> claim.round));
         return ApiErrors.create(
                 ERROR_CODE_INSUFFICIENT_CAPACITY,
                 "kw=" + terms.getKw() + " needs " + heldKw + " kW more of resource " + resource.getId() + " in window "
@@ -54,21 +57,20 @@ final class Admission {
     static long getFirmLimitKw(Holdings holdings, Window window, long ceilingKw) {
         Capacity capacity = holdings.getCapacity();
         long limitKw = Math.min(ceilingKw, capacity.getUnlockedKw(window));
-        if (!holdings.hasClaims()) {
+        if (limitKw <= 0 || !holdings.hasClaims()) {
             return limitKw;
         }
-        long unreservedKw = capacity.getUnreservedKw(window);
-        Window span = capacity.getConflictSpan(window);
-        for (SharedClaim claim : holdings.getClaims()) {
-            // Claims come largest first. Without energy budgets, kW in different windows are comparable.
-            if (limitKw <= 0 || (!capacity.hasEnergyBudget() && claim.sharedKw + limitKw <= unreservedKw)) {
-                break;
-            }
-            Window claimWindow = claim.round.getWindow();
-            long fittingKw =
-                    Windows.overlap(span, claimWindow) ? claim.getFittingKw(capacity.getUnreservedKw(claimWindow)) : 0;
-            if (fittingKw > 0) {
-                limitKw = Math.min(limitKw, capacity.getUnreservedKwBeside(window, claimWindow, fittingKw));
+        // Without energy budgets, kW in different windows are comparable, and a claim that fits beside the pledge in
+        // this
+        // window fits beside it wherever the two overlap.
+        long unreservedKw = capacity.hasEnergyBudget() ? 0 : capacity.getUnreservedKw(window);
+        SharedClaims claims = holdings.getClaims();
+        Iterator<WindowClaims> competing =
+                claims.streamOverlapping(capacity.getConflictSpan(window)).iterator();
+        while (limitKw > 0 && claims.getUpperBoundKw() + limitKw > unreservedKw && competing.hasNext()) {
+            WindowClaims claimed = competing.next();
+            if (claimed.getLargestKw() + limitKw > unreservedKw) {
+                limitKw = Math.min(limitKw, getFirmLimitKwBeside(capacity, window, claimed));
             }
         }
         return limitKw;
@@ -83,9 +85,9 @@ final class Admission {
                         || (reservation.committedKw > reservation.declinedKw
                                 && reservation.window.getEndMillis() > nowMillis))
                 .map(reservation -> reservation.window);
-        Stream<Window> locked = holdings.getClaims().stream()
-                .filter(claim -> claim.lockedKw > 0)
-                .map(claim -> claim.round.getWindow());
+        Stream<Window> locked = holdings.getClaims().getWindows().stream()
+                .filter(claimed -> claimed.lockedKw > 0)
+                .map(WindowClaims::getWindow);
         return Stream.concat(reserved, locked)
                 .filter(window -> remaining.getUnlockedKw(window) < 0)
                 .findFirst()
@@ -94,16 +96,30 @@ final class Admission {
                         "capacity_kw, schedule or energy_budgets of resource " + resource.getId()
                                 + " would be below what is held, locked or committed in window "
                                 + Windows.format(window)
-                                + describeHolders(holdings.listHolderIds(
-                                        remaining.getConflictSpan(window), claim -> claim.lockedKw > 0))
+                                + describeHolders(listLockingHolderIds(holdings, remaining.getConflictSpan(window)))
                                 + "; withdraw the pledges or decline the effects first"))
                 .orElse(null);
     }
 
     private static long getSharedLimitKw(Holdings holdings, Participation round) {
         long unreservedKw = holdings.getCapacity().getUnreservedKw(round.getWindow());
-        SharedClaim claim = holdings.findClaim(round);
+        SharedClaim claim = holdings.getClaims().find(round);
         return unreservedKw - (claim == null ? 0 : claim.getFittingKw(unreservedKw));
+    }
+
+    private static long getFirmLimitKwBeside(Capacity capacity, Window window, WindowClaims claimed) {
+        long fittingKw = claimed.getLargestFittingKw(capacity.getUnreservedKw(claimed.getWindow()));
+        return fittingKw > 0 ? capacity.getUnreservedKwBeside(window, claimed.getWindow(), fittingKw) : Long.MAX_VALUE;
+    }
+
+    private static List<String> listLockingHolderIds(Holdings holdings, Window span) {
+        return holdings.listHolderIds(
+                span,
+                streamClaims(holdings, span).filter(claim -> claim.lockedKw > 0).map(claim -> claim.round));
+    }
+
+    private static Stream<SharedClaim> streamClaims(Holdings holdings, Window span) {
+        return holdings.getClaims().streamOverlapping(span).flatMap(claimed -> claimed.listLargestFirst().stream());
     }
 
     private static String describeHolders(List<String> roundIds) {

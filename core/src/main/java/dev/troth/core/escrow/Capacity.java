@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.ResourceTerms;
@@ -68,6 +69,10 @@ final class Capacity {
             period.unreserved = period.unreserved.subtract(period.getEnergy(window, reservedKw));
             period.locked = period.locked.add(period.getEnergy(window, lockedKw));
         }
+    }
+
+    void prefetchWindow(Window window, Prefetcher prefetcher) {
+        usage.prefetchWindow(window, prefetcher);
     }
 
     boolean hasEnergyBudget() {

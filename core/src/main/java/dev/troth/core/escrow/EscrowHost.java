@@ -1,9 +1,10 @@
 package dev.troth.core.escrow;
 
+import static dev.troth.proto.LockState.LOCK_STATE_QUEUED;
+
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.Streams;
-import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.actor.WireBody;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
@@ -12,9 +13,9 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.core.view.PledgeView;
-import dev.troth.proto.EffectIssued;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
+import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.PledgeRecorded;
@@ -23,11 +24,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the escrow actors of one organization: records their events, grants their locks and fires their timers. */
@@ -50,12 +49,10 @@ public final class EscrowHost {
     private final Resources resources;
     private final ActorTable<Participation> rounds;
     private final EscrowMessages messages;
-    private final TimerQueue<ResourceActor> timers = new TimerQueue<>();
+    private final LockScheduler locks;
     private final WriteOnceIndex<NameBinding, PledgeNameRow> names;
     private final Map<String, ByteCounter> pendingBytesByHome = new HashMap<>();
 
-    // Empty between blocks.
-    private final Set<ResourceActor> awaitingLockPass = new LinkedHashSet<>();
     private Output output = new Output(new ArrayList<>(), new ArrayList<>());
 
     /** @param liveRounds the rounds that the store holds as live, from whose pledges the holds and locks are rebuilt */
@@ -70,38 +67,25 @@ public final class EscrowHost {
         this.resources = resources;
         this.rounds = rounds;
         messages = new EscrowMessages(streams);
+        locks = new LockScheduler(
+                resources, (pledge, change) -> recordEvent(pledge, new PledgeEvent.LockStateChanged(change)));
         names = new WriteOnceIndex<>(
                 Table.PLEDGE_NAME, PledgeNameRow.parser(), NameBinding::toRow, NameBinding::fromRow, store);
         restorePledges(liveRounds);
     }
 
-    /** Decides the lock changes of every resource whose state changed, and sends the resulting votes. */
+    /** Runs the due lock passes that the block's work bound allows, and sends the resulting votes. */
     public void grantLocks() {
-        for (ResourceActor resource : List.copyOf(awaitingLockPass)) {
-            new LockPass(resource, (pledge, change) -> recordEvent(pledge, new PledgeEvent.LockStateChanged(change)))
-                    .run(log.getTimeMillis());
-            timers.schedule(resource, resource.getLockQueue().getDueMillis());
-        }
-        awaitingLockPass.clear();
+        locks.runDuePasses(log.getTimeMillis());
         messages.sendVotes();
     }
 
-    /** Schedules a lock pass for due resources until their queues add up to {@code workLimit}, and returns that sum. */
-    public long fireTimers(long workLimit) {
-        long work = 0;
-        ResourceActor resource;
-        while (work < workLimit && (resource = timers.pollDue(log.getTimeMillis())) != null) {
-            awaitingLockPass.add(resource);
-            work += 1 + resource.getLockQueue().getRequestCount();
-        }
-        return work;
-    }
-
     public long getNextTimerMillis() {
-        return timers.getNextDueMillis();
+        return locks.getNextDueMillis();
     }
 
     public Output endBlock() {
+        locks.endBlock();
         Output ended = output;
         output = new Output(new ArrayList<>(), new ArrayList<>());
         return ended;
@@ -116,12 +100,26 @@ public final class EscrowHost {
         names.evictStored(storedHeight);
     }
 
-    /** Prefetches the resource and the name's binding, which deciding {@code request} reads. */
-    public void prefetchSubmission(SubmitPledgeRequest request, Prefetcher prefetcher) {
-        names.prefetch(request.getName(), prefetcher);
-        ResourceActor resource = resources.find(request.getTerms().getResource());
-        if (resource != null) {
-            prefetcher.touchReference(resource.getHoldings().getCapacity());
+    /**
+     * Prefetches the names' bindings and the resources, which deciding {@code requests} reads.
+     *
+     * @param requestedRounds for each request, probably its round
+     */
+    public void prefetchSubmissions(
+            List<SubmitPledgeRequest> requests, List<@Nullable Participation> requestedRounds, Prefetcher prefetcher) {
+        String[] resourceIds = new String[requests.size()];
+        for (int index = 0; index < requests.size(); index++) {
+            names.prefetch(requests.get(index).getName(), prefetcher);
+            resourceIds[index] = requests.get(index).getTerms().getResource();
+        }
+        List<@Nullable ResourceActor> found = resources.prefetchActors(resourceIds, prefetcher);
+        for (int index = 0; index < requests.size(); index++) {
+            ResourceActor resource = found.get(index);
+            Participation round = requestedRounds.get(index);
+            if (resource != null && round != null) {
+                resource.prefetchNames(prefetcher);
+                resource.prefetchWindow(round.getWindow(), prefetcher);
+            }
         }
     }
 
@@ -164,7 +162,7 @@ public final class EscrowHost {
         appendEvent(resource, fields -> fields.writeFields(event));
         if (event.hasResourcePut()) {
             resource.applyPut(event.getResourcePut());
-            requestLockPass(resource);
+            locks.requestPass(resource, log.getTimeMillis());
         } else if (event.hasRefused()) {
             names.put(event.getPledgeName(), new NameBinding(event.getRoundId(), 0, event.getRefused()));
         }
@@ -181,17 +179,27 @@ public final class EscrowHost {
             fields.writeString(EscrowEvent.ROUND_ID_FIELD_NUMBER, request.getRoundId());
             fields.writeString(EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, name);
             int mark = fields.beginMessage(EscrowEvent.RECORDED_FIELD_NUMBER);
-            fields.writeMessage(PledgeRecorded.TERMS_FIELD_NUMBER, request.getTerms());
+            PledgeOptions.writeTerms(fields, PledgeRecorded.TERMS_FIELD_NUMBER, request.getTerms());
             fields.writeString(PledgeRecorded.SUBJECT_FIELD_NUMBER, subject);
             fields.endMessage(mark);
         });
         OwnPledge pledge = resource.applyRecorded(round, name, request.getTerms(), subject, replaced, sequence);
-        requestLockPass(resource);
+        locks.requestPass(resource, log.getTimeMillis());
         rounds.markChanged(round);
         names.put(name, new NameBinding(round.getId(), pledge.getIndex(), null));
         addPendingBytes(pledge, 1);
-        messages.sendOffer(round, name, request.getTerms(), resource);
+        messages.sendOffer(round, request, resource);
         return pledge;
+    }
+
+    void queuePledge(OwnPledge pledge, long untilMillis) {
+        locks.addRequestAllowance();
+        recordEvent(
+                pledge,
+                new PledgeEvent.LockStateChanged(LockChanged.newBuilder()
+                        .setState(LOCK_STATE_QUEUED)
+                        .setQueuedUntilMillis(untilMillis)
+                        .build()));
     }
 
     void recordEvent(OwnPledge pledge, PledgeEvent event) {
@@ -200,12 +208,10 @@ public final class EscrowHost {
         LockState previousState = pledge.getLockState();
         appendEvent(resource, fields -> {
             pledge.page.writeName(pledge.slot, EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, fields);
-            fields.writeMessage(event.getFieldNumber(), event.body());
+            event.writeFields(fields);
         });
-        // Also before the event, which may remove the last request: the resource's timer must then be cancelled.
-        requestLockPass(resource);
         resource.applyEvent(pledge, event, log.getHeight());
-        requestLockPass(resource);
+        locks.requestPass(resource, log.getTimeMillis());
         rounds.markChanged(round);
         messages.sendMessages(pledge, event, previousState);
         switch (event) {
@@ -214,15 +220,10 @@ public final class EscrowHost {
                 output.answeredPledges().add(pledge.toView());
             }
             case PledgeEvent.WithdrawalAnswered _ -> output.answeredPledges().add(pledge.toView());
-            case PledgeEvent.Issued(EffectIssued effect) ->
+            case PledgeEvent.Issued(long kw, boolean late) ->
                 output.effects()
                         .add(new IssuedEffect(
-                                round.getId(),
-                                resource.getId(),
-                                pledge.getName(),
-                                effect.getKw(),
-                                round.getWindow(),
-                                effect.getLate()));
+                                round.getId(), resource.getId(), pledge.getName(), kw, round.getWindow(), late));
             default -> {}
         }
     }
@@ -230,12 +231,6 @@ public final class EscrowHost {
     private long appendEvent(ResourceActor resource, WireBody event) {
         resources.markChanged(resource);
         return log.append(resource, Event.KindCase.ESCROW, event);
-    }
-
-    private void requestLockPass(ResourceActor resource) {
-        if (resource.hasLockRequests()) {
-            awaitingLockPass.add(resource);
-        }
     }
 
     private ByteCounter getPendingCounter(String homeId) {
@@ -265,7 +260,7 @@ public final class EscrowHost {
         pledgesByResource.forEach((resource, pledges) -> {
             pledges.sort(Comparator.comparingLong(pledge -> pledge.get(PledgeField.RECORDED_SEQUENCE)));
             pledges.forEach(resource::restorePledge);
-            timers.schedule(resource, resource.getLockQueue().getDueMillis());
+            locks.scheduleTimer(resource);
         });
     }
 }

@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import static dev.troth.proto.LockState.LOCK_STATE_PRECOMMITTED;
 import static dev.troth.proto.LockState.LOCK_STATE_SUBSCRIBED;
 import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 import static dev.troth.proto.LockState.LOCK_STATE_UNSPECIFIED;
@@ -11,9 +12,9 @@ import dev.troth.proto.EffectResponded;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Offer;
-import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Recall;
 import dev.troth.proto.StreamMessage;
+import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.TakenVote;
 import dev.troth.proto.Votes;
 import dev.troth.proto.Withdraw;
@@ -38,21 +39,26 @@ final class EscrowMessages {
         this.streams = streams;
     }
 
-    void sendOffer(Participation round, String name, PledgeTerms terms, ResourceActor resource) {
-        String roundName = round.getName();
-        String product = resource.getProduct();
-        String zone = resource.getZone();
-        streams.send(
-                round.getHomeId(),
-                round.getId(),
-                StreamMessage.newBuilder()
-                        .setRoundName(roundName)
-                        .setOffer(Offer.newBuilder()
-                                .setName(name)
-                                .setTerms(terms)
-                                .setProduct(product)
-                                .setZone(zone))
-                        .build());
+    void sendOffer(Participation round, SubmitPledgeRequest request, ResourceActor resource) {
+        if (streams.isLocal(round.getHomeId())) {
+            // The round actor reads the message as an object, and building that is cheaper than parsing it.
+            Offer.Builder offer = Offer.newBuilder()
+                    .setName(request.getName())
+                    .setTerms(request.getTerms())
+                    .setProduct(resource.getProduct())
+                    .setZone(resource.getZone());
+            sendToHome(round, StreamMessage.newBuilder().setOffer(offer));
+            return;
+        }
+        streams.send(round.getHomeId(), round.getId(), fields -> {
+            fields.writeString(StreamMessage.ROUND_NAME_FIELD_NUMBER, round.getName());
+            int mark = fields.beginMessage(StreamMessage.OFFER_FIELD_NUMBER);
+            fields.writeString(Offer.NAME_FIELD_NUMBER, request.getName());
+            PledgeOptions.writeTerms(fields, Offer.TERMS_FIELD_NUMBER, request.getTerms());
+            fields.writeString(Offer.PRODUCT_FIELD_NUMBER, resource.getProduct());
+            fields.writeString(Offer.ZONE_FIELD_NUMBER, resource.getZone());
+            fields.endMessage(mark);
+        });
     }
 
     /** Requires that {@code event} was applied, and changed the pledge from {@code previousState}. */

@@ -12,35 +12,22 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** What rounds have of one resource, by window and by round. Apart from commitments, it derives from the live pledges. */
 final class Holdings {
-    private static final int RECENT_RESERVATION_COUNT = 16;
-
-    private final PledgeLinks links;
-    private final NavigableMap<Window, Reservation> reservations = new TreeMap<>(Windows.BY_END);
-    /** A direct-mapped cache of {@link #reservations}. */
-    private final @Nullable Reservation[] recentReservations = new Reservation[RECENT_RESERVATION_COUNT];
-
+    private final WindowMap<Reservation> reservations;
     private final List<Reservation> changedCommitments = new ArrayList<>();
     private final SharedClaims claims;
     private int sharedPledgeCount;
     private Capacity capacity = new Capacity(ResourceTerms.getDefaultInstance());
-    /** An upper bound that only shortens searches. */
-    private long longestWindowMillis;
-
     private long prunedUntilMillis;
 
     Holdings(long prunedUntilMillis, PledgeLinks links) {
-        this.links = links;
+        reservations = new WindowMap<>(window -> new Reservation(window, links));
         claims = new SharedClaims(links);
         this.prunedUntilMillis = prunedUntilMillis;
     }
@@ -52,16 +39,16 @@ final class Holdings {
     /** Returns what {@code terms} would leave beside the current holdings. */
     Capacity createCapacity(ResourceTerms terms, boolean withDeclined) {
         Capacity result = new Capacity(terms);
-        for (Reservation reservation : reservations.values()) {
+        for (Reservation reservation : reservations.getValues()) {
             long committedKw = reservation.committedKw - (withDeclined ? 0 : reservation.declinedKw);
             result.add(reservation.window, committedKw + reservation.firmKw, 0);
         }
-        getClaims().forEach(claim -> result.add(claim.round.getWindow(), 0, claim.lockedKw));
+        claims.getWindows().forEach(claimed -> result.add(claimed.getWindow(), 0, claimed.lockedKw));
         return result;
     }
 
     void restoreCommitment(CommitmentRow row) {
-        getReservation(row.getWindow()).restoreCommitment(row);
+        reservations.getOrCreate(row.getWindow()).restoreCommitment(row);
         capacity.add(row.getWindow(), row.getCommittedKw(), 0);
     }
 
@@ -76,13 +63,14 @@ final class Holdings {
         long committedKw = pledge.getCommittedKw();
         if (pledge.isShared()) {
             if (committedKw != 0) {
-                addCommitment(getReservation(pledge.getWindow()), pledge, committedKw);
+                addCommitment(reservations.getOrCreate(pledge.getWindow()), pledge, committedKw);
             }
-            sharedPledgeCount += (after.live() ? 1 : 0) - (before.live() ? 1 : 0);
-            claims.updatePledge(pledge, after.live(), heldKw, lockedKw);
+            int liveCount = (after.live() ? 1 : 0) - (before.live() ? 1 : 0);
+            sharedPledgeCount += liveCount;
+            claims.updatePledge(pledge, liveCount, heldKw, lockedKw);
             capacity.add(pledge.getWindow(), committedKw, lockedKw);
         } else {
-            Reservation reservation = getReservation(pledge.getWindow());
+            Reservation reservation = reservations.getOrCreate(pledge.getWindow());
             if (committedKw != 0) {
                 addCommitment(reservation, pledge, committedKw);
             }
@@ -93,7 +81,7 @@ final class Holdings {
 
     /** A declined commitment stays consumed for other rounds; it only stops preventing a lower capacity. */
     void declineCommitment(Window window, long kw) {
-        Reservation reservation = reservations.get(window);
+        Reservation reservation = reservations.find(window);
         if (reservation != null && reservation.committedKw > 0) {
             reservation.declinedKw += kw;
             markChanged(reservation);
@@ -105,7 +93,8 @@ final class Holdings {
      * any was forgotten.
      */
     boolean pruneCommitments(long horizonMillis) {
-        if (reservations.isEmpty() || reservations.firstKey().getEndMillis() > horizonMillis) {
+        if (reservations.getValues().isEmpty()
+                || reservations.getValues().getFirst().window.getEndMillis() > horizonMillis) {
             return false;
         }
         long cutoffMillis = capacity.getConflictSpan(Windows.create(horizonMillis, horizonMillis + 1))
@@ -113,9 +102,8 @@ final class Holdings {
         // A pledge whose home is cut off stays live after its window, and must not retain every later commitment.
         Queue<Window> liveSpans = listLiveSpans();
         long liveUntilMillis = Long.MIN_VALUE;
-        boolean pruned = false;
-        for (Iterator<Reservation> iterator = reservations.values().iterator(); iterator.hasNext(); ) {
-            Reservation reservation = iterator.next();
+        List<Reservation> pruned = new ArrayList<>();
+        for (Reservation reservation : reservations.getValues()) {
             long endMillis = reservation.window.getEndMillis();
             if (endMillis > cutoffMillis) {
                 break;
@@ -123,20 +111,20 @@ final class Holdings {
             while (!liveSpans.isEmpty() && liveSpans.element().getStartMillis() < endMillis) {
                 liveUntilMillis = Math.max(liveUntilMillis, liveSpans.remove().getEndMillis());
             }
-            if (liveUntilMillis > reservation.window.getStartMillis()) {
-                continue;
+            if (liveUntilMillis <= reservation.window.getStartMillis()) {
+                pruned.add(reservation);
             }
-            iterator.remove();
-            evictRecent(reservation);
+        }
+        for (Reservation reservation : pruned) {
+            reservations.remove(reservation.window);
             capacity.add(reservation.window, -reservation.committedKw, 0);
             reservation.committedKw = 0;
             markChanged(reservation);
             prunedUntilMillis = Math.max(
                     prunedUntilMillis,
                     capacity.getConflictSpan(reservation.window).getEndMillis());
-            pruned = true;
         }
-        return pruned;
+        return !pruned.isEmpty();
     }
 
     void captureCommitments(String resourceId, List<RowSource> sources) {
@@ -157,75 +145,49 @@ final class Holdings {
     }
 
     Collection<Reservation> getReservations() {
-        return reservations.values();
+        return reservations.getValues();
     }
 
     /** Prefetches what a change to a firm pledge in {@code window} reads. */
     void prefetchWindow(Window window, Prefetcher prefetcher) {
-        Reservation reservation = recentReservations[Windows.getCacheSlot(window, RECENT_RESERVATION_COUNT)];
-        prefetcher.touch(reservation == null ? 0 : reservation.firmKw);
+        reservations.prefetch(window, prefetcher);
+        capacity.prefetchWindow(window, prefetcher);
     }
 
     boolean hasClaims() {
         return sharedPledgeCount > 0;
     }
 
-    /** Returns the claims, largest first. */
-    Collection<SharedClaim> getClaims() {
-        return claims.listLargestFirst();
+    SharedClaims getClaims() {
+        return claims;
     }
 
-    @Nullable
-    SharedClaim findClaim(Participation round) {
-        return claims.find(round);
-    }
-
-    /** Returns the ids of a few rounds that have committed or firm capacity in {@code span}. */
-    List<String> listReservingRoundIds(Window span) {
+    /** Returns the ids of a few rounds that have committed or firm capacity in {@code span}, and then of {@code others}. */
+    List<String> listHolderIds(Window span, Stream<Participation> others) {
         Set<String> roundIds = new LinkedHashSet<>();
-        Window lastBeforeSpan = Windows.create(Long.MAX_VALUE, span.getStartMillis());
-        for (Reservation reservation :
-                reservations.tailMap(lastBeforeSpan, false).values()) {
-            if (roundIds.size() >= Holders.MAX_NAMED_ROUNDS
-                    || reservation.window.getEndMillis() - longestWindowMillis >= span.getEndMillis()) {
-                break;
-            }
-            if (Windows.overlap(reservation.window, span)) {
-                reservation.getNamedRounds().forEach(round -> roundIds.add(round.roundId()));
-                reservation
-                        .streamPledges()
-                        .limit(Holders.MAX_NAMED_ROUNDS)
-                        .forEach(pledge -> roundIds.add(pledge.getRound().getId()));
-            }
+        Iterator<Reservation> overlapping = reservations.streamOverlapping(span).iterator();
+        while (roundIds.size() < Holders.MAX_NAMED_ROUNDS && overlapping.hasNext()) {
+            overlapping.next().collectRoundIds(roundIds);
         }
-        return roundIds.stream().limit(Holders.MAX_NAMED_ROUNDS).toList();
-    }
-
-    /** Returns the ids of a few rounds that have a matching claim, committed capacity or firm capacity in {@code span}. */
-    List<String> listHolderIds(Window span, Predicate<SharedClaim> claimFilter) {
-        Stream<String> claiming = getClaims().stream()
-                .filter(claim -> claimFilter.test(claim) && Windows.overlap(claim.round.getWindow(), span))
-                .map(claim -> claim.round.getId());
-        return listHolderIds(span, claiming);
-    }
-
-    /** Returns the ids of a few rounds that have committed or firm capacity in {@code span}, or are in {@code otherIds}. */
-    List<String> listHolderIds(Window span, Stream<String> otherIds) {
-        return Stream.concat(listReservingRoundIds(span).stream(), otherIds)
-                .distinct()
-                .limit(Holders.MAX_NAMED_ROUNDS)
-                .toList();
+        if (roundIds.size() < Holders.MAX_NAMED_ROUNDS) {
+            others.map(Participation::getId)
+                    .distinct()
+                    .limit(Holders.MAX_NAMED_ROUNDS)
+                    .forEach(roundIds::add);
+        }
+        List<String> found = List.copyOf(roundIds);
+        return found.subList(0, Math.min(found.size(), Holders.MAX_NAMED_ROUNDS));
     }
 
     /** Returns the conflict span of each window that has a live pledge, earliest start first. */
     private Queue<Window> listLiveSpans() {
         Queue<Window> spans = new PriorityQueue<>(Comparator.comparingLong(Window::getStartMillis));
-        for (Reservation reservation : reservations.values()) {
+        for (Reservation reservation : reservations.getValues()) {
             if (reservation.hasPledges()) {
                 spans.add(capacity.getConflictSpan(reservation.window));
             }
         }
-        getClaims().forEach(claim -> spans.add(capacity.getConflictSpan(claim.round.getWindow())));
+        claims.getWindows().forEach(claimed -> spans.add(capacity.getConflictSpan(claimed.getWindow())));
         return spans;
     }
 
@@ -239,23 +201,7 @@ final class Holdings {
         reservation.setMembership(pledge, isLive);
         if (!reservation.hasPledges() && reservation.committedKw == 0) {
             reservations.remove(reservation.window);
-            evictRecent(reservation);
         }
-    }
-
-    private Reservation getReservation(Window window) {
-        int slot = Windows.getCacheSlot(window, RECENT_RESERVATION_COUNT);
-        Reservation reservation = recentReservations[slot];
-        if (reservation == null || !Windows.isSame(reservation.window, window)) {
-            longestWindowMillis = Math.max(longestWindowMillis, window.getEndMillis() - window.getStartMillis());
-            reservation = reservations.computeIfAbsent(window, _ -> new Reservation(window, links));
-            recentReservations[slot] = reservation;
-        }
-        return reservation;
-    }
-
-    private void evictRecent(Reservation reservation) {
-        recentReservations[Windows.getCacheSlot(reservation.window, RECENT_RESERVATION_COUNT)] = null;
     }
 
     private void markChanged(Reservation reservation) {

@@ -3,7 +3,6 @@ package dev.troth.core.escrow;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNSPECIFIED;
 import static dev.troth.proto.LockState.LOCK_STATE_PRECOMMITTED;
-import static dev.troth.proto.LockState.LOCK_STATE_QUEUED;
 import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 
 import dev.troth.core.actor.InboundMessage;
@@ -12,14 +11,11 @@ import dev.troth.core.state.Prefetcher;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Applied;
-import dev.troth.proto.EffectIssued;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.PledgeAnswer;
-import dev.troth.proto.PledgeAnswered;
-import dev.troth.proto.PledgeResolved;
 import dev.troth.proto.Prepare;
 import dev.troth.proto.ReleaseLocks;
 import dev.troth.proto.StreamMessage;
@@ -78,9 +74,9 @@ public final class HomeMessages {
             throw new InvalidMessageException(
                     "the answer is not for the oldest pending pledge of round " + round.getId());
         }
-        PledgeAnswered.Builder answered = PledgeAnswered.newBuilder().setSequence(sequence);
+        PledgeEvent.Answered answered;
         if (answer.hasRefusal()) {
-            answered.setRefusal(requireValid(answer.getRefusal()));
+            answered = new PledgeEvent.Answered(sequence, 0, requireValid(answer.getRefusal()));
         } else if (round.isClosed()) {
             throw new InvalidMessageException(
                     "pledge name=" + answer.getName() + " is accepted after the round closed");
@@ -88,9 +84,9 @@ public final class HomeMessages {
             throw new InvalidMessageException(
                     "pledge name=" + answer.getName() + " is accepted with other terms or a number out of order");
         } else {
-            answered.setNumber(answer.getNumber());
+            answered = new PledgeEvent.Answered(sequence, answer.getNumber(), null);
         }
-        escrow.recordEvent(pledge, new PledgeEvent.Answered(answered.build()));
+        escrow.recordEvent(pledge, answered);
     }
 
     private void handleWithdrawAnswer(Participation round, WithdrawAnswer answer) throws InvalidMessageException {
@@ -122,7 +118,7 @@ public final class HomeMessages {
         }
         for (OwnPledge pledge : pledges) {
             if (pledge.isShared()) {
-                queuePledge(pledge, escrow.getTimeMillis() + prepare.getGraceMillis());
+                escrow.queuePledge(pledge, escrow.getTimeMillis() + prepare.getGraceMillis());
             } else {
                 escrow.getMessages().confirmFirmPledge(round, pledge.getNumber());
             }
@@ -132,7 +128,7 @@ public final class HomeMessages {
     private void handleReleaseLocks(Participation round, ReleaseLocks release) throws InvalidMessageException {
         for (OwnPledge pledge : findReleasableLocks(round, release.getNumbersList())) {
             if (release.getRequeue()) {
-                queuePledge(pledge, pledge.getQueuedUntilMillis());
+                escrow.queuePledge(pledge, pledge.getQueuedUntilMillis());
             } else {
                 changeLockState(pledge, LOCK_STATE_UNLOCKED);
             }
@@ -143,25 +139,27 @@ public final class HomeMessages {
         Outcome outcome = inbound.message().getOutcome();
         List<Integer> numbers = outcome.getDispositions().getNumbersList();
         List<OwnPledge> pledges = numbers.isEmpty() ? List.of() : findPledges(round, numbers, _ -> true, "");
-        List<PledgeResolved> resolutions = Resolutions.checkOutcome(round, outcome, pledges);
+        List<PledgeEvent.Resolved> resolutions = Resolutions.checkOutcome(round, outcome, pledges);
         participations.recordOutcome(round, inbound);
         if (pledges.isEmpty()) {
             return;
         }
         for (OwnPledge pledge : pledges) {
-            pledge.getResource().getHoldings().prefetchWindow(round.getWindow(), prefetcher);
+            ResourceActor resource = pledge.getResource();
+            prefetcher.touch(resource.getId());
+            resource.prefetchWindow(round.getWindow(), prefetcher);
         }
         Applied.Builder applied = Applied.newBuilder().setTimeMillis(escrow.getTimeMillis());
         for (int position = 0; position < pledges.size(); position++) {
             OwnPledge pledge = pledges.get(position);
-            PledgeResolved resolution = resolutions.get(position);
-            escrow.recordEvent(pledge, new PledgeEvent.Resolved(resolution));
-            if (resolution.getDisposition() != DISPOSITION_COMMITTED) {
+            PledgeEvent.Resolved resolution = resolutions.get(position);
+            escrow.recordEvent(pledge, resolution);
+            if (resolution.disposition() != DISPOSITION_COMMITTED) {
                 applied.addReleased(pledge.getNumber());
                 continue;
             }
-            applied.addCommitted(pledge.getNumber()).addCommittedKw(resolution.getCommittedKw());
-            if (!resolution.getDetail().getDeferred()) {
+            applied.addCommitted(pledge.getNumber()).addCommittedKw(resolution.committedKw());
+            if (resolution.detail() == null || !resolution.detail().getDeferred()) {
                 issueEffect(pledge);
             }
         }
@@ -175,20 +173,9 @@ public final class HomeMessages {
                         LockChanged.newBuilder().setState(state).build()));
     }
 
-    private void queuePledge(OwnPledge pledge, long untilMillis) {
-        escrow.recordEvent(
-                pledge,
-                new PledgeEvent.LockStateChanged(LockChanged.newBuilder()
-                        .setState(LOCK_STATE_QUEUED)
-                        .setQueuedUntilMillis(untilMillis)
-                        .build()));
-    }
-
     private void issueEffect(OwnPledge pledge) {
-        EffectIssued.Builder effect = EffectIssued.newBuilder()
-                .setKw(pledge.getCommittedKw())
-                .setLate(escrow.getTimeMillis() > pledge.getWindow().getStartMillis());
-        escrow.recordEvent(pledge, new PledgeEvent.Issued(effect.build()));
+        boolean late = escrow.getTimeMillis() > pledge.getWindow().getStartMillis();
+        escrow.recordEvent(pledge, new PledgeEvent.Issued(pledge.getCommittedKw(), late));
     }
 
     private static List<OwnPledge> findReleasableLocks(Participation round, List<Integer> numbers)

@@ -9,114 +9,222 @@ import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Window;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over a resource's lock queue, which decides every lock change that its state allows (wound-wait). A second
- * pass would decide nothing more.
+ * One pass over a resource's lock queue, which decides the lock changes that its state allows (wound-wait). After a
+ * complete pass, a second one would decide nothing more. A pass that reaches its limit stops, and the next one continues.
  */
 final class LockPass {
     private final Holdings holdings;
+    private final Capacity capacity;
     private final LockQueue queue;
+
     private final BiConsumer<OwnPledge, LockChanged> recorder;
-    /** For each window that has a blocked waiter, the round of the first one. Priority descends. */
-    private final Map<Window, Participation> blocked = new LinkedHashMap<>();
+    private final long changeLimit;
+
+    /** The first blocked waiter of each window that has one. Priority descends. */
+    private final List<OwnPledge> blocked = new ArrayList<>();
+
+    private final WindowUnion blockedWindows = new WindowUnion();
+    /** A pass changes no commitment and no firm hold, so all requests for one window name the same rounds. */
+    private final Map<Window, LockChanged> takenByWindow = new TreeMap<>(Windows.BY_END);
 
     /** The part of each round's locks that is precommitted. */
     private final Map<Participation, Long> precommittedKwByRound = new HashMap<>();
 
-    /** @param recorder must apply each event before it returns, because later decisions depend on it */
-    LockPass(ResourceActor resource, BiConsumer<OwnPledge, LockChanged> recorder) {
-        this.holdings = resource.getHoldings();
-        this.queue = resource.getLockQueue();
+    private boolean mayBeTaken;
+    private long changeCount;
+    private long visitCount;
+
+    /**
+     * @param workLimit the number of changes after which to stop. It is raised to the number of visits that the next
+     *     pass has to repeat
+     * @param recorder must apply each event before it returns, because later decisions depend on it
+     */
+    LockPass(ResourceActor resource, long workLimit, BiConsumer<OwnPledge, LockChanged> recorder) {
+        holdings = resource.getHoldings();
+        capacity = holdings.getCapacity();
+        queue = resource.getLockQueue();
+
         this.recorder = recorder;
+        visitCount = (long) queue.getWindowCount() + queue.precommitted.size();
+        changeLimit = Math.max(workLimit, visitCount);
     }
 
-    void run(long nowMillis) {
-        countPrecommittedAsReserved(1);
-        for (OwnPledge waiter : List.copyOf(queue.waiters)) {
-            if (waiter.getQueuedUntilMillis() <= nowMillis) {
-                // Its round has parked, or its home is unreachable. Either way it must not block or take capacity.
-                changeState(waiter, LOCK_STATE_SUBSCRIBED);
-            } else if (!tryAnswer(waiter, LOCK_STATE_LOCKED)) {
-                blocked.putIfAbsent(waiter.getWindow(), waiter.getRound());
-            }
+    /** Returns whether the pass was complete. */
+    boolean run(long nowMillis) {
+        while (canChange() && queue.getDueMillis() <= nowMillis) {
+            // Its round has parked, or its home is unreachable. Either way it must not block or take capacity.
+            changeState(queue.getFirstToExpire(), LOCK_STATE_SUBSCRIBED);
         }
-        for (OwnPledge subscriber : List.copyOf(queue.subscribers)) {
-            tryAnswer(subscriber, LOCK_STATE_UNLOCKED);
+        countPrecommittedAsReserved(1);
+        List<LockQueue.Requests> windows = queue.listRequests();
+        mayBeTaken = mayAnyBeTaken(windows);
+        grantLocks(windows);
+        holdings.getClaims().listPartlyLocked().forEach(this::refuseRestOfClaim);
+        for (LockQueue.Requests requests : windows) {
+            refuseLargest(requests.waitersByKw);
+            refuseLargest(requests.subscribersByKw);
+            NavigableSet<OwnPledge> subscribers = requests.subscribersByKw;
+            while (canChange() && !subscribers.isEmpty() && isFree(subscribers.first())) {
+                changeState(subscribers.first(), LOCK_STATE_UNLOCKED);
+            }
         }
         countPrecommittedAsReserved(-1);
-        if (blocked.isEmpty()) {
-            return;
-        }
-        for (OwnPledge holder : List.copyOf(queue.recallable)) {
-            Participation rival = findBlockedRival(holder);
-            if (rival != null && Participation.PRIORITY.compare(rival, holder.getRound()) < 0) {
-                changeState(holder, LOCK_STATE_RECALLED);
-            }
-        }
+        recallLocks();
+        return canChange();
+    }
+
+    long getChangeCount() {
+        return changeCount;
+    }
+
+    /** Returns the number of steps that the next pass may have to repeat. It is the same on every replica. */
+    long getVisitCount() {
+        return visitCount;
     }
 
     /** A precommitted lock is as good as a commitment to the requests behind it, and is a lock for every other purpose. */
     private void countPrecommittedAsReserved(int sign) {
         for (OwnPledge holder : queue.precommitted) {
             long kw = sign * holder.getKw();
-            holdings.getCapacity().add(holder.getWindow(), kw, -kw);
+            capacity.add(holder.getWindow(), kw, -kw);
             precommittedKwByRound.merge(holder.getRound(), kw, Long::sum);
         }
     }
 
-    private List<String> listTakerIds(Window span) {
-        Stream<String> precommitting = queue.precommitted.stream()
-                .filter(holder -> Windows.overlap(holder.getWindow(), span))
-                .map(holder -> holder.getRound().getId());
-        return holdings.listHolderIds(span, precommitting);
-    }
-
-    /** Moves a request to TAKEN or to {@code stateIfFree}. Returns false if it must keep waiting. */
-    private boolean tryAnswer(OwnPledge request, LockState stateIfFree) {
-        Capacity capacity = holdings.getCapacity();
-        Window window = request.getWindow();
-        long kw = request.getKw();
-        long ownLockedKw = Objects.requireNonNull(holdings.findClaim(request.getRound())).lockedKw
-                - precommittedKwByRound.getOrDefault(request.getRound(), 0L);
-        if (kw + ownLockedKw > capacity.getUnreservedKw(window)) {
-            List<String> takenBy = listTakerIds(capacity.getConflictSpan(window));
-            recorder.accept(
-                    request,
-                    LockChanged.newBuilder()
-                            .setState(LOCK_STATE_TAKEN)
-                            .addAllTakenBy(takenBy)
-                            .build());
-            return true;
-        }
-        // A request that passed a blocked rival would be recalled for it, and then granted again, forever.
-        if (findBlockedRival(request) != null || kw > capacity.getUnlockedKw(window)) {
-            return false;
-        }
-        changeState(request, stateIfFree);
-        return true;
-    }
-
-    /** Returns the blocked round of highest priority that competes with {@code pledge}. */
-    private @Nullable Participation findBlockedRival(OwnPledge pledge) {
-        Window span = holdings.getCapacity().getConflictSpan(pledge.getWindow());
-        for (Participation round : blocked.values()) {
-            if (Windows.overlap(round.getWindow(), span)) {
-                return round;
+    /** Serves the waiters in priority order. Those behind a blocked one for the same window are blocked as well. */
+    private void grantLocks(List<LockQueue.Requests> windows) {
+        Queue<NavigableSet<OwnPledge>> unblocked =
+                new PriorityQueue<>(Comparator.comparing(NavigableSet::first, OwnPledge.PRIORITY));
+        for (LockQueue.Requests requests : windows) {
+            if (!requests.waiters.isEmpty()) {
+                unblocked.add(requests.waiters);
             }
         }
-        return null;
+        while (canChange() && !unblocked.isEmpty()) {
+            NavigableSet<OwnPledge> waiters = unblocked.remove();
+            OwnPledge waiter = waiters.first();
+            if (isTaken(waiter)) {
+                recordTaken(waiter);
+            } else if (isFree(waiter)) {
+                changeState(waiter, LOCK_STATE_LOCKED);
+            } else {
+                blocked.add(waiter);
+                blockedWindows.add(waiter.getWindow());
+                continue;
+            }
+            if (!waiters.isEmpty()) {
+                unblocked.add(waiters);
+            }
+        }
+    }
+
+    /** Finds the requests that do not fit beside their own round's locks, which the order by kW does not reveal. */
+    private void refuseRestOfClaim(SharedClaim claim) {
+        visitCount++;
+        if (canChange() && claim.sharedKw > capacity.getUnreservedKw(claim.round.getWindow())) {
+            visitCount += claim.pledgeCount;
+            claim.streamPledges()
+                    .filter(pledge -> pledge.isRequestingLock() && isTaken(pledge))
+                    .limit(changeLimit - changeCount)
+                    .toList()
+                    .forEach(this::recordTaken);
+        }
+    }
+
+    private void refuseLargest(NavigableSet<OwnPledge> requestsByKw) {
+        while (canChange() && !requestsByKw.isEmpty() && isTaken(requestsByKw.last())) {
+            recordTaken(requestsByKw.last());
+        }
+    }
+
+    /** Recalls each lock that competes with a blocked round of higher priority. */
+    private void recallLocks() {
+        WindowUnion rivalWindows = new WindowUnion();
+        int rivalCount = 0;
+        for (OwnPledge holder = blocked.isEmpty() ? null : queue.recallable.higher(blocked.getFirst());
+                holder != null && canChange();
+                holder = queue.recallable.higher(holder)) {
+            visitCount++;
+            while (rivalCount < blocked.size()
+                    && Participation.PRIORITY.compare(blocked.get(rivalCount).getRound(), holder.getRound()) < 0) {
+                rivalWindows.add(blocked.get(rivalCount++).getWindow());
+            }
+            if (rivalWindows.overlaps(capacity.getConflictSpan(holder.getWindow()))) {
+                changeState(holder, LOCK_STATE_RECALLED);
+            }
+        }
+    }
+
+    /** Returns false if every claim fits throughout all the windows, which spares a search of each. */
+    private boolean mayAnyBeTaken(List<LockQueue.Requests> windows) {
+        if (windows.size() <= 1 || capacity.hasEnergyBudget()) {
+            return true;
+        }
+        long startMillis = windows.stream()
+                .mapToLong(requests -> requests.window.getStartMillis())
+                .min()
+                .orElseThrow();
+        Window allWindows = Windows.create(startMillis, windows.getLast().window.getEndMillis());
+        return holdings.getClaims().getUpperBoundKw() > capacity.getUnreservedKw(allWindows);
+    }
+
+    private boolean isTaken(OwnPledge request) {
+        if (!mayBeTaken) {
+            return false;
+        }
+        long ownLockedKw = Objects.requireNonNull(holdings.getClaims().find(request.getRound())).lockedKw
+                - precommittedKwByRound.getOrDefault(request.getRound(), 0L);
+        return request.getKw() + ownLockedKw > capacity.getUnreservedKw(request.getWindow());
+    }
+
+    /** A request that passed a blocked rival would be recalled for it, and then granted again, forever. */
+    private boolean isFree(OwnPledge request) {
+        return !blockedWindows.overlaps(capacity.getConflictSpan(request.getWindow()))
+                && request.getKw() <= capacity.getUnlockedKw(request.getWindow());
+    }
+
+    private boolean canChange() {
+        return changeCount < changeLimit;
+    }
+
+    private void recordTaken(OwnPledge request) {
+        recordChange(
+                request,
+                takenByWindow.computeIfAbsent(
+                        request.getWindow(),
+                        window -> LockChanged.newBuilder()
+                                .setState(LOCK_STATE_TAKEN)
+                                .addAllTakenBy(listTakerIds(capacity.getConflictSpan(window)))
+                                .build()));
+    }
+
+    private List<String> listTakerIds(Window span) {
+        return holdings.listHolderIds(
+                span,
+                queue.precommitted.stream()
+                        .map(OwnPledge::getRound)
+                        .filter(round -> Windows.overlap(round.getWindow(), span)));
     }
 
     private void changeState(OwnPledge pledge, LockState state) {
-        recorder.accept(pledge, LockChanged.newBuilder().setState(state).build());
+        recordChange(pledge, LockChanged.newBuilder().setState(state).build());
+    }
+
+    private void recordChange(OwnPledge pledge, LockChanged change) {
+        changeCount++;
+        recorder.accept(pledge, change);
     }
 }

@@ -7,9 +7,7 @@ import dev.troth.core.view.PledgeView;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
-import dev.troth.proto.PledgeAnswered;
 import dev.troth.proto.PledgeDetails;
-import dev.troth.proto.PledgeResolved;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Window;
@@ -109,14 +107,14 @@ final class OwnPledge extends PledgeState {
     /** Applies an event that names this pledge, from the block at {@code height}. */
     void applyEvent(PledgeEvent event, long height) {
         switch (event) {
-            case PledgeEvent.Answered(PledgeAnswered answer) -> applyAnswer(answer, height);
-            case PledgeEvent.Resolved(PledgeResolved resolution) -> {
-                set(PledgeField.DISPOSITION, resolution.getDispositionValue());
+            case PledgeEvent.Answered answer -> applyAnswer(answer, height);
+            case PledgeEvent.Resolved resolution -> {
+                set(PledgeField.DISPOSITION, resolution.disposition().getNumber());
                 set(PledgeField.HELD_KW, 0);
                 set(PledgeField.LOCK_STATE, LockState.LOCK_STATE_UNSPECIFIED_VALUE);
                 set(PledgeField.QUEUED_UNTIL_MILLIS, 0);
-                if (resolution.hasDetail()) {
-                    setDetails(getDetails().toBuilder().setDispositionDetail(resolution.getDetail()));
+                if (resolution.detail() != null) {
+                    setDetails(getDetails().toBuilder().setDispositionDetail(resolution.detail()));
                 }
             }
             case PledgeEvent.Issued _ -> set(PledgeField.EFFECT_ISSUED, 1);
@@ -144,25 +142,25 @@ final class OwnPledge extends PledgeState {
     }
 
     /** Applies the answer to {@code successor}, which replaces this pledge unless it is refused. */
-    void endReplacement(OwnPledge successor, PledgeAnswered answer) {
+    void endReplacement(OwnPledge successor, PledgeEvent.Answered answer) {
         set(PledgeField.REPLACEMENT_PENDING, 0);
-        if (!answer.hasRefusal()) {
+        if (answer.refusal() == null) {
             withdraw();
             setDetails(getDetails().toBuilder().clearRefusal().setReplacedBy(successor.getId()));
         }
     }
 
-    private void applyAnswer(PledgeAnswered answer, long height) {
-        set(PledgeField.ANSWER_SEQUENCE, answer.getSequence());
+    private void applyAnswer(PledgeEvent.Answered answer, long height) {
+        set(PledgeField.ANSWER_SEQUENCE, answer.sequence());
         set(PledgeField.ANSWER_HEIGHT, height);
-        if (answer.hasRefusal()) {
+        if (answer.refusal() != null) {
             set(PledgeField.STATUS, PledgeStatus.PLEDGE_STATUS_REFUSED_VALUE);
             set(PledgeField.NUMBER, round.getLastNumber());
             set(PledgeField.HELD_KW, 0);
-            setDetails(getDetails().toBuilder().setRefusal(answer.getRefusal()));
+            setDetails(getDetails().toBuilder().setRefusal(answer.refusal()));
         } else {
             set(PledgeField.STATUS, PledgeStatus.PLEDGE_STATUS_ACCEPTED_VALUE);
-            set(PledgeField.NUMBER, answer.getNumber());
+            set(PledgeField.NUMBER, answer.number());
             set(PledgeField.HELD_KW, getKw());
         }
     }

@@ -17,6 +17,7 @@ import dev.troth.proto.PledgePageRow;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -39,7 +40,6 @@ public final class Participation extends Actor {
     private final StateReader store;
     private final Resources resources;
     private final String homeId;
-    private final String name;
 
     private final RoundTerms terms;
     private final String product;
@@ -76,7 +76,7 @@ public final class Participation extends Actor {
         this.resources = resources;
         // Interned, like the product: every pledge reads both, and a string that all rounds share stays in the cache.
         homeId = Identifiers.getOrganizationId(row.getRoundId()).intern();
-        name = Identifiers.getName(row.getRoundId());
+
         terms = row.getTerms();
         product = terms.getProduct().intern();
         this.window = window;
@@ -151,10 +151,19 @@ public final class Participation extends Actor {
         }
     }
 
-    /** Prefetches what checking and applying the home's next answer reads. */
-    public void prefetchAnswer(Prefetcher prefetcher) {
-        if (outcome == null && answeredCount < offeredCount) {
-            getPage(answeredCount).prefetchPledge(answeredCount % PledgePage.CAPACITY, prefetcher);
+    /** Prefetches what checking and applying the home's next answer to each of {@code rounds} reads. */
+    public static void prefetchAnswers(List<@Nullable Participation> rounds, Prefetcher prefetcher) {
+        List<OwnPledge> pledges = new ArrayList<>(rounds.size());
+        for (Participation round : rounds) {
+            if (round != null && round.outcome == null && round.answeredCount < round.offeredCount) {
+                pledges.add(round.getPledge(round.answeredCount));
+            }
+        }
+        for (OwnPledge pledge : pledges) {
+            pledge.page.prefetchPledge(pledge.slot, prefetcher);
+        }
+        for (OwnPledge pledge : pledges) {
+            prefetcher.touch(pledge.getResourceId());
         }
     }
 
@@ -172,7 +181,8 @@ public final class Participation extends Actor {
     }
 
     public String getName() {
-        return name;
+        // Not a field: the id is usually in the processor's cache, and a second string would not be.
+        return getId().substring(homeId.length() + 1);
     }
 
     public RoundTerms getTerms() {

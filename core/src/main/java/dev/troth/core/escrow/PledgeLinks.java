@@ -21,16 +21,19 @@ final class PledgeLinks {
     private static final int PREVIOUS = 2;
     private static final int NEXT = 3;
     private static final int FIELD_COUNT = 4;
+    private static final int INITIAL_NODE_COUNT = 64;
 
     private final List<@Nullable Participation> rounds = new ArrayList<>();
     private final Deque<Integer> freeRoundSlots = new ArrayDeque<>();
 
     /** The fields of {@link #NONE} absorb the writes to a missing neighbor. */
-    private int[] nodes = new int[64 * FIELD_COUNT];
+    private int[] nodes = new int[INITIAL_NODE_COUNT * FIELD_COUNT];
 
     private int nodeCount = 1;
-    /** The free nodes are chained by their {@link #NEXT}. */
-    private int firstFreeNode = NONE;
+    /** A stack. Chaining the free nodes themselves would make each allocation wait for a cache miss. */
+    private int[] freeNodes = new int[INITIAL_NODE_COUNT];
+
+    private int freeNodeCount;
 
     /** Returns a new node for {@code pledge} that follows {@code lastNode}, which ends a list or is {@link #NONE}. */
     int append(int lastNode, OwnPledge pledge) {
@@ -47,8 +50,7 @@ final class PledgeLinks {
     void remove(int node, Participation round) {
         set(getPrevious(node), NEXT, getNext(node));
         set(getNext(node), PREVIOUS, getPrevious(node));
-        set(node, NEXT, firstFreeNode);
-        firstFreeNode = node;
+        freeNodes[freeNodeCount++] = node;
         if (--round.linkCount == 0) {
             rounds.set(round.linkSlot, null);
             freeRoundSlots.push(round.linkSlot);
@@ -68,13 +70,12 @@ final class PledgeLinks {
     }
 
     private int allocateNode() {
-        int node = firstFreeNode;
-        if (node != NONE) {
-            firstFreeNode = getNext(node);
-            return node;
+        if (freeNodeCount > 0) {
+            return freeNodes[--freeNodeCount];
         }
         if (nodeCount * FIELD_COUNT == nodes.length) {
             nodes = Arrays.copyOf(nodes, 2 * nodes.length);
+            freeNodes = new int[2 * nodeCount];
         }
         return nodeCount++;
     }

@@ -3,7 +3,6 @@ package dev.troth.core.escrow;
 import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
-import com.google.protobuf.ByteString;
 import dev.troth.ledger.Protobufs;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectResponse;
@@ -22,20 +21,6 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
     PledgeState(PledgePage page, int slot) {
         this.page = page;
         this.slot = slot;
-    }
-
-    /**
-     * Returns the serialized fields of {@code terms} that follow {@code escrow}. A page keeps them in this form, and most
-     * pledges have none.
-     */
-    static ByteString encodeOptions(PledgeTerms terms) {
-        if (!terms.hasCondition()
-                && terms.getReplaces().isEmpty()
-                && terms.getMinKw() == 0
-                && terms.getPricePerMwh() == 0) {
-            return ByteString.EMPTY;
-        }
-        return terms.toBuilder().clearResource().clearKw().clearEscrow().build().toByteString();
     }
 
     abstract String getResourceId();
@@ -61,7 +46,7 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return terms.getKw() == getKw()
                 && terms.getEscrow() == getEscrow()
                 && terms.getResource().equals(getResourceId())
-                && encodeOptions(terms).equals(page.getOptions(slot));
+                && PledgeOptions.encode(terms).equals(page.getOptions(slot));
     }
 
     final long getKw() {
@@ -156,6 +141,10 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
     final boolean isIdle() {
         return hasLockState(LockState.LOCK_STATE_UNSPECIFIED_VALUE)
                 || hasLockState(LockState.LOCK_STATE_UNLOCKED_VALUE);
+    }
+
+    final boolean isRequestingLock() {
+        return hasLockState(LockState.LOCK_STATE_QUEUED_VALUE) || hasLockState(LockState.LOCK_STATE_SUBSCRIBED_VALUE);
     }
 
     final boolean isLocked() {

@@ -8,10 +8,11 @@ import dev.troth.proto.RoundCommitment;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that is committed or held firm on one resource for exactly one window. Its pledges are the firm ones. */
-final class Reservation extends PledgeList {
+final class Reservation extends PledgeList implements WindowMap.Value {
     /** What one round has committed. */
     record NamedRound(String roundId, long kw) {}
 
@@ -31,6 +32,11 @@ final class Reservation extends PledgeList {
     Reservation(Window window, PledgeLinks links) {
         super(links);
         this.window = window;
+    }
+
+    @Override
+    public Window getWindow() {
+        return window;
     }
 
     void restoreCommitment(CommitmentRow row) {
@@ -54,6 +60,16 @@ final class Reservation extends PledgeList {
     /** Returns the first {@link Holders#MAX_NAMED_ROUNDS} rounds that committed capacity. */
     List<NamedRound> getNamedRounds() {
         return namedRounds;
+    }
+
+    /** Adds the ids of the first few rounds that have committed or firm capacity. */
+    void collectRoundIds(Set<String> roundIds) {
+        namedRounds.forEach(round -> roundIds.add(round.roundId()));
+        if (roundIds.size() < Holders.MAX_NAMED_ROUNDS) {
+            streamPledges()
+                    .limit(Holders.MAX_NAMED_ROUNDS)
+                    .forEach(pledge -> roundIds.add(pledge.getRound().getId()));
+        }
     }
 
     RowSource captureCommitment(String resourceId) {

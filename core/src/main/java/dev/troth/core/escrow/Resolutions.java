@@ -14,7 +14,6 @@ import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Dispositions;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
-import dev.troth.proto.PledgeResolved;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,7 +22,7 @@ final class Resolutions {
     private Resolutions() {}
 
     /** Returns the effect or release of each of {@code pledges}, which are those that the outcome lists. */
-    static List<PledgeResolved> checkOutcome(Participation round, Outcome outcome, List<OwnPledge> pledges)
+    static List<PledgeEvent.Resolved> checkOutcome(Participation round, Outcome outcome, List<OwnPledge> pledges)
             throws InvalidMessageException {
         OutcomeSummary summary = outcome.getSummary();
         boolean finalized = summary.getStatus() == ROUND_STATUS_FINALIZED;
@@ -38,7 +37,7 @@ final class Resolutions {
             throw new InvalidMessageException(
                     "the outcome does not list the receiver's " + round.getAcceptedCount() + " accepted pledges");
         }
-        List<PledgeResolved> resolutions = new ArrayList<>(pledges.size());
+        List<PledgeEvent.Resolved> resolutions = new ArrayList<>(pledges.size());
         int detailCount = 0;
         for (int position = 0; position < pledges.size(); position++) {
             OwnPledge pledge = pledges.get(position);
@@ -47,16 +46,15 @@ final class Resolutions {
                 throw new InvalidMessageException(
                         "pledge number=" + pledge.getNumber() + " has an unknown disposition");
             }
-            PledgeResolved.Builder resolution = PledgeResolved.newBuilder().setDisposition(disposition);
+            DispositionDetail detail = null;
             if (detailCount < dispositions.getDetailsCount()
                     && dispositions.getDetails(detailCount).getNumber() == pledge.getNumber()) {
-                resolution.setDetail(requireValid(dispositions.getDetails(detailCount++)));
+                detail = requireValid(dispositions.getDetails(detailCount++));
             }
-            if (disposition == DISPOSITION_COMMITTED) {
-                resolution.setCommittedKw(
-                        checkCommitment(pledge, resolution.getDetail().getCommittedKw(), finalized));
-            }
-            resolutions.add(resolution.build());
+            long committedKw = disposition == DISPOSITION_COMMITTED
+                    ? checkCommitment(pledge, detail == null ? 0 : detail.getCommittedKw(), finalized)
+                    : 0;
+            resolutions.add(new PledgeEvent.Resolved(disposition, committedKw, detail));
         }
         if (detailCount != dispositions.getDetailsCount()) {
             throw new InvalidMessageException(

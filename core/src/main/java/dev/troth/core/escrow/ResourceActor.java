@@ -1,23 +1,23 @@
 package dev.troth.core.escrow;
 
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
-import static dev.troth.proto.LockState.LOCK_STATE_UNSPECIFIED;
 import static dev.troth.proto.Role.ROLE_ADMIN;
 import static dev.troth.proto.Role.ROLE_AGENT;
 
 import dev.troth.core.actor.Actor;
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.Caller;
 import dev.troth.proto.EffectResponded;
-import dev.troth.proto.LockState;
 import dev.troth.proto.LogHead;
-import dev.troth.proto.PledgeAnswered;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourceRow;
 import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The escrow actor of one resource. Its events also change the pledges that they name. */
 final class ResourceActor extends Actor {
+    private static final int NO_SUBJECT = -1;
+
     private final int number;
     private final Holdings holdings;
     private final LockQueue lockQueue = new LockQueue();
@@ -41,20 +43,32 @@ final class ResourceActor extends Actor {
     private String product;
     private String zone;
     private boolean hasLockRequests;
+    /** The subject of the last pledge, and what is known about it. Most resources have one agent. */
+    private String lastSubject = "";
+
+    private int lastSubjectIndex;
+    private boolean lastSubjectIsAgent;
+
+    // Maintained by LockScheduler, and described in ResourceHeadRow.
+    long lockPassMillis;
+    long earliestLockPassMillis;
 
     ResourceActor(ResourceRow row, ResourceHeadRow head, PledgeLinks links) {
         super(row.getId(), head.getLog());
         number = row.getNumber();
         holdings = new Holdings(head.getPrunedUntilMillis(), links);
         version = row.getVersion();
+        earliestLockPassMillis = head.getEarliestLockPassMillis();
+        lockPassMillis = head.hasLockPassMillis() ? head.getLockPassMillis() : TimerQueue.NEVER;
         row.getSubjectsList().forEach(this::addSubject);
+        lastSubjectIndex = subjectIndexes.getOrDefault(lastSubject, NO_SUBJECT);
         setTerms(row.getTerms());
     }
 
     /** Restores a live pledge after a restart. Requires the order in which the pledges were recorded. */
     void restorePledge(OwnPledge pledge) {
         holdings.updatePledge(pledge, OwnPledge.Contribution.NONE, pledge.getContribution());
-        moveInLockQueue(pledge, LOCK_STATE_UNSPECIFIED);
+        addToLockQueue(pledge);
     }
 
     void applyPut(ResourcePut event) {
@@ -76,20 +90,20 @@ final class ResourceActor extends Actor {
             String subject,
             @Nullable OwnPledge replaced,
             long sequence) {
-        Integer subjectIndex = subjectIndexes.get(subject);
-        if (subjectIndex == null) {
-            subjectIndex = addSubject(subject);
+        selectSubject(subject);
+        if (lastSubjectIndex == NO_SUBJECT) {
+            lastSubjectIndex = addSubject(subject);
             rowChanged = true;
         }
-        OwnPledge pledge = round.addPledge(name, PledgeState.encodeOptions(pledgeTerms));
-        pledge.applyRecorded(pledgeTerms, this, subjectIndex, replaced, sequence);
+        OwnPledge pledge = round.addPledge(name, PledgeOptions.encode(pledgeTerms));
+        pledge.applyRecorded(pledgeTerms, this, lastSubjectIndex, replaced, sequence);
         accountForChange(pledge, OwnPledge.Contribution.NONE);
         return pledge;
     }
 
     /** Applies a later event of {@code pledge}, from the block at {@code height}. */
     void applyEvent(OwnPledge pledge, PledgeEvent event, long height) {
-        if (event instanceof PledgeEvent.Answered(PledgeAnswered answer)) {
+        if (event instanceof PledgeEvent.Answered answer) {
             OwnPledge replaced = pledge.findReplaced();
             if (replaced != null) {
                 OwnPledge.Contribution before = replaced.getContribution();
@@ -101,10 +115,27 @@ final class ResourceActor extends Actor {
             holdings.declineCommitment(pledge.getWindow(), pledge.getCommittedKw());
         }
         OwnPledge.Contribution before = pledge.getContribution();
-        LockState previousState = pledge.getLockState();
+        boolean changesLock = pledge.isShared()
+                && (event instanceof PledgeEvent.LockStateChanged || event instanceof PledgeEvent.Resolved);
+        if (changesLock) {
+            lockQueue.remove(pledge);
+        }
         pledge.applyEvent(event, height);
         accountForChange(pledge, before);
-        moveInLockQueue(pledge, previousState);
+        if (changesLock) {
+            addToLockQueue(pledge);
+        }
+    }
+
+    /** Prefetches what a change to a pledge in {@code window} reads. */
+    void prefetchWindow(Window window, Prefetcher prefetcher) {
+        holdings.prefetchWindow(window, prefetcher);
+    }
+
+    /** Prefetches what an event's header and the check of its caller read. */
+    void prefetchNames(Prefetcher prefetcher) {
+        prefetcher.touch(getId());
+        prefetcher.touch(lastSubject);
     }
 
     int getNumber() {
@@ -144,7 +175,11 @@ final class ResourceActor extends Actor {
     }
 
     boolean isOperatedBy(Caller caller) {
-        return caller.getRole() == ROLE_ADMIN || (caller.getRole() == ROLE_AGENT && hasAgent(caller.getSubject()));
+        if (caller.getRole() != ROLE_AGENT) {
+            return caller.getRole() == ROLE_ADMIN;
+        }
+        selectSubject(caller.getSubject());
+        return lastSubjectIsAgent;
     }
 
     boolean hasAgent(String subject) {
@@ -155,8 +190,12 @@ final class ResourceActor extends Actor {
     @Override
     public void captureChanges(List<RowSource> sources) {
         LogHead log = captureLogHead();
-        ResourceHeadRow.Builder head =
-                ResourceHeadRow.newBuilder().setPrunedUntilMillis(holdings.getPrunedUntilMillis());
+        ResourceHeadRow.Builder head = ResourceHeadRow.newBuilder()
+                .setPrunedUntilMillis(holdings.getPrunedUntilMillis())
+                .setEarliestLockPassMillis(earliestLockPassMillis);
+        if (lockPassMillis != TimerQueue.NEVER) {
+            head.setLockPassMillis(lockPassMillis);
+        }
         sources.add(output ->
                 output.accept(Table.RESOURCE_HEAD.encodeRow(head.setLog(log).build(), getId())));
         if (rowChanged) {
@@ -177,6 +216,7 @@ final class ResourceActor extends Actor {
         terms = newTerms;
         product = newTerms.getProduct().intern();
         zone = newTerms.getZone().intern();
+        lastSubjectIsAgent = hasAgent(lastSubject);
         holdings.setTerms(newTerms);
     }
 
@@ -192,10 +232,16 @@ final class ResourceActor extends Actor {
         holdings.updatePledge(pledge, before, after);
     }
 
-    private void moveInLockQueue(OwnPledge pledge, LockState previousState) {
-        if (previousState != pledge.getLockState()) {
-            lockQueue.movePledge(pledge, previousState, pledge.getLockState());
-            hasLockRequests = lockQueue.getRequestCount() > 0;
+    private void selectSubject(String subject) {
+        if (!subject.equals(lastSubject)) {
+            lastSubject = subject;
+            lastSubjectIndex = subjectIndexes.getOrDefault(subject, NO_SUBJECT);
+            lastSubjectIsAgent = hasAgent(subject);
         }
+    }
+
+    private void addToLockQueue(OwnPledge pledge) {
+        lockQueue.add(pledge);
+        hasLockRequests = lockQueue.hasRequests();
     }
 }

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class ResourceViews {
     /** Bounds the intervals and the holders of one view, and with them its time on the fold thread. */
     private static final int MAX_ENTRY_COUNT = 1_000;
+    /** An interval may visit every window that has a shared pledge, so with many of those a view has fewer intervals. */
+    private static final int MAX_VISIT_COUNT = 500_000;
 
     /** Increments of the amounts at one instant, or their running sums. */
     private static final class Amounts {
@@ -84,21 +86,23 @@ public final class ResourceViews {
     private static List<EscrowInterval> listIntervals(ResourceActor resource, long nowMillis) {
         Holdings holdings = resource.getHoldings();
         NavigableMap<Long, Amounts> increments = collectIncrements(resource);
+        int claimedWindowCount = Math.max(1, holdings.getClaims().getWindows().size());
+        int maxIntervalCount = Math.clamp(MAX_VISIT_COUNT / claimedWindowCount, 1, MAX_ENTRY_COUNT);
         List<EscrowInterval> intervals = new ArrayList<>();
         Amounts amounts = new Amounts();
         amounts.capacityKw = resource.getTerms().getCapacityKw();
         for (Map.Entry<Long, Amounts> step : increments.entrySet()) {
             amounts.add(step.getValue());
             Long endMillis = increments.higherKey(step.getKey());
-            if (endMillis == null || intervals.size() == MAX_ENTRY_COUNT) {
+            if (endMillis == null || intervals.size() == maxIntervalCount) {
                 break;
             }
             if (endMillis > nowMillis) {
                 Window window = Windows.create(step.getKey(), endMillis);
-                long sharedKw = holdings.getClaims().stream()
-                        .filter(claim -> Windows.overlap(claim.round.getWindow(), window))
-                        .mapToLong(claim -> claim.sharedKw)
-                        .findFirst()
+                long sharedKw = holdings.getClaims()
+                        .streamOverlapping(window)
+                        .mapToLong(WindowClaims::getLargestKw)
+                        .max()
                         .orElse(0);
                 intervals.add(EscrowInterval.newBuilder()
                         .setWindow(window)
@@ -126,9 +130,9 @@ public final class ResourceViews {
                 amounts.firmKw += sign * reservation.firmKw;
             });
         }
-        for (SharedClaim claim : resource.getHoldings().getClaims()) {
+        for (WindowClaims claimed : resource.getHoldings().getClaims().getWindows()) {
             addAtBounds(
-                    increments, claim.round.getWindow(), (amounts, sign) -> amounts.lockedKw += sign * claim.lockedKw);
+                    increments, claimed.getWindow(), (amounts, sign) -> amounts.lockedKw += sign * claimed.lockedKw);
         }
         return increments;
     }
@@ -142,7 +146,9 @@ public final class ResourceViews {
     private static List<EscrowHolder> listHolders(Holdings holdings, long nowMillis) {
         Stream<EscrowHolder> live = Stream.concat(
                         holdings.getReservations().stream().flatMap(Reservation::streamPledges),
-                        holdings.getClaims().stream().flatMap(SharedClaim::streamPledges))
+                        holdings.getClaims().getWindows().stream()
+                                .flatMap(claimed -> claimed.listLargestFirst().stream())
+                                .flatMap(SharedClaim::streamPledges))
                 .map(ResourceViews::describeHolder);
         Stream<EscrowHolder> committed = holdings.getReservations().stream()
                 .filter(reservation -> reservation.window.getEndMillis() > nowMillis)

@@ -1,6 +1,7 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.actor.ActorTable;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -54,6 +55,10 @@ public final class Resources {
     @Nullable
     ResourceActor find(String resourceId) {
         return table.peek(resourceId);
+    }
+
+    List<@Nullable ResourceActor> prefetchActors(String[] resourceIds, Prefetcher prefetcher) {
+        return table.prefetchActors(resourceIds, prefetcher);
     }
 
     ResourceActor get(int number) {

@@ -1,35 +1,48 @@
 package dev.troth.core.escrow;
 
-import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /** The live shared pledges of one round on one resource. They add up, whereas the claims of two rounds do not. */
 final class SharedClaim extends PledgeList {
-    /** Equal amounts are common, so ties go to a field of the claim before they go to the round's id. */
-    static final Comparator<SharedClaim> LARGEST_FIRST = (first, second) -> {
-        int order = Long.compare(second.sharedKw, first.sharedKw);
-        if (order == 0) {
-            order = Integer.compare(first.roundIdHash, second.roundIdHash);
-        }
-        return order != 0 ? order : first.round.getId().compareTo(second.round.getId());
-    };
-
-    static final int SORTED = -1;
+    private static final long UNKNOWN = Long.MIN_VALUE;
 
     final Participation round;
-
+    final WindowClaims siblings;
     long sharedKw;
     long lockedKw;
+    int pledgeCount;
 
-    /** Maintained by {@link SharedClaims}: the position among its unsorted claims, or {@link #SORTED}. */
+    // Maintained by WindowClaims: the claim's key while it is sorted, and otherwise its position among the unsorted.
+    WindowClaims.@Nullable Rank rank;
     int unsortedIndex;
 
-    /** The language specification fixes {@link String#hashCode}, so this is the same on every replica. */
-    private final int roundIdHash;
+    // The last result of getFittingKw for a claim that did not fit whole, and its argument.
+    private long fittingKw;
+    private long fittedInKw = UNKNOWN;
 
-    SharedClaim(Participation round, PledgeLinks links) {
+    SharedClaim(Participation round, WindowClaims siblings, PledgeLinks links) {
         super(links);
         this.round = round;
-        this.roundIdHash = round.getId().hashCode();
+        this.siblings = siblings;
+    }
+
+    /** Accounts for a change to {@code pledge}. The amounts are differences. */
+    void updatePledge(OwnPledge pledge, int liveCount, long heldKw, long addedLockedKw) {
+        if (liveCount > 0) {
+            fitNextPledge(heldKw);
+        } else if (heldKw != 0) {
+            fittedInKw = UNKNOWN;
+        }
+        sharedKw += heldKw;
+        lockedKw += addedLockedKw;
+        pledgeCount += liveCount;
+        if (liveCount != 0) {
+            setMembership(pledge, liveCount > 0);
+        }
+    }
+
+    boolean isPartlyLocked() {
+        return lockedKw > 0 && lockedKw < sharedKw;
     }
 
     /** Returns the claim without the pledges that can no longer fit in {@code unreservedKw}. */
@@ -37,12 +50,17 @@ final class SharedClaim extends PledgeList {
         if (sharedKw <= unreservedKw) {
             return sharedKw;
         }
-        long fittingKw = 0;
-        for (long heldKw : streamPledges().mapToLong(OwnPledge::getHeldKw).toArray()) {
-            if (fittingKw + heldKw <= unreservedKw) {
-                fittingKw += heldKw;
-            }
+        if (fittedInKw != unreservedKw) {
+            fittedInKw = unreservedKw;
+            fittingKw = 0;
+            streamPledges().forEachOrdered(pledge -> fitNextPledge(pledge.getHeldKw()));
         }
         return fittingKw;
+    }
+
+    private void fitNextPledge(long heldKw) {
+        if (fittingKw + heldKw <= fittedInKw) {
+            fittingKw += heldKw;
+        }
     }
 }

@@ -1,26 +1,22 @@
 package dev.troth.core.escrow;
 
-import java.util.ArrayList;
+import dev.troth.proto.Window;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The claims on one resource. Only firm pledges, refusals and views need them in order, so a changed claim is sorted on
- * the next such read, and a resource with only shared pledges never sorts. The order is total, so no result depends on
- * when that happens.
- */
+/** The claims on one resource, by round and by window. */
 final class SharedClaims {
     private final PledgeLinks links;
-    private final Map<Participation, SharedClaim> claimByRound = new HashMap<>();
-
-    // Each claim is in exactly one of these.
-    private final NavigableSet<SharedClaim> sorted = new TreeSet<>(SharedClaim.LARGEST_FIRST);
-    private final List<SharedClaim> unsorted = new ArrayList<>();
+    private final Map<Participation, SharedClaim> byRound = new HashMap<>();
+    private final WindowMap<WindowClaims> byWindow = new WindowMap<>(WindowClaims::new);
+    private final NavigableMap<Participation, SharedClaim> partlyLocked = new TreeMap<>(Participation.PRIORITY);
+    private long upperBoundKw;
 
     SharedClaims(PledgeLinks links) {
         this.links = links;
@@ -28,53 +24,60 @@ final class SharedClaims {
 
     @Nullable
     SharedClaim find(Participation round) {
-        return claimByRound.get(round);
+        return byRound.get(round);
     }
 
-    Collection<SharedClaim> listLargestFirst() {
-        for (SharedClaim claim : unsorted) {
-            claim.unsortedIndex = SharedClaim.SORTED;
-            sorted.add(claim);
-        }
-        unsorted.clear();
-        return sorted;
+    Collection<WindowClaims> getWindows() {
+        return byWindow.getValues();
     }
 
-    /** Accounts for a change to a shared pledge. The amounts are differences. */
-    void updatePledge(OwnPledge pledge, boolean isLive, long heldKw, long lockedKw) {
-        SharedClaim claim = claimByRound.computeIfAbsent(pledge.getRound(), this::createClaim);
-        if (heldKw != 0 && claim.unsortedIndex == SharedClaim.SORTED) {
-            sorted.remove(claim);
-            addUnsorted(claim);
+    Stream<WindowClaims> streamOverlapping(Window span) {
+        return byWindow.streamOverlapping(span);
+    }
+
+    /** Returns, in priority order, the claims of which some pledges are locked and others are not. */
+    List<SharedClaim> listPartlyLocked() {
+        return partlyLocked.isEmpty() ? List.of() : List.copyOf(partlyLocked.values());
+    }
+
+    /** Returns an amount that no claim exceeds. It differs between replicas, so it may only shorten searches. */
+    long getUpperBoundKw() {
+        return upperBoundKw;
+    }
+
+    /** Accounts for a change to a shared pledge. The count and the amounts are differences. */
+    void updatePledge(OwnPledge pledge, int liveCount, long heldKw, long lockedKw) {
+        SharedClaim claim = byRound.computeIfAbsent(pledge.getRound(), this::createClaim);
+        boolean wasPartlyLocked = claim.isPartlyLocked();
+        claim.updatePledge(pledge, liveCount, heldKw, lockedKw);
+        claim.siblings.lockedKw += lockedKw;
+        upperBoundKw = Math.max(upperBoundKw, claim.sharedKw);
+        if (claim.isPartlyLocked()) {
+            partlyLocked.put(claim.round, claim);
+        } else if (wasPartlyLocked) {
+            partlyLocked.remove(claim.round);
         }
-        claim.sharedKw += heldKw;
-        claim.lockedKw += lockedKw;
-        claim.setMembership(pledge, isLive);
         if (!claim.hasPledges()) {
             removeClaim(claim);
+        } else if (liveCount != 0 || heldKw != 0) {
+            claim.siblings.markUnsorted(claim);
         }
     }
 
     private SharedClaim createClaim(Participation round) {
-        SharedClaim claim = new SharedClaim(round, links);
-        addUnsorted(claim);
+        SharedClaim claim = new SharedClaim(round, byWindow.getOrCreate(round.getWindow()), links);
+        claim.siblings.add(claim);
         return claim;
     }
 
-    private void addUnsorted(SharedClaim claim) {
-        claim.unsortedIndex = unsorted.size();
-        unsorted.add(claim);
-    }
-
     private void removeClaim(SharedClaim claim) {
-        claimByRound.remove(claim.round);
-        if (claim.unsortedIndex == SharedClaim.SORTED) {
-            sorted.remove(claim);
-            return;
+        byRound.remove(claim.round);
+        claim.siblings.remove(claim);
+        if (claim.siblings.isEmpty()) {
+            byWindow.remove(claim.siblings.getWindow());
         }
-        SharedClaim last = unsorted.getLast();
-        last.unsortedIndex = claim.unsortedIndex;
-        unsorted.set(claim.unsortedIndex, last);
-        unsorted.removeLast();
+        if (byRound.isEmpty()) {
+            upperBoundKw = 0;
+        }
     }
 }

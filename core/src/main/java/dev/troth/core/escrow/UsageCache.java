@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.Window;
 import java.util.Arrays;
 
@@ -49,6 +50,11 @@ final class UsageCache {
         return entries[peakIndex]
                 + entries[entry + ADDED_RESERVED_KW]
                 + (withLocks ? entries[entry + ADDED_LOCKED_KW] : 0);
+    }
+
+    void prefetchWindow(Window window, Prefetcher prefetcher) {
+        int entry = Windows.getCacheSlot(window, ENTRY_COUNT) * FIELD_COUNT;
+        prefetcher.touch(entries[entry] + entries[entry + FIELD_COUNT - 1]);
     }
 
     /** Returns the index of the first field of the entry for {@code window}. */

@@ -1,5 +1,8 @@
 package dev.troth.core.machine;
 
+import static dev.troth.proto.ErrorCode.ERROR_CODE_DEADLINE_PASSED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAUTHENTICATED;
 
 import dev.troth.core.actor.InboundMessage;
@@ -85,8 +88,8 @@ final class Dispatcher {
     void fireTimers(long discontinuityMillis) {
         exchangeLocalMessages();
         long remainingWork = BASE_TIMER_WORK + TIMER_WORK_PER_INPUT * input.countInputs();
-        while (remainingWork > 0 && actors.getNextTimerMillis() <= actors.log.getTimeMillis()) {
-            remainingWork -= actors.escrow.fireTimers(remainingWork);
+        while (remainingWork > 0 && actors.rounds.getNextTimerMillis() <= actors.log.getTimeMillis()) {
+
             remainingWork -= actors.rounds.fireTimers(remainingWork, discontinuityMillis);
             exchangeLocalMessages();
         }

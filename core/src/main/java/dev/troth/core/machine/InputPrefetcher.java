@@ -36,12 +36,8 @@ final class InputPrefetcher {
             pledgeNames[index] = inbound.message().getOffer().getName();
         }
         actors.rounds.prefetchMessages(homeRoundIds, senders, pledgeNames, prefetcher);
-        for (Participation participation :
-                actors.participations.getTable().prefetchActors(participationIds, prefetcher)) {
-            if (participation != null) {
-                participation.prefetchAnswer(prefetcher);
-            }
-        }
+        Participation.prefetchAnswers(
+                actors.participations.getTable().prefetchActors(participationIds, prefetcher), prefetcher);
     }
 
     void prefetchCommands(List<PreparedInput.CheckedCommand> group) {
@@ -69,8 +65,6 @@ final class InputPrefetcher {
             pledgeNames[index] = requests.get(index).getName();
         }
         actors.rounds.prefetchMessages(homeRoundIds, senders, pledgeNames, prefetcher);
-        for (SubmitPledgeRequest request : requests) {
-            actors.escrow.prefetchSubmission(request, prefetcher);
-        }
+        actors.escrow.prefetchSubmissions(requests, participations, prefetcher);
     }
 }

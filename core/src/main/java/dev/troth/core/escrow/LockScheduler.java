@@ -1,0 +1,81 @@
+package dev.troth.core.escrow;
+
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.proto.LockChanged;
+import java.util.function.BiConsumer;
+
+/**
+ * Runs the lock passes that changes and expiring requests make due, oldest first, within a bound on each block's work.
+ * One outcome can decide 100,000 requests, and without the bound it would stall every other pledge.
+ */
+final class LockScheduler {
+    /** The work of a block that queues no request, counted in changes and visits. */
+    private static final long BASE_WORK = 4_000;
+    /** More than an uncontended request needs, so a Prepare of any size is answered in the block that delivers it. */
+    private static final long WORK_PER_REQUEST = 4;
+    /**
+     * The visits of one pass cannot be split. If they exceed a block's bound, which takes requests for thousands of
+     * different windows, the resource's next pass waits in proportion, and so uses about a tenth of the fold's time.
+     */
+    private static final long VISITS_PER_MILLI = 100;
+
+    private final Resources resources;
+    private final BiConsumer<OwnPledge, LockChanged> recorder;
+    private final TimerQueue<ResourceActor> timers = new TimerQueue<>();
+    private long remainingWork = BASE_WORK;
+
+    /** @param recorder logs and applies a change, and then calls {@link #requestPass} */
+    LockScheduler(Resources resources, BiConsumer<OwnPledge, LockChanged> recorder) {
+        this.resources = resources;
+        this.recorder = recorder;
+    }
+
+    /** Call it after each event of {@code resource}. */
+    void requestPass(ResourceActor resource, long nowMillis) {
+        if (resource.hasLockRequests()) {
+            resource.lockPassMillis = Math.min(resource.lockPassMillis, nowMillis);
+        } else {
+            resource.lockPassMillis = TimerQueue.NEVER;
+        }
+        scheduleTimer(resource);
+    }
+
+    void scheduleTimer(ResourceActor resource) {
+        timers.schedule(
+                resource,
+                resource.hasLockRequests()
+                        ? Math.max(
+                                resource.earliestLockPassMillis,
+                                Math.min(
+                                        resource.lockPassMillis,
+                                        resource.getLockQueue().getDueMillis()))
+                        : TimerQueue.NEVER);
+    }
+
+    /** Raises this block's bound for a request that a message has queued. */
+    void addRequestAllowance() {
+        remainingWork += WORK_PER_REQUEST;
+    }
+
+    void runDuePasses(long nowMillis) {
+        ResourceActor resource;
+        while (remainingWork > 0 && (resource = timers.pollDue(nowMillis)) != null) {
+            LockPass pass = new LockPass(resource, remainingWork, recorder);
+            boolean complete = pass.run(nowMillis);
+            remainingWork -= pass.getChangeCount() + pass.getVisitCount();
+            resource.earliestLockPassMillis =
+                    pass.getVisitCount() > BASE_WORK ? nowMillis + pass.getVisitCount() / VISITS_PER_MILLI : 0;
+            resource.lockPassMillis = complete || !resource.hasLockRequests() ? TimerQueue.NEVER : nowMillis;
+            resources.markChanged(resource);
+            scheduleTimer(resource);
+        }
+    }
+
+    long getNextDueMillis() {
+        return timers.getNextDueMillis();
+    }
+
+    void endBlock() {
+        remainingWork = BASE_WORK;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.troth.core.escrow;
+
+import dev.troth.proto.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SequencedCollection;
+import java.util.TreeMap;
+
+/**
+ * The claims on one resource for exactly one window. Only firm pledges, refusals and views need them in order, so a
+ * changed claim is sorted on the next such read, and a resource with only shared pledges never sorts. The order is
+ * total, so no result depends on when that happens.
+ */
+final class WindowClaims implements WindowMap.Value {
+    /**
+     * Largest first. Equal amounts are common, so ties go to the hash of the round's id before they go to the id. The
+     * language specification fixes {@link String#hashCode}, so the order is the same on every replica.
+     */
+    record Rank(long sharedKw, int roundIdHash, String roundId) implements Comparable<Rank> {
+        @Override
+        public int compareTo(Rank other) {
+            int order = Long.compare(other.sharedKw, sharedKw);
+            if (order == 0) {
+                order = Integer.compare(roundIdHash, other.roundIdHash);
+            }
+            return order != 0 ? order : roundId.compareTo(other.roundId);
+        }
+    }
+
+    long lockedKw;
+
+    private final Window window;
+    // Each claim is in exactly one of these.
+    private final NavigableMap<Rank, SharedClaim> sorted = new TreeMap<>();
+    private final List<SharedClaim> unsorted = new ArrayList<>();
+    /** The sorted claims that have several pledges, and can therefore fit in part. */
+    private final NavigableMap<Rank, SharedClaim> divisible = new TreeMap<>();
+
+    WindowClaims(Window window) {
+        this.window = window;
+    }
+
+    @Override
+    public Window getWindow() {
+        return window;
+    }
+
+    boolean isEmpty() {
+        return unsorted.isEmpty() && sorted.isEmpty();
+    }
+
+    void add(SharedClaim claim) {
+        claim.unsortedIndex = unsorted.size();
+        unsorted.add(claim);
+    }
+
+    void remove(SharedClaim claim) {
+        if (claim.rank != null) {
+            sorted.remove(claim.rank);
+            divisible.remove(claim.rank);
+            claim.rank = null;
+            return;
+        }
+        SharedClaim last = unsorted.getLast();
+        last.unsortedIndex = claim.unsortedIndex;
+        unsorted.set(claim.unsortedIndex, last);
+        unsorted.removeLast();
+    }
+
+    /** Call it after the amount or the number of pledges of {@code claim} has changed. */
+    void markUnsorted(SharedClaim claim) {
+        if (claim.rank != null) {
+            remove(claim);
+            add(claim);
+        }
+    }
+
+    SequencedCollection<SharedClaim> listLargestFirst() {
+        sort();
+        return sorted.sequencedValues();
+    }
+
+    long getLargestKw() {
+        sort();
+        return sorted.firstKey().sharedKw();
+    }
+
+    /** Returns the largest {@link SharedClaim#getFittingKw}. */
+    long getLargestFittingKw(long unreservedKw) {
+        sort();
+        Rank firstFitting = new Rank(unreservedKw, Integer.MIN_VALUE, "");
+        Rank largestWhole = sorted.ceilingKey(firstFitting);
+        long largestKw = largestWhole == null ? 0 : largestWhole.sharedKw();
+        for (SharedClaim claim : divisible.headMap(firstFitting, false).values()) {
+            largestKw = Math.max(largestKw, claim.getFittingKw(unreservedKw));
+        }
+        return largestKw;
+    }
+
+    private void sort() {
+        if (unsorted.isEmpty()) {
+            return;
+        }
+        for (SharedClaim claim : unsorted) {
+            claim.rank = new Rank(claim.sharedKw, claim.round.getId().hashCode(), claim.round.getId());
+            sorted.put(claim.rank, claim);
+            if (claim.pledgeCount > 1) {
+                divisible.put(claim.rank, claim);
+            }
+        }
+        unsorted.clear();
+    }
+}

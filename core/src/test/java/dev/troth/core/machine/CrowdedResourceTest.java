@@ -1,0 +1,80 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.AGENT;
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.OPERATOR;
+import static dev.troth.core.machine.Requests.createOpen;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.createSubmit;
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.LockState.LOCK_STATE_TAKEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.proto.Command;
+import dev.troth.proto.Effect;
+import dev.troth.proto.Event;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One resource that backs thousands of rounds, all of which close at one deadline. */
+class CrowdedResourceTest extends Scenario {
+    private static final int ROUND_COUNT = 6_000;
+
+    @Test
+    void spreadsTheAnswersToALongLockQueueOverBlocks() {
+        putResources(40, "east:battery");
+        federation.executeCommands(
+                "home",
+                OPERATOR,
+                createCommands(index ->
+                        createOpen("home:round-" + index, createRoundTerms(40).addAudience("east"))));
+        federation.runFor(REPLY_MILLIS);
+        federation.executeCommands(
+                "east",
+                AGENT,
+                createCommands(index ->
+                        createSubmit("home:round-" + index, "pledge-" + index, createShared("east:battery", 40))));
+        federation.runFor(REPLY_MILLIS);
+        // Every Prepare then arrives in one block, and before the first outcome.
+        federation.isolate("east", DEADLINE + 1_000);
+
+        federation.runUntil(DEADLINE + 3_000);
+
+        Map<Long, Long> takenCountByHeight = federation.getOrganization("east").events.stream()
+                .filter(event -> event.getEscrow().getLockChanged().getState() == LOCK_STATE_TAKEN)
+                .collect(Collectors.groupingBy(Event::getHeight, TreeMap::new, Collectors.counting()));
+        assertThat(takenCountByHeight.values()).containsExactly(4_000L, ROUND_COUNT - 4_001L);
+        assertThat(listEffects("east")).extracting(Effect::getRoundId).containsExactly("home:round-0");
+        assertThat(getHeldKw("east:battery")).isZero();
+        assertThat(federation.getOrganization("home").listInvalidMessageReasons())
+                .isEmpty();
+    }
+
+    @Test
+    void refusesTheRestOfAClaimThatFitsOnlyInPart() {
+        putResources(100, "east:battery");
+        openRound("home:first", createRoundTerms(30));
+        openRound("home:second", createRoundTerms(40).setDeadlineMillis(DEADLINE + 1_000));
+        submitAccepted("home:first", "small", createShared("east:battery", 30));
+        submitAccepted("home:second", "half", createShared("east:battery", 50));
+        submitAccepted("home:second", "other-half", createShared("east:battery", 50));
+
+        federation.runUntil(DEADLINE + 500);
+        // Of the second claim, 50 kW still fit beside the 30 kW committed.
+        assertThat(getResource("east:battery").getEscrow(0).getFreeKw()).isEqualTo(20);
+        federation.runUntil(DEADLINE + 2_000);
+
+        assertThat(getPledge("east:half").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+        assertThat(getPledge("east:other-half").getTakenByList()).containsExactly("home:first");
+    }
+
+    private static List<Command> createCommands(IntFunction<Command> factory) {
+        return IntStream.range(0, ROUND_COUNT).mapToObj(factory).toList();
+    }
+}
