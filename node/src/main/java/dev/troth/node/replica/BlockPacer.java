@@ -10,15 +10,14 @@ import java.util.Deque;
  * once, and a loaded one makes fewer, larger blocks. The measurements are in journal/block-pacing.md.
  */
 final class BlockPacer {
+    /**
+     * At full load the limit doubles, to keep every stage busy. It must not exceed {@code
+     * ReplicatedLog.MAX_UNCERTIFIED_BLOCKS} then.
+     */
     private static final int MAX_UNCERTIFIED_COUNT = 4;
 
-    /**
-     * Enough full blocks to keep every stage busy. It must not exceed {@code ReplicatedLog.MAX_UNCERTIFIED_BLOCKS}.
-     */
-    private static final int MAX_BACKLOGGED_UNCERTIFIED_COUNT = 8;
-
-    /** About 40,000 commands a second. */
-    private static final long FULL_LOAD_BYTES_PER_SECOND = 4 << 20;
+    /** About 30,000 commands and messages a second. */
+    private static final long FULL_LOAD_BYTES_PER_SECOND = 2 << 20;
 
     /** An acknowledgement waits for three blocks, and should take under 100 ms. */
     private static final long FULL_LOAD_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
@@ -34,7 +33,7 @@ final class BlockPacer {
     private final long[] latenciesNanos = new long[LATENCY_SAMPLE_COUNT];
     private int nextLatencyIndex;
     private long nextProposalNanos;
-    private boolean backlogged;
+    private double load;
 
     BlockPacer(Duration minInterval, long nowNanos) {
         this.minIntervalNanos = minInterval.toNanos();
@@ -43,19 +42,21 @@ final class BlockPacer {
     }
 
     boolean isPipelineFull() {
-        return proposalTimesNanos.size() >= (backlogged ? MAX_BACKLOGGED_UNCERTIFIED_COUNT : MAX_UNCERTIFIED_COUNT);
+        return proposalTimesNanos.size() >= (int) (MAX_UNCERTIFIED_COUNT * (1 + load));
     }
 
     long getDelayNanos(long nowNanos) {
         return Math.max(0, nextProposalNanos - nowNanos);
     }
 
-    /** {@code full} means that inputs were left over, so waiting would not make the next block larger. */
-    void onProposed(long nowNanos, int blockBytes, boolean full) {
+    /**
+     * @param payloadBytes the size of the block's commands and messages
+     * @param full whether inputs were left over, so that waiting would not make the next block larger
+     */
+    void onProposed(long nowNanos, long payloadBytes, boolean full) {
         proposalTimesNanos.add(nowNanos);
-        long intervalNanos = Math.max(minIntervalNanos, computeIntervalNanos(meter.recordBatch(nowNanos, blockBytes)));
-        nextProposalNanos = nowNanos + (full ? 0 : intervalNanos);
-        backlogged = full;
+        load = meter.recordBatch(nowNanos, payloadBytes);
+        nextProposalNanos = nowNanos + (full ? 0 : Math.max(minIntervalNanos, computeIntervalNanos()));
     }
 
     /** Reports that all but the last {@code count} proposed blocks were certified by {@code certifiedNanos}. */
@@ -70,7 +71,7 @@ final class BlockPacer {
      * The interval grows with the load. It also follows the latency, which grows when the replicas lack CPU, but only
      * until blocks are as large as at full load: beyond that, a larger block saves little and adds to the latency.
      */
-    private long computeIntervalNanos(double load) {
+    private long computeIntervalNanos() {
         double maxNanos = Math.min((double) MAX_LATENCY_INTERVAL_NANOS, FULL_LOAD_INTERVAL_NANOS / load);
         return (long) Math.max(FULL_LOAD_INTERVAL_NANOS * load, Math.min(getMedianLatencyNanos() / 2.0, maxNanos));
     }

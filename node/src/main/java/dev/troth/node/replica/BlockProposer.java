@@ -1,5 +1,7 @@
 package dev.troth.node.replica;
 
+import dev.troth.proto.MessageBatch;
+import dev.troth.proto.Slice;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -204,8 +206,7 @@ final class BlockProposer {
     }
 
     private long getDelayNanos(Leadership current, long timeMillis, long nowNanos) {
-
-        awaitingInput.set(true);
+ awaitingInput.set(true);
         long idleNanos = getIdleNanos(current, timeMillis);
         if (idleNanos == 0) {
             awaitingInput.set(false);
@@ -259,11 +260,23 @@ final class BlockProposer {
         log.propose(current.term, blockBytes);
         current.proposedHeight++;
         current.proposedTimeMillis = timeMillis;
-        // An input that arrived just now is not left over, so a budget must also have been mostly used.
         int sliceBytes = withoutCommands.getSerializedSize();
-        boolean full = (blockBytes.size() - sliceBytes >= MAX_COMMAND_BYTES && commands.hasBatches(current.term))
+        int commandBytes = blockBytes.size() - sliceBytes;
+        // An input that arrived just now is not left over, so a budget must also have been mostly used.
+        boolean full = (commandBytes >= MAX_COMMAND_BYTES && commands.hasBatches(current.term))
                 || (sliceBytes > MAX_SLICE_BYTES / 2 && peers.hasSlices());
-        current.pacer.onProposed(nowNanos, blockBytes.size(), full);
+        current.pacer.onProposed(nowNanos, commandBytes + countMessageBytes(withoutCommands), full);
+    }
+
+    /** Leaves out the certificates, which are most of the bytes in a wide federation even when its load is low. */
+    private static long countMessageBytes(Block block) {
+        long byteCount = 0;
+        for (Slice slice : block.getSlicesList()) {
+            for (MessageBatch batch : slice.getBatchesList()) {
+                byteCount += batch.getMessageBytes().size();
+            }
+        }
+        return byteCount;
     }
 
     /** Appends the batches as they arrived, which spares the leader from parsing and serializing each command. */

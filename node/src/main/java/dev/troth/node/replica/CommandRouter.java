@@ -1,5 +1,6 @@
 package dev.troth.node.replica;
 
+import java.util.function.LongSupplier;
 import com.google.protobuf.ByteString;
 import dev.troth.core.view.CommandResult;
 import dev.troth.node.history.CertifiedBlock;
@@ -46,7 +47,7 @@ final class CommandRouter {
     /** A frame costs as much CPU as tens of commands, so under load they wait this long to share one. */
     private static final long FULL_LOAD_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
 
-    private final Environment environment;
+    private final LongSupplier nanoClock;
     private final SerialExecutor executor;
     private final String replicaId;
     private final BiConsumer<String, ForwardedBatches> forwarder;
@@ -78,18 +79,21 @@ final class CommandRouter {
         }
     }
 
-    /** {@code forwarder} delivers batches to the replica with the given id, which may be this one. */
+    /**
+     * @param origin random, so that it tells this process's batches from all others
+     * @param forwarder delivers batches to the replica with the given id, which may be this one
+     */
     CommandRouter(
-            Environment environment,
+            LongSupplier nanoClock, long origin,
             SerialExecutor executor,
             String replicaId,
             BiConsumer<String, ForwardedBatches> forwarder) {
-        this.environment = environment;
+        this.nanoClock = nanoClock;
         this.executor = executor;
         this.forwarder = forwarder;
         this.replicaId = replicaId;
-        this.origin = environment.getRandom().nextLong();
-        this.nextForwardNanos = environment.getMonotonicNanos();
+        this.origin = origin;
+        this.nextForwardNanos = nanoClock.getAsLong();
         this.meter = new LoadMeter(FULL_LOAD_BYTES_PER_SECOND, nextForwardNanos);
     }
 
@@ -147,7 +151,7 @@ final class CommandRouter {
                     ErrorCode.ERROR_CODE_OVERLOADED,
                     "this replica has reached its limit of " + MAX_PENDING_BYTES + " bytes of commands in progress"));
         }
-        long nowNanos = environment.getMonotonicNanos();
+        long nowNanos = nanoClock.getAsLong();
         Request request = new Request(number, batch, nowNanos + TIMEOUT.toNanos());
         pendingBytes += batch.size();
         requests.put(number, request);
@@ -178,7 +182,7 @@ final class CommandRouter {
 
     private synchronized @Nullable Request findExpiredRequest() {
         Request oldest = requests.isEmpty() ? null : requests.firstEntry().getValue();
-        return oldest != null && environment.getMonotonicNanos() - oldest.deadlineNanos >= 0 ? oldest : null;
+        return oldest != null && nanoClock.getAsLong() - oldest.deadlineNanos >= 0 ? oldest : null;
     }
 
     private synchronized boolean isLeaderKnown() {
@@ -205,7 +209,7 @@ final class CommandRouter {
                 message.addRequestNumbers(request.number).addBatches(request.batch);
                 byteCount += request.batch.size();
             }
-            long nowNanos = environment.getMonotonicNanos();
+            long nowNanos = nanoClock.getAsLong();
             nextForwardNanos = nowNanos + (long) (FULL_LOAD_INTERVAL_NANOS * meter.recordBatch(nowNanos, byteCount));
             forwarder.accept(leader, message.build());
         }

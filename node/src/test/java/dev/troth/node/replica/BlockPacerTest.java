@@ -1,0 +1,83 @@
+package dev.troth.node.replica;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class BlockPacerTest {
+    private static final int SMALL_BLOCK_BYTES = 200;
+    private static final int LARGE_BLOCK_BYTES = 200_000;
+
+    /** The monotonic clock has an arbitrary origin. */
+    private long nowNanos = -5_000_000_000L;
+
+    private BlockPacer pacer = new BlockPacer(Duration.ZERO, nowNanos);
+
+    @Test
+    void anIdleOrganizationProposesAtOnce() {
+        certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(2));
+
+        assertThat(pacer.getDelayNanos(nowNanos)).isZero();
+    }
+
+    @Test
+    void smallBlocksBecomeRarerWhenCertificationSlowsDown() {
+        assertThat(certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(30))).isEqualTo(ofMillis(15));
+        assertThat(certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(500))).isEqualTo(ofMillis(40));
+        assertThat(certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(2))).isEqualTo(ofMillis(1));
+    }
+
+    @Test
+    void aPauseThatDelaysEveryUncertifiedBlockDoesNotLengthenTheInterval() {
+        certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(2));
+        certifyBlocks(4, SMALL_BLOCK_BYTES, ofMillis(200));
+
+        assertThat(certifyBlocks(1, SMALL_BLOCK_BYTES, ofMillis(2))).isEqualTo(ofMillis(1));
+    }
+
+    @Test
+    void atFullLoadTheIntervalDoesNotDependOnTheLatency() {
+        assertThat(certifyBlocks(100, LARGE_BLOCK_BYTES, ofMillis(2))).isEqualTo(ofMillis(10));
+        assertThat(certifyBlocks(100, LARGE_BLOCK_BYTES, ofMillis(40))).isEqualTo(ofMillis(10));
+    }
+
+    @Test
+    void theConfiguredMinimumAppliesToBlocksThatAreNotFull() {
+        pacer = new BlockPacer(ofMillis(25), nowNanos);
+        assertThat(certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(2))).isEqualTo(ofMillis(25));
+
+        pacer.onProposed(nowNanos, LARGE_BLOCK_BYTES, /* full= */ true);
+
+        assertThat(pacer.getDelayNanos(nowNanos)).isZero();
+    }
+
+    @Test
+    void fullLoadAllowsTwiceAsManyUncertifiedBlocks() {
+        assertThat(fillPipeline(SMALL_BLOCK_BYTES)).isEqualTo(4);
+        pacer.setUncertifiedCount(0, nowNanos);
+        assertThat(fillPipeline(LARGE_BLOCK_BYTES)).isEqualTo(8);
+    }
+
+    /** Proposes and certifies one block at a time, and returns the interval after the last. */
+    private Duration certifyBlocks(int blockCount, int blockBytes, Duration latency) {
+        long intervalNanos = 0;
+        for (int index = 0; index < blockCount; index++) {
+            nowNanos += pacer.getDelayNanos(nowNanos);
+            pacer.onProposed(nowNanos, blockBytes, /* full= */ false);
+            intervalNanos = pacer.getDelayNanos(nowNanos);
+            nowNanos += latency.toNanos();
+            pacer.setUncertifiedCount(0, nowNanos);
+        }
+        return Duration.ofNanos(intervalNanos);
+    }
+
+    private int fillPipeline(int blockBytes) {
+        int blockCount = 0;
+        for (; !pacer.isPipelineFull(); blockCount++) {
+            pacer.onProposed(nowNanos, blockBytes, /* full= */ false);
+        }
+        return blockCount;
+    }
+}
