@@ -1,7 +1,5 @@
 package dev.troth.node.replica;
 
-import dev.troth.proto.MessageBatch;
-import dev.troth.proto.Slice;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -18,6 +16,8 @@ import dev.troth.node.runtime.SerialExecutor.ScheduledTask;
 import dev.troth.proto.Block;
 import dev.troth.proto.ForwardedBatches;
 import dev.troth.proto.Genesis;
+import dev.troth.proto.MessageBatch;
+import dev.troth.proto.Slice;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -206,7 +206,7 @@ final class BlockProposer {
     }
 
     private long getDelayNanos(Leadership current, long timeMillis, long nowNanos) {
- awaitingInput.set(true);
+        awaitingInput.set(true);
         long idleNanos = getIdleNanos(current, timeMillis);
         if (idleNanos == 0) {
             awaitingInput.set(false);

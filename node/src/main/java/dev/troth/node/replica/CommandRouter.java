@@ -1,10 +1,8 @@
 package dev.troth.node.replica;
 
-import java.util.function.LongSupplier;
 import com.google.protobuf.ByteString;
 import dev.troth.core.view.CommandResult;
 import dev.troth.node.history.CertifiedBlock;
-import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.Block;
 import dev.troth.proto.Caller;
@@ -23,6 +21,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +83,8 @@ final class CommandRouter {
      * @param forwarder delivers batches to the replica with the given id, which may be this one
      */
     CommandRouter(
-            LongSupplier nanoClock, long origin,
+            LongSupplier nanoClock,
+            long origin,
             SerialExecutor executor,
             String replicaId,
             BiConsumer<String, ForwardedBatches> forwarder) {

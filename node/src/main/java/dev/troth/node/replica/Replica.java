@@ -113,7 +113,12 @@ public final class Replica implements ReplicaService {
                 environment, stages.propose(), config, log, clock, peers, executor, archive.getHeight());
         pipeline = new ExecutionPipeline(
                 stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, proposer::onSealed);
-        router = new CommandRouter(environment::getMonotonicNanos, environment.getRandom().nextLong(), stages.publish(), replicaId, this::forwardCommands);
+        router = new CommandRouter(
+                environment::getMonotonicNanos,
+                environment.getRandom().nextLong(),
+                stages.publish(),
+                replicaId,
+                this::forwardCommands);
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
         readiness = new Readiness(config, stages.publish(), log, clock, history, signer);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, readiness::isCaughtUp);
