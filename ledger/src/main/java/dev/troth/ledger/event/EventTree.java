@@ -25,8 +25,10 @@ public final class EventTree {
     EventTree(ByteString allEvents, List<ByteString> roundRuns, ByteString blockSaltSeed) {
         leaves.add(allEvents);
         leaves.addAll(roundRuns);
-        hasher = new LeafHasher(
-                new Hasher().begin(HashDomain.EVENT_SEED).put(blockSaltSeed).finish());
+        hasher = new LeafHasher(Hasher.getThreadInstance()
+                .begin(HashDomain.EVENT_SEED)
+                .put(blockSaltSeed)
+                .finish());
         tree = hasher.buildTree(leaves);
     }
 

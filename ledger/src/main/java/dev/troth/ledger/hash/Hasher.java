@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.ledger.InvariantViolation;
 import java.security.DigestException;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 
 /**
  * A reusable SHA-256 computation that gathers small fields into one buffer and allocates nothing per hash. Integers are
@@ -13,14 +14,30 @@ import java.security.MessageDigest;
 public final class Hasher {
     private static final int BUFFER_SIZE = 512;
 
-    private final MessageDigest digest = Hashes.createDigest();
+    private static final ThreadLocal<Hasher> THREAD_INSTANCE = ThreadLocal.withInitial(Hasher::new);
+
+    private final MessageDigest digest = createDigest();
     private final byte[] buffer = new byte[BUFFER_SIZE];
     private int length;
 
-    /** Starts a hash. The previous one must be finished. */
+    /**
+     * Returns the calling thread's instance, because creating one costs more than a short hash. Compute no other hash
+     * between {@link #begin} and {@link #finish}.
+     */
+    public static Hasher getThreadInstance() {
+        return THREAD_INSTANCE.get();
+    }
+
+    /** Starts a hash, and discards an unfinished one. */
     public Hasher begin(HashDomain domain) {
-        buffer[0] = domain.tag;
-        length = 1;
+        beginUntagged();
+        buffer[length++] = domain.tag;
+        return this;
+    }
+
+    Hasher beginUntagged() {
+        digest.reset();
+        length = 0;
         return this;
     }
 
@@ -82,6 +99,14 @@ public final class Hasher {
             flush();
         }
         return size <= BUFFER_SIZE;
+    }
+
+    private static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new InvariantViolation("the JDK has no SHA-256", e);
+        }
     }
 
     private void flush() {

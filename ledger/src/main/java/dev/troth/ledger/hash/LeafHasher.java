@@ -12,7 +12,6 @@ import java.util.List;
 public final class LeafHasher {
     public static final int SALT_SIZE = 16;
 
-    private final Hasher hasher = new Hasher();
     private final ByteString seed;
 
     // One hash yields the salts of two adjacent leaves.
@@ -29,38 +28,44 @@ public final class LeafHasher {
         if (salt.size() != SALT_SIZE) {
             throw new VerificationException("salt has " + salt.size() + " bytes, expected " + SALT_SIZE);
         }
-        return new Hasher().begin(HashDomain.SALTED_LEAF).put(salt).put(data).finish();
+        return Hasher.getThreadInstance()
+                .begin(HashDomain.SALTED_LEAF)
+                .put(salt)
+                .put(data)
+                .finish();
     }
 
     public ByteString getSalt(int index) {
-        return ByteString.copyFrom(saltPair, deriveSalt(index), SALT_SIZE);
+        return ByteString.copyFrom(saltPair, deriveSalt(Hasher.getThreadInstance(), index), SALT_SIZE);
     }
 
     public MerkleTree buildTree(List<ByteString> leaves) {
+        Hasher hasher = Hasher.getThreadInstance();
         byte[] nodes = MerkleTree.allocateNodes(leaves.size());
         for (int index = 0; index < leaves.size(); index++) {
-            beginLeaf(index).put(leaves.get(index)).finish(nodes, index * Hashes.SIZE);
+            beginLeaf(hasher, index).put(leaves.get(index)).finish(nodes, index * Hashes.SIZE);
         }
         return new MerkleTree(nodes, leaves.size(), hasher);
     }
 
     public MerkleTree buildTree(PackedBytes leaves) {
+        Hasher hasher = Hasher.getThreadInstance();
         byte[] nodes = MerkleTree.allocateNodes(leaves.size());
         for (int index = 0; index < leaves.size(); index++) {
-            beginLeaf(index)
+            beginLeaf(hasher, index)
                     .put(leaves.getArray(), leaves.getOffset(index), leaves.getLength(index))
                     .finish(nodes, index * Hashes.SIZE);
         }
         return new MerkleTree(nodes, leaves.size(), hasher);
     }
 
-    private Hasher beginLeaf(int index) {
-        int saltOffset = deriveSalt(index);
+    private Hasher beginLeaf(Hasher hasher, int index) {
+        int saltOffset = deriveSalt(hasher, index);
         return hasher.begin(HashDomain.SALTED_LEAF).put(saltPair, saltOffset, SALT_SIZE);
     }
 
     /** Returns the offset in {@code saltPair} of the salt of leaf {@code index}. */
-    private int deriveSalt(int index) {
+    private int deriveSalt(Hasher hasher, int index) {
         if (saltPairIndex != index / 2) {
             saltPairIndex = index / 2;
             hasher.begin(HashDomain.SALT).putInt(saltPairIndex).put(seed).finish(saltPair, 0);

@@ -49,7 +49,7 @@ public final class MerkleTree {
         for (int index = 0; index < leaves.size(); index++) {
             getLeafHash.apply(leaves.get(index)).copyTo(nodes, index * Hashes.SIZE);
         }
-        return new MerkleTree(nodes, leaves.size(), new Hasher());
+        return new MerkleTree(nodes, leaves.size(), Hasher.getThreadInstance());
     }
 
     /** Returns the root that {@code proof} leads to from {@code leafHash}. The caller compares it with a trusted root. */
@@ -65,7 +65,7 @@ public final class MerkleTree {
         if (path.length != expectedSize) {
             throw new VerificationException("Merkle path has " + path.length + " bytes, expected " + expectedSize);
         }
-        Hasher hasher = new Hasher();
+        Hasher hasher = Hasher.getThreadInstance();
         byte[] node = leafHash.toByteArray();
         int offset = 0;
         for (int width = leafCount; width > 1; width = Math.ceilDiv(width, ARITY), index /= ARITY) {

@@ -18,7 +18,7 @@ public final class StreamHashes {
 
     /** A receiver learns this seed, so it must disclose neither the block's seed nor that of another receiver. */
     public static ByteString deriveBatchSeed(ByteString blockSaltSeed, String receiver) {
-        return new Hasher()
+        return Hasher.getThreadInstance()
                 .begin(HashDomain.BATCH_SEED)
                 .putWithLength(blockSaltSeed)
                 .put(ByteString.copyFromUtf8(receiver))
@@ -36,7 +36,7 @@ public final class StreamHashes {
 
     /** Returns {@code head} advanced by one batch. */
     static StreamHead extend(StreamHead head, BatchDigest batch) {
-        ByteString chainHash = new Hasher()
+        ByteString chainHash = Hasher.getThreadInstance()
                 .begin(HashDomain.STREAM_CHAIN)
                 .putWithLength(head.getChainHash())
                 .putLong(head.getMessageCount())
@@ -57,7 +57,7 @@ public final class StreamHashes {
 
     /** The leaf needs no salt of its own, because the chain hash covers salted messages. */
     static ByteString hashHead(StreamHead head) {
-        return new Hasher()
+        return Hasher.getThreadInstance()
                 .begin(HashDomain.STREAM_HEAD)
                 .putLong(head.getMessageCount())
                 .put(head.getChainHash())
