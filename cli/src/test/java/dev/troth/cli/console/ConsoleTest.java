@@ -10,6 +10,7 @@ import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
+import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.GetRoundRequest;
@@ -196,7 +197,7 @@ class ConsoleTest {
         putResource(home, "battery");
         putResource(home, "cement");
         putResource(participant, "factory");
-        String roundId = openRound("outcome", Duration.ofSeconds(10));
+        String roundId = openRound("outcome", measureTimeForPledges("outcome"));
         submitPledge(home, roundId, "org-01:battery", 40_000, "{'requires_pledge': 'org-02:factory'}");
         submitPledge(home, roundId, "org-01:cement", 10_000, "{'total_at_least_kw': 90000}");
         submitPledge(participant, roundId, "org-02:factory", 25_000, "{'requires_resource': 'org-01:battery'}");
@@ -231,7 +232,7 @@ class ConsoleTest {
     void showsTheShortfallAndTheFailedConditionsOfAnAbortedRound() {
         putResource(home, "pump");
         putResource(home, "kiln");
-        String roundId = openRound("short", Duration.ofSeconds(5));
+        String roundId = openRound("short", measureTimeForPledges("short"));
         submitPledge(home, roundId, "org-01:pump", 45_000, "{'participants_at_least': 1}");
         submitPledge(home, roundId, "org-01:kiln", 30_000, "{'requires_resource': 'org-02:line'}");
         browser.setFragment("#/rounds/" + roundId);
@@ -376,6 +377,24 @@ class ConsoleTest {
                 .setName(name)
                 .setTerms(ResourceTerms.newBuilder().setCapacityKw(100_000))
                 .build()));
+    }
+
+    /**
+     * Returns a time to the deadline that suits this machine: a multiple of what a round with a pledge from each
+     * organization takes to set up now. That also warms up the replicas.
+     */
+    private static Duration measureTimeForPledges(String roundName) {
+        String name = "rehearsal-of-" + roundName;
+        putResource(home, name);
+        putResource(participant, name);
+        long startNanos = System.nanoTime();
+        String roundId = openRound(name, Duration.ofDays(1));
+        submitPledge(home, roundId, HOME + ":" + name, 1, "{'participants_at_least': 1}");
+        submitPledge(participant, roundId, PARTICIPANT + ":" + name, 1, "{'participants_at_least': 1}");
+        Duration setupTime = Duration.ofNanos(System.nanoTime() - startNanos);
+        await(home.cancelRound(
+                CancelRoundRequest.newBuilder().setRoundId(roundId).build()));
+        return setupTime.multipliedBy(10).plusSeconds(5);
     }
 
     /** Opens a round for 60 MW, and returns its id. */
