@@ -115,7 +115,7 @@ def main() -> None:
     try:
         client = Client(Federation.load(arguments.federation_file), organization_id, os.environ["TROTH_TOKEN"])
         run_agent(BatteryAgent(client, arguments.resource_id, arguments.cursor_file))
-    except (TrothError, OSError) as error:
+    except (TrothError, OSError, ValueError) as error:
         parser.exit(1, f"{parser.prog}: {error}\n")
 
 

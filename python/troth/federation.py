@@ -9,6 +9,7 @@ from pathlib import Path
 from ._ed25519 import is_valid_public_key, is_valid_signature
 from ._proof_json import JsonObject, get_bytes, get_object, get_objects, get_string, get_uint, require
 from ._wire import WireMessage
+from .errors import VerificationError
 
 _SIGNATURE_CONTEXT = b"troth.v1.BlockHeader\0"
 _MEMBER_ID_PATTERN = re.compile(r"[A-Za-z0-9._-]{1,64}")
@@ -52,7 +53,10 @@ class Federation:
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> "Federation":
-        return cls(json.loads(Path(path).read_bytes()))
+        try:
+            return cls(json.loads(Path(path).read_bytes()))
+        except (ValueError, VerificationError) as error:
+            raise VerificationError(f"{path} is not a federation file: {error}") from error
 
     def get_urls(self, organization_id: str) -> list[str]:
         """Returns the URLs of the organization's initial replicas."""

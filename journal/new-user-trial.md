@@ -1,0 +1,42 @@
+# A new user's trial
+
+The manual's examples run as tests, but a test makes no mistakes. So a model that had not seen the source used Troth at `d65143e`
+with only the README and `docs/`, and made the mistakes that users make.
+
+## What was done
+
+- From a `file://` clone, with Java 17 as the default: the first `./troth` built in 23 s, and the README's round finalized.
+- From the release archive: three organizations in separate directories, which exchanged only `organization.json`. All ran as
+  one Unix user, on one machine.
+- Resources were imported from files that LibreOffice 7.4 saved with German, French, Swiss and US number formats, in UTF-8,
+  Windows-1252 and UTF-16, and as `.xlsx`, `.xls` and `.ods`. Excel was not available. Its byte order mark, CRLF, `sep=;` line and
+  trailing rows were added to LibreOffice's output.
+- A round was opened from the console in Chromium, with a German locale and time zone. The Python example agent pledged,
+  OpenLEADR 0.5.34 received the other pledge's effect and opted in, and the exported round verified in a process without a network.
+
+With correct input, every step worked at the first attempt. No CSV file was misread: each gave the right numbers or was refused.
+
+## What got in the way
+
+| Mistake | What happened | Now |
+| --- | --- | --- |
+| One organization assembled the file with `--id Hiraeth`, the others with `hiraeth` | Everyone was ready with `PEERS 2/2`, and no round ever arrived. Only the log said why. | Both sides report the other as unreachable, and the log names both ids |
+| It then corrected the id and restarted | **The replicas continued the old log under the new id.** They served requests, but backup and replay failed at height 1, for good. | A data directory records its federation id, organization and initial keys, and a replica refuses another's |
+| A replica got another organization's data directory | It started, and Raft began to truncate that log | As above |
+| The TLS key of another replica, another organization's certificate, or no signing key | The replica started. The first gave a BoringSSL error at each handshake, and the others no message. | It refuses to start, and names the file |
+| The same with the OpenADR adapter's key | It logged "Started" | It refuses to start |
+| A CSV file in UTF-16, or in Windows-1252 with no-break spaces in numbers | Errors about names such as `?b?a?t?` or a number that looked valid, all on one line | The message names the encoding, and each row has a line |
+| A token file with a byte order mark | "must be printable ASCII" | It is read, as are a replica's PEM files |
+| A directory or a missing file as an argument, a URL or address of the wrong form | Java class names and parser internals | One description of file errors, and a message with the expected form |
+| `troth help`, `troth --version`, `troth opn`, `--deadline 10m` | Usage errors with no hint | The first two work; the others suggest `open` and `+10m` |
+| A wrong file, token or resource for the Python agent | A traceback | One line |
+| Reading the manual | It did not say how to try a deployment on one machine, that `troth` must be on `PATH`, or that OpenLEADR needs `disable_signature` | It does |
+
+The first two rows are the ones that matter. The printed SHA-256 would have shown the mistake, but nothing made anyone compare it.
+
+## Left as it is
+
+- MW with three decimals, such as `40,500`, needs `--decimal-mark`, even if another row leaves only one reading. Guessing
+  from other rows would make one cell's meaning depend on the rest of the file, and a wrong guess is a factor of 1,000.
+- The console refuses `60,5` and `07.01.2027`, and shows the accepted form beside the field.
+- At the very first start, a replica that waits for the others suggests `declare-disk-intact`. It cannot tell a first start from a lost disk.
