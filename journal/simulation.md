@@ -110,3 +110,32 @@ itself, for which no `InvalidMessage` event exists. Those fail the check again. 
 that parses but is rejected still counts as an instruction.
 
 With that checker and the tightened harness, seeds 1 to 10,000 pass at `c2437d3`.
+
+## Caps and energy budgets: drawn is not checked
+
+The workload had drawn caps, prices and budgets from the start, and 10,000 seeds passed. To see whether that meant anything,
+we planted a bug in each.
+
+**With the merit order reversed, 300 of 300 seeds passed.** The checker tested that a selection was valid and not needlessly
+large, and never looked at a price. No test or fixture of `audit` had a capped round or a budget either, and the cross-log
+audit compared power but not energy.
+
+- The checker now computes the rule's first pass from its description in `docs/conditions.md`, solving the whole round again for
+  each trial. It shares no code with `core`. We did not copy the later passes: they depend on how `core` counts its steps.
+- The cross-log audit integrates the commitments over each budget's period.
+- The fixtures hold a capped round and a pledge that a budget refuses, so a change to either rule fails `FixturesTest`.
+
+| Planted bug | Failing seeds of 200 | An unmodified `troth audit`, on the fixture history as the faulty build wrote it |
+| --- | --- | --- |
+| `reversed-merit-order` | 58 | Rejects the round's bundle and the home's archive |
+| `uncounted-reserved-energy` | 32 | Rejects the owner's archive. The bundle verifies, since it holds no resource's terms. |
+| `uncounted-locked-energy` | 6 | Passes: that history has no shared pledge on a resource with a budget |
+
+Without a planted bug, seeds 1 to 400 had 621 `SURPLUS` pledges and 43 cross-log audits, and neither new check raised an alarm.
+
+## Seed 378: a stream that stalled for good
+
+That run of 400 seeds, at `3a1f089`, had one liveness failure: org-2 had received 15 of org-1's 170 messages, and called it
+reachable. A receiver defers small slices until the next heartbeat. One of them removed the serving replica from the key set,
+which ended the subscription, and the heartbeat then made that ended subscription the active route. It got no ticks, so it never
+counted as silent. `RouteSelector` now ignores such a heartbeat, the seed passes at that commit, and `StreamRoutingTest` has the case.

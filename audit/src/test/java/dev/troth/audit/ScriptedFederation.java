@@ -34,12 +34,14 @@ import java.util.stream.Stream;
 
 /**
  * A deterministic history of four organizations. It has a finalized round with every kind of pledge, a round that loses
- * shared capacity to it, a cancelled round, a round that is not settled, two key rotations and a new organization.
+ * shared capacity to it, a cancelled round, a capped round, an exhausted energy budget, a round that is not settled,
+ * two key rotations and a new organization.
  */
 public final class ScriptedFederation {
     public static final String FINALIZED_ROUND = "a:evening-peak";
     public static final String ABORTED_ROUND = "b:rival-round";
     public static final String CANCELLED_ROUND = "a:cancelled-round";
+    public static final String CAPPED_ROUND = "b:capped-round";
     public static final String OPEN_ROUND = "a:tomorrow";
 
     /** 2027-01-01T00:00:00Z. */
@@ -69,6 +71,7 @@ public final class ScriptedFederation {
         federation.openRounds();
         federation.submitPledges();
         federation.closeRounds();
+        federation.clearCappedRound();
         return federation;
     }
 
@@ -183,6 +186,38 @@ public final class ScriptedFederation {
                         .setRespondToEffect(RespondToEffectRequest.newBuilder()
                                 .setEffectId("c:shared")
                                 .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)));
+        deliverMessages();
+    }
+
+    /** The merit order calls 20 kW of the cheap pledge and 10 kW of the divisible one. */
+    private void clearCappedRound() {
+        Command.Builder round = createRound(CAPPED_ROUND, 30, 70_000);
+        RoundTerms.Builder terms = round.getOpenRoundBuilder().getTermsBuilder().setCapKw(30);
+        Command.Builder storage = createResource("storage");
+        storage.getPutResourceBuilder()
+                .getTermsBuilder()
+                .addEnergyBudgetsBuilder()
+                .setPeriod(terms.getWindow())
+                .setEnergyKwh(25);
+        execute(d, storage);
+        execute(b, round);
+        deliverMessages();
+        execute(
+                a,
+                createPledge(CAPPED_ROUND, "cheap", createTerms("a:plant", 20).setPricePerMwh(-5)));
+        execute(
+                c,
+                createPledge(
+                        CAPPED_ROUND, "expensive", createTerms("c:plant", 20).setPricePerMwh(90)));
+        execute(
+                d,
+                createPledge(
+                        CAPPED_ROUND,
+                        "divisible",
+                        createTerms("d:storage", 25).setMinKw(5).setPricePerMwh(30)),
+                createPledge(CAPPED_ROUND, "above-budget", createTerms("d:storage", 1)));
+        deliverMessages();
+        timeMillis = START_MILLIS + 70_000;
         deliverMessages();
     }
 

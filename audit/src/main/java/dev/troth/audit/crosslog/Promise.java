@@ -11,6 +11,6 @@ public enum Promise {
     /** Promise 3: a finalized round has each committed pledge's effect in its owner's log, and an aborted one has none. */
     ATOMIC_EFFECTS,
 
-    /** Promise 4: no capacity counts toward two finalized rounds. */
+    /** Promise 4: no power or energy counts toward two finalized rounds. */
     NO_DOUBLE_COUNT
 }

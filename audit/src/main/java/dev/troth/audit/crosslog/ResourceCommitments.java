@@ -1,9 +1,11 @@
 package dev.troth.audit.crosslog;
 
 import dev.troth.proto.CapacityStep;
+import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.json.Times;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One resource's committed power over time, recomputed without the escrow actor's code. */
 final class ResourceCommitments {
+    private static final BigInteger MILLIS_PER_HOUR = BigInteger.valueOf(3_600_000);
+
     private record TermsChange(ResourceTerms terms, long timeMillis) {}
 
     /** A step function: the committed kW from each key to the next. */
@@ -33,9 +37,43 @@ final class ResourceCommitments {
         committedKw.subMap(window.getStartMillis(), window.getEndMillis()).replaceAll((_, total) -> total + kw);
     }
 
-    /** Describes the first instant of {@code window} at which commitments exceed the capacity, or returns null. */
+    /** Describes a limit on power or energy that the commitments in {@code window} exceed, or returns null. */
     @Nullable
     String findExcess(Window window) {
+        String powerExcess = findPowerExcess(window);
+        return powerExcess != null ? powerExcess : findEnergyExcess(window);
+    }
+
+    private @Nullable String findEnergyExcess(Window window) {
+        for (EnergyBudget budget : changes.getLast().terms().getEnergyBudgetsList()) {
+            Window period = budget.getPeriod();
+            if (period.getStartMillis() < window.getEndMillis() && window.getStartMillis() < period.getEndMillis()) {
+                BigInteger energyKwh = sumEnergyKwh(period);
+                if (energyKwh.compareTo(BigInteger.valueOf(budget.getEnergyKwh())) > 0) {
+                    return energyKwh + " kWh of a budget of " + budget.getEnergyKwh() + " kWh from "
+                            + Times.formatTime(period.getStartMillis());
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Rounds up. */
+    private BigInteger sumEnergyKwh(Window period) {
+        BigInteger kwMillis = BigInteger.ZERO;
+        for (long startMillis = period.getStartMillis(), endMillis;
+                startMillis < period.getEndMillis();
+                startMillis = endMillis) {
+            endMillis = Math.min(
+                    period.getEndMillis(),
+                    Objects.requireNonNullElse(committedKw.higherKey(startMillis), Long.MAX_VALUE));
+            kwMillis = kwMillis.add(BigInteger.valueOf(getCommittedKw(startMillis))
+                    .multiply(BigInteger.valueOf(endMillis - startMillis)));
+        }
+        return kwMillis.add(MILLIS_PER_HOUR).subtract(BigInteger.ONE).divide(MILLIS_PER_HOUR);
+    }
+
+    private @Nullable String findPowerExcess(Window window) {
         SortedSet<Long> instants = new TreeSet<>(committedKw
                 .subMap(window.getStartMillis(), window.getEndMillis())
                 .keySet());

@@ -23,6 +23,9 @@ import dev.troth.proto.BlockHeader;
 import dev.troth.proto.BundleBlock;
 import dev.troth.proto.BundleKeyHistory;
 import dev.troth.proto.Certificate;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.Dispositions;
 import dev.troth.proto.EventRun;
 import dev.troth.proto.EventRuns;
 import dev.troth.proto.Federation;
@@ -64,6 +67,21 @@ class BundleVerifierTest {
         assertThat(verifyRound(CANCELLED_ROUND).findDecision().hasCancelledBy()).isTrue();
         assertThat(verifyRound(OPEN_ROUND).findDecision()).isNull();
         assertThat(verifyRound(OPEN_ROUND).isSettled()).isFalse();
+    }
+
+    @Test
+    void recomputesTheMeritOrderOfACappedRound() throws Exception {
+        Dispositions selection =
+                verifyRound(ScriptedFederation.CAPPED_ROUND).findDecision().getDispositions();
+
+        assertThat(selection.getDispositionsList())
+                .containsExactly(
+                        Disposition.DISPOSITION_COMMITTED,
+                        Disposition.DISPOSITION_SURPLUS,
+                        Disposition.DISPOSITION_COMMITTED);
+        assertThat(selection.getDetailsList())
+                .extracting(DispositionDetail::getCommittedKw)
+                .containsExactly(10L);
     }
 
     @Test

@@ -29,7 +29,7 @@ class CrossLogAuditTest {
 
     @Test
     void provesACorrectHistory() throws Exception {
-        assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(3, 3, 0, List.of(), List.of()));
+        assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(4, 5, 0, List.of(), List.of()));
     }
 
     @Test
@@ -49,7 +49,8 @@ class CrossLogAuditTest {
     @Test
     void findsASplitOutcome() throws Exception {
         faults.put("d", event -> {
-            if (event.getParticipation().hasOutcomeApplied()) {
+            if (event.getParticipation().hasOutcomeApplied()
+                    && event.getActorId().equals(ScriptedFederation.FINALIZED_ROUND)) {
                 event.getParticipationBuilder().getOutcomeAppliedBuilder().setStatus(RoundStatus.ROUND_STATUS_ABORTED);
             }
         });
@@ -115,6 +116,20 @@ class CrossLogAuditTest {
             }
         });
         assertViolation(Promise.NO_DOUBLE_COUNT, "70 kW of a capacity of 69 kW");
+    }
+
+    @Test
+    void findsACommitmentAboveAnEnergyBudget() throws Exception {
+        faults.put("d", event -> {
+            if (event.getActorId().equals("d:storage") && event.getEscrow().hasResourcePut()) {
+                event.getEscrowBuilder()
+                        .getResourcePutBuilder()
+                        .getTermsBuilder()
+                        .getEnergyBudgetsBuilder(0)
+                        .setEnergyKwh(9);
+            }
+        });
+        assertViolation(Promise.NO_DOUBLE_COUNT, "10 kWh of a budget of 9 kWh");
     }
 
     @Test

@@ -101,7 +101,7 @@ class AuditCommandTest {
         List<Object> arguments = new ArrayList<>(List.of("cross-check", "--scratch-dir", directory));
         Stream.of("a", "b", "c", "d").forEach(id -> arguments.addAll(List.of("--archive", getArchive(id))));
         String expected = run(arguments.toArray()).out();
-        assertThat(expected).contains("state digest").contains("VALID: 3 decided rounds and 3 effects");
+        assertThat(expected).contains("state digest").contains("VALID: 4 decided rounds and 5 effects");
 
         for (String options : List.of(
                 "-Duser.timezone=Pacific/Chatham -Duser.language=tr -Duser.country=TR -XX:ActiveProcessorCount=1",

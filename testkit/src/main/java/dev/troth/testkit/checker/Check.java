@@ -26,7 +26,7 @@ public enum Check {
     NO_LEAKED_HOLD,
     /** No agent is told to act on the strength of an organization that has not answered. */
     DEFERRED_EFFECTS,
-    /** A capped round calls amounts that the pledges allow, and no more than it needs. */
+    /** A capped round calls amounts that the pledges allow, in merit order, and no more than it needs. */
     CAP,
     /** Committed, held and locked energy never exceeds a budget. */
     ENERGY,

@@ -139,6 +139,9 @@ final class OutcomeChecker {
                     committedKw);
         }
         checkCalledAmounts(committed, committedKw, oracle.getTotalKw(holding));
+        if (terms.getCapKw() != 0 && offers.size() <= MeritOrderOracle.MAX_PLEDGE_COUNT) {
+            checkMeritOrder(holding, committedKw);
+        }
 
         if (committed.stream().anyMatch(index -> !isConfirmed(round.pledges.get(index)))) {
             long confirmedKw = oracle.getTotalKw(solveCalled(this::isConfirmed), this::getCalledKw);
@@ -181,6 +184,24 @@ final class OutcomeChecker {
                 && committed.stream().anyMatch(index -> isReducible(index, committedKw))) {
             violations.add(CAP, "round %s called %d kW, needlessly above its cap_kw", round.id, committedKw);
         }
+    }
+
+    /** A later pass may replace the first only if the first misses the cap, and only with a smaller total. */
+    private void checkMeritOrder(BitSet holding, long committedKw) {
+        var firstPass = new MeritOrderOracle(terms, offers, oracle, holding, select(this::isConfirmed));
+        if (firstPass.getTotalKw() > terms.getCapKw() && committedKw < firstPass.getTotalKw()) {
+            return;
+        }
+        holding.stream()
+                .filter(index -> getCalledKw(index) != firstPass.getCalledKw(index))
+                .findFirst()
+                .ifPresent(index -> violations.add(
+                        CAP,
+                        "round %s called %d kW of number %d, but the merit order calls %d kW",
+                        round.id,
+                        getCalledKw(index),
+                        index + 1,
+                        firstPass.getCalledKw(index)));
     }
 
     private boolean isReducible(int index, long committedKw) {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
@@ -316,6 +317,19 @@ class HistoryCheckerTest {
                         .getDetailsBuilder(0)
                         .setCommittedKw(14));
         assertViolation(Check.CAP, "called 14 kW of number 2");
+    }
+
+    @Test
+    void catchesASelectionThatIsValidButNotInMeritOrder() {
+        run.editEvent(
+                "home",
+                matchDecision("home:capped"),
+                event -> event.getRoundBuilder()
+                        .getDecidedBuilder()
+                        .getDispositionsBuilder()
+                        .setDispositions(0, Disposition.DISPOSITION_SURPLUS)
+                        .setDispositions(2, DISPOSITION_COMMITTED));
+        assertViolation(Check.CAP, "called 0 kW of number 1, but the merit order calls 40 kW");
     }
 
     @Test

@@ -24,6 +24,7 @@ class ScenarioTest {
                         "slice.forged",
                         "completed.rotate_keys",
                         "event.DISPOSITION_COMMITTED",
+                        "event.DISPOSITION_SURPLUS",
                         "event.DISPOSITION_CAPACITY_TAKEN",
                         "event.LOCK_STATE_RECALLED");
     }
