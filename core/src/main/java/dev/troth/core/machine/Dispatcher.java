@@ -34,7 +34,10 @@ final class Dispatcher {
      */
     private static final long BASE_TIMER_WORK = 10_000;
 
-    /** A round is evaluated a few times, so with less than this, large blocks would add timer work faster than they do it. */
+    /**
+     * For each offer and command. A round is evaluated a few times, so with less than this, large blocks would add timer
+     * work faster than they do it. Votes earn none: they come in bursts, which would make the longest blocks longer still.
+     */
     private static final long TIMER_WORK_PER_INPUT = 4;
 
     private final Actors actors;
@@ -87,9 +90,8 @@ final class Dispatcher {
     /** Fires timers in waves, so that a resource sees all the requests of a wave before it grants any. */
     void fireTimers(long discontinuityMillis) {
         exchangeLocalMessages();
-        long remainingWork = BASE_TIMER_WORK + TIMER_WORK_PER_INPUT * input.countInputs();
+        long remainingWork = BASE_TIMER_WORK + TIMER_WORK_PER_INPUT * input.countOffersAndCommands();
         while (remainingWork > 0 && actors.rounds.getNextTimerMillis() <= actors.log.getTimeMillis()) {
-
             remainingWork -= actors.rounds.fireTimers(remainingWork, discontinuityMillis);
             exchangeLocalMessages();
         }

@@ -52,11 +52,17 @@ public final class PreparedInput {
         this.retiredRoundIds = retiredRoundIds;
     }
 
-    /** Returns the number of messages and commands. */
-    long countInputs() {
-        return deliveries.stream()
-                        .mapToLong(delivery -> delivery.messages().size())
-                        .sum()
-                + batches.stream().mapToLong(batch -> batch.commands().size()).sum();
+    /** Returns the number of offers and commands, which bounds the pledges and rounds that the block adds. */
+    long countOffersAndCommands() {
+        long count = 0;
+        for (Messages delivery : deliveries) {
+            for (Message message : delivery.messages()) {
+                count += message.inbound().message().hasOffer() ? 1 : 0;
+            }
+        }
+        for (Commands batch : batches) {
+            count += batch.commands().size();
+        }
+        return count;
     }
 }

@@ -108,11 +108,7 @@ final class Closing {
         }
     }
 
-    /**
-     * Returns whether {@link RoundEvaluation} may now have an event. Each participant votes separately, and all READY votes
-     * but the last few change nothing, so they must not cost an evaluation each.
-     */
-    boolean addVotes(Votes votes) {
+    void addVotes(Votes votes) {
         for (int position = 0; position < votes.getReadyCount(); position++) {
             markReady(votes.getReady(position) - 1);
         }
@@ -125,7 +121,17 @@ final class Closing {
             possible = null;
         }
         contended |= votes.getBusyCount() > 0;
-        return parked || votes.getIdleCount() > 0 || votes.getTakenCount() > 0 || readyMeetsTarget();
+    }
+
+    /**
+     * Returns whether {@link RoundEvaluation} may have an event now that {@code votes} were added. Each participant votes
+     * separately, and most votes lead to none, so they must not cost an evaluation each.
+     */
+    boolean mayProgressAfter(Votes votes) {
+        return parked
+                || votes.getIdleCount() > 0
+                || votes.getTakenCount() > 0
+                || (readyMeetsTarget() && (contended || !awaitsVote()));
     }
 
     /** A recall can cross the home's release or precommit of the lock, and then has nothing left to recall. */
@@ -174,6 +180,13 @@ final class Closing {
     /** Ignores conditions, so this is necessary for finalizing, but not sufficient. */
     boolean readyMeetsTarget() {
         return readyKw >= terms.getTargetKw();
+    }
+
+    /** Returns whether a pledge that must vote before the round finalizes within grace is not READY. */
+    boolean awaitsVote() {
+        // A capped round waits for firm votes too, or its selection would follow their arrival and not the merit order.
+        BitSet notAwaited = terms.getCapKw() == 0 ? PledgeSets.unite(firm, ready) : ready;
+        return !PledgeSets.subtract(getPossible(), notAwaited).isEmpty();
     }
 
     /** Returns the largest set that can still be committed. */

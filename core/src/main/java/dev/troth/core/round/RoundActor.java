@@ -102,7 +102,9 @@ public final class RoundActor extends Actor {
             }
             case VOTES_REQUESTED -> getClosing().requestVotes(event.getVotesRequested());
             case VOTES_RECEIVED -> {
-                if (getClosing().addVotes(event.getVotesReceived())) {
+                getClosing().addVotes(event.getVotesReceived());
+                // An evaluation is pending after a TAKEN vote, so this test never runs the solver for each message.
+                if (evaluateAtMillis == TimerQueue.NEVER && getClosing().mayProgressAfter(event.getVotesReceived())) {
                     requestEvaluation(timeMillis);
                 }
             }

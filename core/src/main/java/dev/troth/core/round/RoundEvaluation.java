@@ -115,15 +115,7 @@ final class RoundEvaluation {
 
     private static @Nullable RoundDecided tryFinalize(RoundActor round, long nowMillis) {
         Closing closing = round.getClosing();
-        if (!closing.readyMeetsTarget()) {
-            return null;
-        }
-        BitSet ready = closing.getReady();
-        // A capped round waits for firm votes too, or its selection would follow their arrival and not the merit order.
-        BitSet notAwaited = round.getTerms().getCapKw() == 0 ? PledgeSets.unite(closing.getFirm(), ready) : ready;
-        boolean awaitsVote =
-                !PledgeSets.subtract(closing.getPossible(), notAwaited).isEmpty();
-        if (awaitsVote && !closing.isGraceElapsed()) {
+        if (!closing.readyMeetsTarget() || (closing.awaitsVote() && !closing.isGraceElapsed())) {
             return null;
         }
         BitSet carrying = closing.solveCarrying();
@@ -131,7 +123,8 @@ final class RoundEvaluation {
             return null;
         }
         BitSet finalSet = closing.solveFinal();
-        if (!closing.isGraceElapsed() && !PledgeSets.intersect(finalSet, ready).equals(carrying)) {
+        if (!closing.isGraceElapsed()
+                && !PledgeSets.intersect(finalSet, closing.getReady()).equals(carrying)) {
             return null;
         }
         return Outcomes.finalizeRound(round, finalSet, carrying, nowMillis);

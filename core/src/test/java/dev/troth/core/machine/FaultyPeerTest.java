@@ -24,7 +24,9 @@ import dev.troth.proto.Offer;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeAnswer;
+import dev.troth.proto.Precommit;
 import dev.troth.proto.Prepare;
+import dev.troth.proto.ReleaseLocks;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Votes;
 import dev.troth.proto.Withdraw;
@@ -51,11 +53,19 @@ class FaultyPeerTest extends Scenario {
                                 .setTerms(createShared(PLANT, 10))
                                 .setNumber(7)));
 
+        StreamMessage.Builder precommit =
+                StreamMessage.newBuilder().setPrecommit(Precommit.newBuilder().addNumbers(7));
         send("east", createCommit(7, 0));
+        send("east", precommit);
         send(
                 "east",
                 StreamMessage.newBuilder()
                         .setPrepare(Prepare.newBuilder().addNumbers(7).setGraceMillis(3_000)));
+        send("east", precommit);
+        send(
+                "east",
+                StreamMessage.newBuilder()
+                        .setReleaseLocks(ReleaseLocks.newBuilder().addNumbers(7)));
         send("east", createCommit(7, 11));
         send("east", createCommit(8, 0));
         assertThat(listEffects("east")).isEmpty();
@@ -66,6 +76,8 @@ class FaultyPeerTest extends Scenario {
         assertThat(federation.getOrganization("east").listInvalidMessageReasons())
                 .satisfiesExactly(
                         reason -> assertThat(reason).contains("without a lock"),
+                        reason -> assertThat(reason).contains("is not locked"),
+                        reason -> assertThat(reason).contains("is precommitted"),
                         reason -> assertThat(reason).contains("kw=11"),
                         reason -> assertThat(reason).contains("number=8"),
                         reason -> assertThat(reason).contains("follows the outcome"));
