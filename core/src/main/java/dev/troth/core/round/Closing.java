@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,10 +98,10 @@ final class Closing {
         parked = false;
     }
 
-    void requestVotes(VotesRequested event) {
+    void requestVotes(VotesRequested event, IntPredicate needsPrepare) {
         for (int position = 0; position < event.getNumbersCount(); position++) {
             int index = event.getNumbers(position) - 1;
-            if (needsPrepare(index)) {
+            if (needsPrepare.test(index)) {
                 outstanding.set(index);
             } else {
                 markReady(index);

@@ -39,7 +39,12 @@ final class RoundEvaluation {
             return decideSettlement(round);
         }
         if (nowMillis < terms.getDeadlineMillis()) {
-            return null;
+            // A request that names no pledge is a probe.
+            return nowMillis < round.getDueMillis()
+                    ? null
+                    : RoundEvent.newBuilder()
+                            .setVotesRequested(VotesRequested.getDefaultInstance())
+                            .build();
         }
         if (!round.hasClosing()) {
             return startAttempt(1, terms.getGraceMillis());
@@ -97,7 +102,8 @@ final class RoundEvaluation {
     private static @Nullable RoundEvent tryPrecommit(RoundActor round) {
         Closing closing = round.getClosing();
         RoundTerms terms = round.getTerms();
-        if (!closing.isContended()
+        if (Boolean.getBoolean("no-precommit")
+                || !closing.isContended()
                 || !closing.readyMeetsTarget()
                 || terms.getCapKw() != 0
                 || terms.getDecideByMillis() != 0) {
@@ -115,7 +121,8 @@ final class RoundEvaluation {
 
     private static @Nullable RoundDecided tryFinalize(RoundActor round, long nowMillis) {
         Closing closing = round.getClosing();
-        if (!closing.readyMeetsTarget() || (closing.awaitsVote() && !closing.isGraceElapsed())) {
+        if (!closing.readyMeetsTarget()
+                || (closing.awaitsVote() && !closing.isGraceElapsed() && !Boolean.getBoolean("eager"))) {
             return null;
         }
         BitSet carrying = closing.solveCarrying();
