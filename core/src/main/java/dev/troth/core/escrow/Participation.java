@@ -22,7 +22,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,7 @@ public final class Participation extends Actor {
     public static final Comparator<Participation> PRIORITY =
             (first, second) -> first.deadlineMillis != second.deadlineMillis
                     ? Long.compare(first.deadlineMillis, second.deadlineMillis)
-                    : compareIds(first.getId(), second.getId());
+                    : first.getId().compareTo(second.getId());
 
     private static final PledgePage[] NO_PAGES = {};
 
@@ -317,14 +316,5 @@ public final class Participation extends Actor {
             fullPages[pageIndex] = page;
         }
         return page;
-    }
-
-    /** {@code -Dhash=true} orders rounds with equal deadlines by a hash of their ids. */
-    private static int compareIds(String first, String second) {
-        int order = Boolean.getBoolean("hash")
-                ? Integer.compare((int) new SplittableRandom(first.hashCode()).nextLong(), (int)
-                        new SplittableRandom(second.hashCode()).nextLong())
-                : 0;
-        return order != 0 ? order : first.compareTo(second);
     }
 }

@@ -20,7 +20,6 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.StreamMessage;
-import dev.troth.proto.Votes;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,11 +120,6 @@ final class Dispatcher {
         try {
             if (InputPreparer.isAddressedToHome(message)) {
                 actors.rounds.handleMessage(inbound);
-            } else if (message.hasPrepare() && message.getPrepare().getSerializedSize() == 0) {
-                actors.streams.send(
-                        inbound.sender(),
-                        inbound.roundId(),
-                        message.toBuilder().setVotes(Votes.getDefaultInstance()).build());
             } else if (message.hasAnnounce()) {
                 actors.participations.handleAnnounce(inbound, input.retiredRoundIds);
             } else if (!message.hasControl()) {

@@ -16,7 +16,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,10 +97,10 @@ final class Closing {
         parked = false;
     }
 
-    void requestVotes(VotesRequested event, IntPredicate needsPrepare) {
+    void requestVotes(VotesRequested event) {
         for (int position = 0; position < event.getNumbersCount(); position++) {
             int index = event.getNumbers(position) - 1;
-            if (needsPrepare.test(index)) {
+            if (needsPrepare(index)) {
                 outstanding.set(index);
             } else {
                 markReady(index);

@@ -136,9 +136,6 @@ final class ParticipantMessages {
     }
 
     private static Votes checkVotes(RoundActor round, int senderIndex, Votes votes) throws InvalidMessageException {
-        if (votes.getSerializedSize() == 0 && round.getTerms().getConfirmLeadMillis() > 0) {
-            return votes; // The answer to a probe.
-        }
         Closing closing = requireClosing(round);
         BitSet voted = new BitSet();
         for (int position = 0; position < votes.getBusyCount(); position++) {

@@ -47,9 +47,6 @@ public final class RoundActor extends Actor {
     private @Nullable OutcomeSummary outcome;
     private @Nullable Settlement settlement;
 
-    /** Present once the participants were probed: those that sent a message between then and the deadline. */
-    private @Nullable BitSet confirmedOwners;
-
     private boolean settled;
     private long evaluateAtMillis;
 
@@ -78,14 +75,10 @@ public final class RoundActor extends Actor {
         outcome = row.hasOutcome() ? row.getOutcome() : null;
         settlement = row.hasOutcome() ? new Settlement(row) : null;
         settled = row.getSettled();
-        confirmedOwners = row.hasConfirmedOwners() ? PledgeSets.decode(row.getConfirmedOwners()) : null;
         evaluateAtMillis = row.hasEvaluateAtMillis() ? row.getEvaluateAtMillis() : TimerQueue.NEVER;
     }
 
     void applyEvent(RoundEvent event, long timeMillis) {
-        if (event.hasCause() && confirmedOwners != null && timeMillis < deadlineMillis) {
-            confirmedOwners.set(audience.findIndex(event.getCause().getSender()));
-        }
         switch (event.getKindCase()) {
             case OPENED -> {} // The constructor applies it.
             case OFFER_ANSWERED -> {
@@ -107,20 +100,11 @@ public final class RoundActor extends Actor {
                 }
                 closing.startAttempt(event.getAttemptStarted(), timeMillis);
             }
-            case VOTES_REQUESTED -> {
-                if (closing == null) {
-                    confirmedOwners = new BitSet();
-                } else {
-                    closing.requestVotes(event.getVotesRequested(), this::needsPrepare);
-                }
-            }
+            case VOTES_REQUESTED -> getClosing().requestVotes(event.getVotesRequested());
             case VOTES_RECEIVED -> {
-                if (closing == null) {
-                    return; // The answer to a probe.
-                }
-                closing.addVotes(event.getVotesReceived());
+                getClosing().addVotes(event.getVotesReceived());
                 // An evaluation is pending after a TAKEN vote, so this test never runs the solver for each message.
-                if (evaluateAtMillis == TimerQueue.NEVER && closing.mayProgressAfter(event.getVotesReceived())) {
+                if (evaluateAtMillis == TimerQueue.NEVER && getClosing().mayProgressAfter(event.getVotesReceived())) {
                     requestEvaluation(timeMillis);
                 }
             }
@@ -182,19 +166,11 @@ public final class RoundActor extends Actor {
             return evaluateAtMillis;
         }
         if (closing == null) {
-            return confirmedOwners == null ? deadlineMillis - terms.getConfirmLeadMillis() : deadlineMillis;
+            return deadlineMillis;
         }
         long expiryMillis = terms.getDecideByMillis() == 0 ? TimerQueue.NEVER : terms.getDecideByMillis();
         long graceEndMillis = isGraceRunning() ? closing.getGraceEndMillis() : TimerQueue.NEVER;
         return Math.min(evaluateAtMillis, Math.min(expiryMillis, graceEndMillis));
-    }
-
-    boolean needsPrepare(int index) {
-        boolean confirmed = confirmedOwners != null
-                && getClosing().getAttempt() == 1
-                && !pledges.isShared(index)
-                && confirmedOwners.get(pledges.getOwnerIndex(index));
-        return !confirmed && getClosing().needsPrepare(index);
     }
 
     boolean isGraceRunning() {
@@ -289,9 +265,6 @@ public final class RoundActor extends Actor {
                 .setSettled(settled);
         if (closing != null) {
             row.setClosing(closing.toRow());
-        }
-        if (confirmedOwners != null) {
-            row.setConfirmedOwners(PledgeSets.encode(confirmedOwners));
         }
         if (outcome != null) {
             getSettlement().writeTo(row.setOutcome(outcome));

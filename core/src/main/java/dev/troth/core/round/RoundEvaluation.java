@@ -39,12 +39,7 @@ final class RoundEvaluation {
             return decideSettlement(round);
         }
         if (nowMillis < terms.getDeadlineMillis()) {
-            // A request that names no pledge is a probe.
-            return nowMillis < round.getDueMillis()
-                    ? null
-                    : RoundEvent.newBuilder()
-                            .setVotesRequested(VotesRequested.getDefaultInstance())
-                            .build();
+            return null;
         }
         if (!round.hasClosing()) {
             return startAttempt(1, terms.getGraceMillis());
@@ -102,8 +97,7 @@ final class RoundEvaluation {
     private static @Nullable RoundEvent tryPrecommit(RoundActor round) {
         Closing closing = round.getClosing();
         RoundTerms terms = round.getTerms();
-        if (Boolean.getBoolean("no-precommit")
-                || !closing.isContended()
+        if (!closing.isContended()
                 || !closing.readyMeetsTarget()
                 || terms.getCapKw() != 0
                 || terms.getDecideByMillis() != 0) {
@@ -121,8 +115,7 @@ final class RoundEvaluation {
 
     private static @Nullable RoundDecided tryFinalize(RoundActor round, long nowMillis) {
         Closing closing = round.getClosing();
-        if (!closing.readyMeetsTarget()
-                || (closing.awaitsVote() && !closing.isGraceElapsed() && !Boolean.getBoolean("eager"))) {
+        if (!closing.readyMeetsTarget() || (closing.awaitsVote() && !closing.isGraceElapsed())) {
             return null;
         }
         BitSet carrying = closing.solveCarrying();

@@ -21,7 +21,6 @@ import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the messages that a round sends from its events. */
@@ -62,14 +61,10 @@ final class RoundMessages {
                                 .setWithdrawAnswer(event.getWithdrawAnswered())
                                 .build());
             case VOTES_REQUESTED -> {
-                if (!round.hasClosing()) {
-                    sendProbes();
-                    return;
-                }
                 Closing closing = round.getClosing();
                 sendToOwners(
                         event.getVotesRequested().getNumbersList(),
-                        round::needsPrepare,
+                        closing::needsPrepare,
                         () -> Prepare.newBuilder().setGraceMillis(closing.getGraceMillis()),
                         Prepare.Builder::addNumbers,
                         StreamMessage.Builder::setPrepare);
@@ -152,15 +147,6 @@ final class RoundMessages {
                         setBody.apply(newMessage(), body).build());
             }
         }
-    }
-
-    private void sendProbes() {
-        StreamMessage probe =
-                newMessage().setPrepare(Prepare.getDefaultInstance()).build();
-        IntStream.range(0, round.getPledges().size())
-                .mapToObj(round.getPledges()::getOwnerId)
-                .distinct()
-                .forEach(ownerId -> sink.send(ownerId, probe));
     }
 
     private void sendOutcome(RoundDecided decision) {

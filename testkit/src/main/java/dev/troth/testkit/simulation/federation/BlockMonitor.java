@@ -16,7 +16,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 
 /**
  * Watches every block as any replica publishes it. The final logs cannot show a block that was certified and then lost,
@@ -34,7 +33,6 @@ final class BlockMonitor implements BlockListener {
     private final SortedSet<String> unsettledRoundIds = new TreeSet<>();
     private final SortedMap<String, Event> lastEventsByRound = new TreeMap<>();
     private long lastBlockMillis;
-    private BiConsumer<String, Event> eventObserver = (_, _) -> {};
 
     BlockMonitor(RunContext context) {
         this.context = context;
@@ -62,20 +60,12 @@ final class BlockMonitor implements BlockListener {
         }
         headers.add(block.sealed().getHeaderBytes());
         context.incrementCounter("block");
-        for (Event event : block.output().events().list()) {
-            observeEvent(event);
-            eventObserver.accept(header.getOrganizationId(), event);
-        }
+        block.output().events().list().forEach(this::observeEvent);
     }
 
     /** Returns the header of every block that any replica of the organization has published, from height 1. */
     List<ByteString> getHeaders(String organizationId) {
         return headersByOrganization.computeIfAbsent(organizationId, _ -> new ArrayList<>());
-    }
-
-    /** {@code observer} gets an organization's id and each of its events, when a replica first publishes it. */
-    void setEventObserver(BiConsumer<String, Event> observer) {
-        eventObserver = observer;
     }
 
     SortedSet<String> getUnsettledRoundIds() {

@@ -34,7 +34,7 @@ final class SimulatedOrganization {
     private final BlockMonitor monitor;
     private final Organization description;
     private final LogOptions logOptions;
-    private Duration minBlockInterval;
+    private final Duration minBlockInterval;
     private final Map<String, List<SigningKey>> keysByReplica = new LinkedHashMap<>();
     private final List<SimulatedReplica> replicas = new ArrayList<>();
     private KeySet keySet;
@@ -63,11 +63,6 @@ final class SimulatedOrganization {
         this.keySet = members.build();
         this.smallestMemberCount = replicaCount;
         this.description = Identities.createDescription(id, keySet);
-    }
-
-    /** Applies to the replicas that start later. */
-    void setMinBlockInterval(Duration interval) {
-        minBlockInterval = interval;
     }
 
     String getId() {
