@@ -19,8 +19,8 @@ final class BlockPacer {
     /** About 30,000 commands and messages a second. */
     private static final long FULL_LOAD_BYTES_PER_SECOND = 2 << 20;
 
-    /** An acknowledgement waits for three blocks, and should take under 100 ms. */
-    private static final long FULL_LOAD_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+    /** An acknowledgement passes every stage three times, and its p99 should stay under 100 ms. */
+    private static final long FULL_LOAD_INTERVAL_NANOS = Duration.ofMillis(6).toNanos();
 
     private static final long MAX_LATENCY_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
 

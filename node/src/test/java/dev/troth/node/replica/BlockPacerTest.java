@@ -39,8 +39,8 @@ class BlockPacerTest {
 
     @Test
     void atFullLoadTheIntervalDoesNotDependOnTheLatency() {
-        assertThat(certifyBlocks(100, LARGE_BLOCK_BYTES, ofMillis(2))).isEqualTo(ofMillis(10));
-        assertThat(certifyBlocks(100, LARGE_BLOCK_BYTES, ofMillis(40))).isEqualTo(ofMillis(10));
+        assertThat(certifyBlocks(100, LARGE_BLOCK_BYTES, ofMillis(2))).isEqualTo(ofMillis(6));
+        assertThat(certifyBlocks(100, LARGE_BLOCK_BYTES, ofMillis(40))).isEqualTo(ofMillis(6));
     }
 
     @Test
