@@ -161,7 +161,7 @@ public final class EscrowHost {
         EscrowEvent event = builder.build();
         appendEvent(resource, fields -> fields.writeFields(event));
         if (event.hasResourcePut()) {
-            resource.applyPut(event.getResourcePut());
+            resources.applyPut(resource, event.getResourcePut());
             locks.requestPass(resource, log.getTimeMillis());
         } else if (event.hasRefused()) {
             names.put(event.getPledgeName(), new NameBinding(event.getRoundId(), 0, event.getRefused()));

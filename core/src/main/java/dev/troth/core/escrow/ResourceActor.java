@@ -182,7 +182,7 @@ final class ResourceActor extends Actor {
         return lastSubjectIsAgent;
     }
 
-    boolean hasAgent(String subject) {
+    private boolean hasAgent(String subject) {
         // Canonical terms list their agents in ascending order.
         return Collections.binarySearch(terms.getAgentsList(), subject) >= 0;
     }

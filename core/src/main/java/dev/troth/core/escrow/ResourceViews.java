@@ -69,10 +69,7 @@ public final class ResourceViews {
     }
 
     public static List<String> listResourceIdsOfAgent(Resources resources, String subject) {
-        return resources.getSorted().values().stream()
-                .filter(resource -> resource.hasAgent(subject))
-                .map(Actor::getId)
-                .toList();
+        return resources.listIdsOfAgent(subject);
     }
 
     private static Resource.Builder summarize(ResourceActor resource) {

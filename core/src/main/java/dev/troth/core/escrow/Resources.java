@@ -1,5 +1,10 @@
 package dev.troth.core.escrow;
 
+import dev.troth.proto.ResourcePut;
+import java.util.Collections;
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.Map;
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
@@ -25,6 +30,7 @@ public final class Resources {
     private final ActorTable<ResourceActor> table = new ActorTable<>(_ -> null);
     private final NavigableMap<String, ResourceActor> sorted = new TreeMap<>();
     private final List<ResourceActor> byNumber = new ArrayList<>();
+    private final Map<String, SortedSet<String>> idsByAgent = new TreeMap<>();
 
     /** Loads the resources with their commitments. Their holds and locks are restored from the pledges. */
     public Resources(StateReader store) {
@@ -70,6 +76,19 @@ public final class Resources {
         return sorted;
     }
 
+    /** Returns the ids of the resources that list the agent {@code subject}, ascending. */
+    List<String> listIdsOfAgent(String subject) {
+        return List.copyOf(idsByAgent.getOrDefault(subject, Collections.emptySortedSet()));
+    }
+
+    void applyPut(ResourceActor resource, ResourcePut event) {
+        for (String subject : resource.getTerms().getAgentsList()) {
+            idsByAgent.computeIfPresent(subject, (_, ids) -> ids.remove(resource.getId()) && ids.isEmpty() ? null : ids);
+        }
+        resource.applyPut(event);
+        indexAgents(resource);
+    }
+
     void markChanged(ResourceActor resource) {
         table.markChanged(resource);
     }
@@ -89,6 +108,13 @@ public final class Resources {
         table.add(resource);
         sorted.put(resource.getId(), resource);
         byNumber.add(resource);
+        indexAgents(resource);
         return resource;
+    }
+
+    private void indexAgents(ResourceActor resource) {
+        for (String subject : resource.getTerms().getAgentsList()) {
+            idsByAgent.computeIfAbsent(subject, _ -> new TreeSet<>()).add(resource.getId());
+        }
     }
 }

@@ -48,7 +48,9 @@ final class RoundSnapshot implements RoundView {
             return new RoundSnapshot(participation, null, view, UnaryOperator.identity());
         }
         RoundViews.listPledges(round, firstIndex, limit, view);
-        return new RoundSnapshot(participation, round, view, RoundViews.captureHoldingKw(round));
+        // Solving for every page would make reading a round quadratic in its size.
+        return new RoundSnapshot(
+                participation, round, view, firstIndex == 0 ? RoundViews.captureHoldingKw(round) : UnaryOperator.identity());
     }
 
     @Override

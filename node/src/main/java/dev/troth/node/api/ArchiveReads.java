@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Serves auditors from the block archive, on an executor of its own so that a long export delays no receipt. */
+/** Serves auditors from the block archive, on the executor for bulk reads, so that a long listing delays no receipt. */
 final class ArchiveReads {
     private final ReplicaService replica;
     private final Executor executor;

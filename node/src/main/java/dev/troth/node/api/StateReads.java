@@ -37,12 +37,15 @@ final class StateReads {
 
     private final ReplicaService replica;
     private final Executor queryExecutor;
+    private final Executor bulkExecutor;
     private final ReceiptReader receipts;
     private final WaitRegistry roundWaiters;
 
-    StateReads(ReplicaService replica, Executor queryExecutor, ReceiptReader receipts, WaitRegistry roundWaiters) {
+    /** A round's live total runs the solver. It does so on {@code bulkExecutor}, so that no effect waits for it. */
+    StateReads(ReplicaService replica, Executor queryExecutor, Executor bulkExecutor, ReceiptReader receipts, WaitRegistry roundWaiters) {
         this.replica = replica;
         this.queryExecutor = queryExecutor;
+        this.bulkExecutor = bulkExecutor;
         this.receipts = receipts;
         this.roundWaiters = roundWaiters;
     }
@@ -123,9 +126,13 @@ final class StateReads {
                 .thenCompose(_ -> readPage(limit, Round::getPledgesList, size -> readRound(caller, request, size)));
     }
 
-    /** Converts on the query executor, because a round's live total runs the solver. */
-    CompletableFuture<Round> toRound(RoundView view, ResourceScope scope) {
-        return CompletableFuture.supplyAsync(view::toProto, queryExecutor)
+    /** Converts the result of a command. */
+    CompletableFuture<Round> toRound(RoundView view) {
+        return toRound(view, new ResourceScope(null), queryExecutor);
+    }
+
+    private CompletableFuture<Round> toRound(RoundView view, ResourceScope scope, Executor executor) {
+        return CompletableFuture.supplyAsync(view::toProto, executor)
                 .thenCompose(round -> {
                     List<Pledge> visible = round.getPledgesList().stream()
                             .filter(pledge -> scope.contains(pledge.getTerms().getResource()))
@@ -142,7 +149,7 @@ final class StateReads {
             if (view == null) {
                 throw createUnknownRoundError(replica.getOrganizationId(), roundId);
             }
-            return toRound(view, scope);
+            return toRound(view, scope, bulkExecutor);
         });
     }
 

@@ -106,9 +106,10 @@ public final class TrothService {
         ReceiptReader receipts = new ReceiptReader(replica, environment.createExecutor("api-receipts"));
         pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters);
         resourceWrites = new ResourceWrites(environment, replica);
-        stateReads = new StateReads(replica, queryExecutor, receipts, roundWaiters);
+        Executor bulkExecutor = environment.createExecutor("api-bulk");
+        stateReads = new StateReads(replica, queryExecutor, bulkExecutor, receipts, roundWaiters);
         effectReads = new EffectReads(replica, feed, queryExecutor, new WaitRegistry(environment, executor));
-        archiveReads = new ArchiveReads(replica, environment.createExecutor("api-archive"));
+        archiveReads = new ArchiveReads(replica, bulkExecutor);
         outcomes = new OutcomeSubscriptions(replica, executor);
         // The projections come first, so that a request that a block wakes finds them up to date.
         replica.addListener(tokens);
@@ -340,7 +341,7 @@ public final class TrothService {
     private CompletableFuture<Round> executeOnRound(Caller caller, Command.Builder command) {
         return execute(caller, Permission.MANAGE_ROUNDS, command)
                 .thenCompose(result ->
-                        stateReads.toRound(((CommandResult.OfRound) result).round(), new ResourceScope(null)));
+                        stateReads.toRound(((CommandResult.OfRound) result).round()));
     }
 
     private CompletableFuture<CommandResult> execute(Caller caller, Permission permission, Command.Builder builder) {

@@ -1,5 +1,10 @@
 package dev.troth.node.api.server;
 
+import io.vertx.core.net.impl.ConnectionBase;
+import io.vertx.core.http.HttpConnection;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.channel.ChannelHandlerContext;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.protocol.HostPort;
@@ -31,6 +36,7 @@ public final class ApiServer implements AutoCloseable {
     private static final int MAX_STREAMS_PER_CONNECTION = 10_000;
     private static final int STREAM_WINDOW_BYTES = 1 << 20;
     private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
+    private static final int MAX_DEFERRED_FLUSH_COUNT = 256;
     private static final int IDLE_TIMEOUT_SECONDS = 600;
 
     private final Vertx vertx;
@@ -53,7 +59,7 @@ public final class ApiServer implements AutoCloseable {
                         .setFileCachingEnabled(false)));
         PrometheusMetrics metrics = new PrometheusMetrics();
         Supplier<Deployable> listener = () -> _ -> vertx.createHttpServer(options)
-                .connectionHandler(WritabilityRecheck::install)
+                .connectionHandler(ApiServer::configureConnection)
                 .requestHandler(createHandler(vertx, service, metrics))
                 .listen();
         try {
@@ -72,6 +78,19 @@ public final class ApiServer implements AutoCloseable {
     @Override
     public void close() {
         vertx.close().await();
+    }
+
+    /**
+     * Vert.x flushes each frame: three TLS records and system calls for one gRPC response. A block answers many calls of
+     * a connection at once, so the flushes wait until the event loop has run its queued tasks.
+     */
+    private static void configureConnection(HttpConnection connection) {
+        ChannelHandlerContext context = ((ConnectionBase) connection).channelHandlerContext();
+        if (context.handler() instanceof Http2ConnectionHandler http2) {
+            context.pipeline()
+                    .addBefore(context.name(), null, new FlushConsolidationHandler(MAX_DEFERRED_FLUSH_COUNT, true))
+                    .addBefore(context.name(), null, new WritabilityRecheck(http2.connection()));
+        }
     }
 
     private static Handler<HttpServerRequest> createHandler(

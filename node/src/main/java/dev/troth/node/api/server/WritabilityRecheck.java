@@ -21,16 +21,8 @@ import io.vertx.core.net.impl.ConnectionBase;
 final class WritabilityRecheck extends ChannelInboundHandlerAdapter {
     private final Http2Connection connection;
 
-    private WritabilityRecheck(Http2Connection connection) {
+    WritabilityRecheck(Http2Connection connection) {
         this.connection = connection;
-    }
-
-    /** Does nothing to an HTTP/1.1 connection. */
-    static void install(HttpConnection httpConnection) {
-        ChannelHandlerContext context = ((ConnectionBase) httpConnection).channelHandlerContext();
-        if (context.handler() instanceof Http2ConnectionHandler http2) {
-            context.pipeline().addBefore(context.name(), null, new WritabilityRecheck(http2.connection()));
-        }
     }
 
     @Override
