@@ -4,6 +4,15 @@ package dev.troth.protocol;
 public final class Identifiers {
     public static final int MAX_NAME_LENGTH = 64;
 
+    /** A table, because range tests mispredict on names that mix letters and digits, and every input has several. */
+    private static final boolean[] IS_NAME_CHARACTER = new boolean[128];
+
+    static {
+        "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._-"
+                .chars()
+                .forEach(character -> IS_NAME_CHARACTER[character] = true);
+    }
+
     private Identifiers() {}
 
     public static String join(String organizationId, String name) {
@@ -36,13 +45,7 @@ public final class Identifiers {
         }
         for (int index = start; index < end; index++) {
             char character = text.charAt(index);
-            boolean allowed = (character >= 'a' && character <= 'z')
-                    || (character >= '0' && character <= '9')
-                    || (character >= 'A' && character <= 'Z')
-                    || character == '.'
-                    || character == '_'
-                    || character == '-';
-            if (!allowed) {
+            if (character >= IS_NAME_CHARACTER.length || !IS_NAME_CHARACTER[character]) {
                 return false;
             }
         }

@@ -22,8 +22,16 @@ public final class WireWriter {
     private static final int MAX_VARINT_SIZE = 10;
     private static final int TAG_TYPE_BITS = 3;
 
-    private byte[] buffer = new byte[INITIAL_CAPACITY];
+    private byte[] buffer;
     private int size;
+
+    public WireWriter() {
+        this(INITIAL_CAPACITY);
+    }
+
+    public WireWriter(int initialCapacity) {
+        buffer = new byte[initialCapacity];
+    }
 
     /** Writes an integer, enum or boolean field, unless it has its default value. */
     public void writeLong(int field, long value) {

@@ -94,9 +94,10 @@ public final class BlockProofs {
     }
 
     public Receipt getReceipt(MessageLocation location) {
+        ProvenBatch batch = getBatch(location);
         return Receipt.newBuilder()
-                .setMessage(getMessageProof(location))
-                .setBatch(getBatchProof(location))
+                .setMessage(batch.getMessageProof(location.getSequence()))
+                .setBatch(batch.proof())
                 .build();
     }
 

@@ -29,29 +29,42 @@ final class PledgeCall {
             this.sink = sink;
         }
 
-        /** {@code index} is the position of the call in its stream. */
-        void add(Command command, long index) {
-            calls.add(new PledgeCall(this, command, index));
+        /** {@code index} is the position of the call in its stream, and {@code costBytes} what admitting it took. */
+        Submission add(Command command, long index, long costBytes) {
+            PledgeCall call = new PledgeCall(this, command, index, costBytes);
+            calls.add(call);
+            return new Submission(call, command);
         }
     }
 
+    /** A call with its command. Only the call lives on while the home answers, which keeps the young generation small. */
+    record Submission(PledgeCall call, Command command) {}
+
     final Group group;
-    final Command command;
+    final String pledgeName;
     final long index;
+    final long costBytes;
+    private final boolean withdrawal;
+
+    /** The next call that waits for the same pledge. */
+    @Nullable
+    PledgeCall nextWaiting;
 
     /** The pledge's last known state, while this call waits for the home's answer. */
     @Nullable
     PledgeView pendingPledge;
 
-    private PledgeCall(Group group, Command command, long index) {
+    private PledgeCall(Group group, Command command, long index, long costBytes) {
         this.group = group;
-        this.command = command;
+        this.withdrawal = command.hasWithdrawPledge();
+        this.pledgeName = withdrawal ? command.getWithdrawPledge().getName() : command.getSubmitPledge().getName();
+        this.costBytes = costBytes;
         this.index = index;
     }
 
     /** Returns whether {@code pledge} still lacks the answer that this call waits for. */
     boolean isUnanswered(PledgeView pledge) {
-        return command.hasWithdrawPledge()
+        return withdrawal
                 ? pledge.isChangePending()
                 : pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING;
     }
@@ -59,7 +72,7 @@ final class PledgeCall {
     /** Returns the refusal of this call, as opposed to that of an earlier withdrawal of the same pledge. */
     @Nullable
     ApiError getRefusal(PledgeView pledge) {
-        boolean withdrawalRefused = command.hasWithdrawPledge()
+        boolean withdrawalRefused = withdrawal
                 && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED
                 && !pledge.isChangePending();
         return withdrawalRefused || pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_REFUSED

@@ -1,5 +1,8 @@
 package dev.troth.node.api;
 
+import dev.troth.node.api.PledgeCall.Submission;
+import java.util.function.Function;
+import static java.util.Objects.requireNonNull;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.validation.Validation;
 import dev.troth.core.view.CommandResult;
@@ -54,7 +57,8 @@ final class PledgeDispatcher {
      */
     private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
 
-    private final Map<String, List<PledgeCall>> waitingCallsByName = new HashMap<>();
+    /** Each value heads a list through {@link PledgeCall#nextWaiting}, which almost always has one element. */
+    private final Map<String, PledgeCall> waitingCallsByName = new HashMap<>();
     /** In order of arrival, and so of expiry. */
     private final SequencedSet<Group> unexpiredGroups = new LinkedHashSet<>();
 
@@ -75,13 +79,13 @@ final class PledgeDispatcher {
         this.roundWaiters = roundWaiters;
     }
 
-    /** Any thread. Each call of {@code group}, which is not empty, gets exactly one result. */
-    void dispatch(Group group) {
+    /** Any thread. Each call of {@code group}, which is not empty, has one submission and gets exactly one result. */
+    void dispatch(Group group, List<Submission> submissions) {
         executor.execute(() -> {
             group.startNanos = environment.getMonotonicNanos();
             unexpiredGroups.add(group);
             scheduleExpiry();
-            admit(group);
+            admit(submissions);
             flush();
         });
     }
@@ -91,30 +95,28 @@ final class PledgeDispatcher {
         runCompletions();
         if (!waitingCallsByName.isEmpty()) {
             for (PledgeView pledge : block.output().answeredPledges()) {
-                List<PledgeCall> calls = waitingCallsByName.remove(pledge.getName());
-                if (calls != null) {
-                    for (PledgeCall call : calls) {
-                        advance(call, pledge, block);
-                    }
+                for (PledgeCall call = waitingCallsByName.remove(pledge.getName()), next; call != null; call = next) {
+                    next = call.nextWaiting;
+                    advance(call, pledge, block);
                 }
             }
         }
         flush();
     }
 
-    private void admit(Group group) {
-        List<PledgeCall> admitted = new ArrayList<>(group.calls.size());
-        List<PledgeCall> unreachable = new ArrayList<>();
+    private void admit(List<Submission> submissions) {
+        List<Submission> admitted = new ArrayList<>(submissions.size());
+        List<Submission> unreachable = new ArrayList<>();
         Map<String, Boolean> unreachableByHome = new HashMap<>();
-        for (PledgeCall call : group.calls) {
-            ApiError error = Validation.validateCommand(call.command, replica.getOrganizationId());
+        for (Submission submission : submissions) {
+            ApiError error = Validation.validateCommand(submission.command(), replica.getOrganizationId());
             if (error != null) {
-                fail(call, error);
-            } else if (call.command.hasSubmitPledge()
-                    && unreachableByHome.computeIfAbsent(getHomeId(call), this::isUnreachable)) {
-                unreachable.add(call);
+                fail(submission.call(), error);
+            } else if (submission.command().hasSubmitPledge()
+                    && unreachableByHome.computeIfAbsent(getHomeId(submission), this::isUnreachable)) {
+                unreachable.add(submission);
             } else {
-                admitted.add(call);
+                admitted.add(submission);
             }
         }
         submit(admitted);
@@ -135,58 +137,58 @@ final class PledgeDispatcher {
     }
 
     /** A name that is already bound holds nothing new, so its status is available while the home is unreachable. */
-    private void submitOnlyRetries(List<PledgeCall> calls) {
-        CompletableFuture<Map<Boolean, List<PledgeCall>>> partition = replica.read(
+    private void submitOnlyRetries(List<Submission> submissions) {
+        CompletableFuture<Map<Boolean, List<Submission>>> partition = replica.read(
                 true,
-                queries -> calls.stream()
-                        .collect(Collectors.partitioningBy(call ->
-                                queries.getPledge(call.command.getSubmitPledge().getName()) != null)));
-        continueWith(partition, calls, callsByBound -> {
-            submit(callsByBound.getOrDefault(true, List.of()));
-            for (PledgeCall call : callsByBound.getOrDefault(false, List.of())) {
-                String message = "the round's home, " + getHomeId(call) + ", is unreachable; this request held nothing";
-                fail(call, ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, message));
+                queries -> submissions.stream()
+                        .collect(Collectors.partitioningBy(submission ->
+                                queries.getPledge(submission.command().getSubmitPledge().getName()) != null)));
+        continueWith(partition, submissions, Submission::call, submissionsByBound -> {
+            submit(submissionsByBound.getOrDefault(true, List.of()));
+            for (Submission submission : submissionsByBound.getOrDefault(false, List.of())) {
+                String message = "the round's home, " + getHomeId(submission) + ", is unreachable; this request held nothing";
+                fail(submission.call(), ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, message));
             }
         });
     }
 
-    private void submit(List<PledgeCall> calls) {
+    private void submit(List<Submission> submissions) {
         int start = 0;
-        while (start < calls.size()) {
+        while (start < submissions.size()) {
             List<Command> commands = new ArrayList<>();
-            for (int bytes = 0; bytes < MAX_SUBMISSION_BYTES && start + commands.size() < calls.size(); ) {
-                Command command = calls.get(start + commands.size()).command;
+            for (int bytes = 0; bytes < MAX_SUBMISSION_BYTES && start + commands.size() < submissions.size(); ) {
+                Command command = submissions.get(start + commands.size()).command();
                 commands.add(command);
                 bytes += command.getSerializedSize();
             }
-            List<PledgeCall> submitted = calls.subList(start, start + commands.size());
-            Caller caller = submitted.getFirst().group.caller;
-            continueWith(replica.submit(caller, commands), submitted, results -> onResults(submitted, results));
+            List<Submission> submitted = submissions.subList(start, start + commands.size());
+            Caller caller = submitted.getFirst().call().group.caller;
+            continueWith(replica.submit(caller, commands), submitted, Submission::call, results -> onResults(submitted, results));
             start += commands.size();
         }
     }
 
-    private void onResults(List<PledgeCall> calls, List<CommandResult> results) {
-        Map<String, Map<PledgeCall, ApiError>> errorsByUnknownRound = new LinkedHashMap<>();
-        for (int index = 0; index < calls.size(); index++) {
-            PledgeCall call = calls.get(index);
+    private void onResults(List<Submission> submissions, List<CommandResult> results) {
+        Map<String, Map<Submission, ApiError>> errorsByUnknownRound = new LinkedHashMap<>();
+        for (int index = 0; index < submissions.size(); index++) {
+            Submission submission = submissions.get(index);
             switch (results.get(index)) {
-                case CommandResult.OfPledge(PledgeView pledge) -> advance(call, pledge, null);
+                case CommandResult.OfPledge(PledgeView pledge) -> advance(submission.call(), pledge, null);
                 case CommandResult.Refused(ApiError error)
-                when error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND && call.command.hasSubmitPledge() ->
+                when error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND && submission.command().hasSubmitPledge() ->
                     errorsByUnknownRound
-                            .computeIfAbsent(call.command.getSubmitPledge().getRoundId(), _ -> new LinkedHashMap<>())
-                            .put(call, error);
-                case CommandResult.Refused(ApiError error) -> fail(call, error);
+                            .computeIfAbsent(submission.command().getSubmitPledge().getRoundId(), _ -> new LinkedHashMap<>())
+                            .put(submission, error);
+                case CommandResult.Refused(ApiError error) -> fail(submission.call(), error);
                 default -> throw new InvariantViolation("a pledge command has the result " + results.get(index));
             }
         }
         if (!errorsByUnknownRound.isEmpty()) {
-            awaitAnnouncements(calls.getFirst().group, errorsByUnknownRound);
+            awaitAnnouncements(submissions.getFirst().call().group, errorsByUnknownRound);
         }
     }
 
-    private void awaitAnnouncements(Group group, Map<String, Map<PledgeCall, ApiError>> errorsByUnknownRound) {
+    private void awaitAnnouncements(Group group, Map<String, Map<Submission, ApiError>> errorsByUnknownRound) {
         if (group.announcementDeadlineNanos == null) {
             group.announcementDeadlineNanos =
                     environment.getMonotonicNanos() + ApiLimits.ANNOUNCEMENT_TIMEOUT.toNanos();
@@ -194,7 +196,7 @@ final class PledgeDispatcher {
         long deadlineNanos = group.announcementDeadlineNanos;
         errorsByUnknownRound.forEach((roundId, errors) -> roundWaiters.register(
                 List.of(roundId), deadlineNanos, () -> submit(List.copyOf(errors.keySet())), () -> {
-                    errors.forEach(this::fail);
+                    errors.forEach((submission, error) -> fail(submission.call(), error));
                     flush();
                 }));
     }
@@ -203,9 +205,7 @@ final class PledgeDispatcher {
     private void advance(PledgeCall call, PledgeView pledge, @Nullable CertifiedBlock block) {
         if (call.isUnanswered(pledge) && !call.group.expired) {
             call.pendingPledge = pledge;
-            waitingCallsByName
-                    .computeIfAbsent(pledge.getName(), _ -> new ArrayList<>(1))
-                    .add(call);
+            call.nextWaiting = waitingCallsByName.put(call.pledgeName, call);
             return;
         }
         call.pendingPledge = null;
@@ -224,7 +224,7 @@ final class PledgeDispatcher {
         archivedAnswers = new ArrayList<>();
         continueWith(
                 receipts.readAll(answers.stream().map(ArchivedAnswer::location).toList()),
-                answers.stream().map(ArchivedAnswer::call).toList(),
+                answers, ArchivedAnswer::call,
                 found -> {
                     for (int index = 0; index < answers.size(); index++) {
                         ArchivedAnswer answer = answers.get(index);
@@ -246,11 +246,8 @@ final class PledgeDispatcher {
             Group group = unexpiredGroups.removeFirst();
             group.expired = true;
             for (PledgeCall call : group.calls) {
-                PledgeView pledge = call.pendingPledge;
-                if (pledge != null) {
-                    waitingCallsByName.computeIfPresent(
-                            pledge.getName(), (_, calls) -> calls.remove(call) && calls.isEmpty() ? null : calls);
-                    advance(call, pledge, null);
+                if (call.pendingPledge != null) {
+                    finishExpiredCalls(call.pledgeName);
                 }
             }
         }
@@ -259,16 +256,24 @@ final class PledgeDispatcher {
         flush();
     }
 
+    /** The calls of other groups that wait for the same pledge register again. */
+    private void finishExpiredCalls(String pledgeName) {
+        for (PledgeCall call = waitingCallsByName.remove(pledgeName), next; call != null; call = next) {
+            next = call.nextWaiting;
+            advance(call, requireNonNull(call.pendingPledge), null);
+        }
+    }
+
     private long getRemainingNanos(Group group) {
         return group.startNanos + ApiLimits.ANSWER_TIMEOUT.toNanos() - environment.getMonotonicNanos();
     }
 
-    /** Continues on the API executor. If {@code future} fails, so do {@code calls}. */
-    private <T> void continueWith(CompletableFuture<T> future, List<PledgeCall> calls, Consumer<T> continuation) {
+    /** Continues on the API executor. If {@code future} fails, so does the call of each of {@code items}. */
+    private <T, I> void continueWith(CompletableFuture<T> future, List<I> items, Function<I, PledgeCall> getCall, Consumer<T> continuation) {
         Futures.onCompletion(
                 future,
                 value -> enqueueCompletion(() -> continuation.accept(value)),
-                error -> enqueueCompletion(() -> calls.forEach(call -> fail(call, error))));
+                error -> enqueueCompletion(() -> items.forEach(item -> fail(getCall.apply(item), error))));
     }
 
     private void enqueueCompletion(Runnable completion) {
@@ -308,7 +313,7 @@ final class PledgeDispatcher {
         unflushedSinks.clear();
     }
 
-    private static String getHomeId(PledgeCall call) {
-        return Identifiers.getOrganizationId(call.command.getSubmitPledge().getRoundId());
+    private static String getHomeId(Submission submission) {
+        return Identifiers.getOrganizationId(submission.command().getSubmitPledge().getRoundId());
     }
 }

@@ -1,5 +1,7 @@
 package dev.troth.node.api;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
@@ -26,7 +28,7 @@ public final class PledgeIntake {
 
     PledgeIntake(
             Caller caller,
-            ResponseStream<PledgeResultBatch> output,
+            ResponseStream<EncodedResults> output,
             SerialExecutor executor,
             AdmissionControl admission,
             PledgeDispatcher dispatcher) {
@@ -51,10 +53,12 @@ public final class PledgeIntake {
         PledgeCall.Group group = new PledgeCall.Group(caller, sink);
         long firstIndex = receivedCount;
         long costBytes = 0;
+        List<PledgeCall.Submission> submissions = new ArrayList<>(batch.getPledgesCount());
         for (SubmitPledgeRequest request : batch.getPledgesList()) {
             Command command = Command.newBuilder().setSubmitPledge(request).build();
-            group.add(command, receivedCount++);
-            costBytes += StreamingPledgeSink.getCostBytes(command);
+            long pledgeCostBytes = AdmissionControl.PLEDGE_COST + command.getSerializedSize();
+            submissions.add(group.add(command, receivedCount++, pledgeCostBytes));
+            costBytes += pledgeCostBytes;
         }
         try {
             admission.acquire(caller.getTokenName(), costBytes);
@@ -62,7 +66,7 @@ public final class PledgeIntake {
             refuse(firstIndex, receivedCount, e.getError());
             return;
         }
-        dispatcher.dispatch(group);
+        dispatcher.dispatch(group, submissions);
     }
 
     /** Says that no batch follows. The stream ends after its last result. */

@@ -1,64 +1,75 @@
 package dev.troth.node.api;
 
+import dev.troth.core.actor.WireWriter;
 import dev.troth.core.view.PledgeView;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.BatchProof;
-import dev.troth.proto.Command;
 import dev.troth.proto.PledgeResult;
 import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.Receipt;
+import java.nio.ByteBuffer;
 import java.util.IdentityHashMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends pledge results in batches, in which the receipts of one message batch share its proof. */
+/**
+ * Sends pledge results in batches, in which the receipts of one message batch share its proof. Each result is serialized
+ * at once, while its receipt is in this core's cache, so the event loop gets one array and no objects.
+ */
 final class StreamingPledgeSink implements PledgeSink {
     private static final int MAX_BATCH_BYTES = 512 << 10;
 
-    private final ResponseStream<PledgeResultBatch> output;
+    private final ResponseStream<EncodedResults> output;
     private final LongConsumer releaseCost;
     private final IdentityHashMap<BatchProof, Integer> indexesByProof = new IdentityHashMap<>();
-    private PledgeResultBatch.Builder batch = PledgeResultBatch.newBuilder();
-    private int batchBytes;
+    private @Nullable WireWriter batch;
+    private int batchResultCount;
     private long batchCostBytes;
+
+    /** The next buffer's capacity: a decaying maximum of the sizes of batches, so that it rarely has to grow. */
+    private int expectedBatchBytes;
+
     private long sentCount;
     private long finalCount = Long.MAX_VALUE;
 
     /** {@code releaseCost} runs once results have left the process, so a client that does not read gets 429s. */
-    StreamingPledgeSink(ResponseStream<PledgeResultBatch> output, LongConsumer releaseCost) {
+    StreamingPledgeSink(ResponseStream<EncodedResults> output, LongConsumer releaseCost) {
         this.output = output;
         this.releaseCost = releaseCost;
     }
 
-    static long getCostBytes(Command command) {
-        return AdmissionControl.PLEDGE_COST + command.getSerializedSize();
-    }
-
     @Override
     public void addResult(PledgeCall call, PledgeView pledge, @Nullable Receipt receipt) {
-        PledgeResult.Builder result = PledgeResult.newBuilder();
+        WireWriter writer = getWriter();
+        int proofIndex = receipt == null ? 0 : addProof(writer, receipt.getBatch());
+        int mark = beginResult(writer, call.index);
         ApiError refusal = call.getRefusal(pledge);
         if (refusal != null) {
-            result.setError(refusal);
+            writer.writeMessage(PledgeResult.ERROR_FIELD_NUMBER, refusal);
         } else {
-            result.setStatus(pledge.getStatus()).setEscrow(pledge.getEscrow());
+            writer.writeLong(PledgeResult.STATUS_FIELD_NUMBER, pledge.getStatus().getNumber());
+            writer.writeLong(PledgeResult.ESCROW_FIELD_NUMBER, pledge.getEscrow().getNumber());
         }
         if (receipt != null) {
-            result.setMessageProof(receipt.getMessage()).setBatchProofIndex(getProofIndex(receipt.getBatch()));
+            writer.writeMessage(PledgeResult.MESSAGE_PROOF_FIELD_NUMBER, receipt.getMessage());
+            writer.writeLong(PledgeResult.BATCH_PROOF_INDEX_FIELD_NUMBER, proofIndex);
         }
-        batchCostBytes += getCostBytes(call.command);
-        add(result.setIndex(call.index).build());
+        batchCostBytes += call.costBytes;
+        endResult(writer, mark);
     }
 
     @Override
     public void addError(PledgeCall call, ApiError error) {
-        batchCostBytes += getCostBytes(call.command);
+        batchCostBytes += call.costBytes;
         addUnadmitted(call.index, error);
     }
 
     /** Adds an error for which there is no admission cost to release. */
     void addUnadmitted(long index, ApiError error) {
-        add(PledgeResult.newBuilder().setIndex(index).setError(error).build());
+        WireWriter writer = getWriter();
+        int mark = beginResult(writer, index);
+        writer.writeMessage(PledgeResult.ERROR_FIELD_NUMBER, error);
+        endResult(writer, mark);
     }
 
     /** Ends the stream once it has sent {@code resultCount} results. */
@@ -69,12 +80,14 @@ final class StreamingPledgeSink implements PledgeSink {
 
     @Override
     public void flush() {
-        if (batch.getResultsCount() > 0) {
+        if (batch != null) {
             long costBytes = batchCostBytes;
-            sentCount += batch.getResultsCount();
-            Futures.runFinally(output.write(batch.build()), () -> releaseCost.accept(costBytes));
-            batch = PledgeResultBatch.newBuilder();
-            batchBytes = 0;
+            expectedBatchBytes = Math.max(batch.getSize() * 5 / 4, expectedBatchBytes * 3 / 4);
+            sentCount += batchResultCount;
+            var results = new EncodedResults(ByteBuffer.wrap(batch.getBuffer(), 0, batch.getSize()), batchResultCount);
+            Futures.runFinally(output.write(results), () -> releaseCost.accept(costBytes));
+            batch = null;
+            batchResultCount = 0;
             batchCostBytes = 0;
             indexesByProof.clear();
         }
@@ -83,21 +96,34 @@ final class StreamingPledgeSink implements PledgeSink {
         }
     }
 
-    private int getProofIndex(BatchProof proof) {
+    private WireWriter getWriter() {
+        if (batch == null) {
+            batch = new WireWriter(expectedBatchBytes);
+        }
+        return batch;
+    }
+
+    /** Returns the proof's index in the batch. */
+    private int addProof(WireWriter writer, BatchProof proof) {
         Integer index = indexesByProof.get(proof);
         if (index == null) {
-            index = batch.getBatchProofsCount();
+            index = indexesByProof.size();
             indexesByProof.put(proof, index);
-            batch.addBatchProofs(proof);
-            batchBytes += proof.getSerializedSize();
+            writer.writeMessage(PledgeResultBatch.BATCH_PROOFS_FIELD_NUMBER, proof);
         }
         return index;
     }
 
-    private void add(PledgeResult result) {
-        batch.addResults(result);
-        batchBytes += result.getSerializedSize();
-        if (batchBytes >= MAX_BATCH_BYTES) {
+    private static int beginResult(WireWriter writer, long index) {
+        int mark = writer.beginMessage(PledgeResultBatch.RESULTS_FIELD_NUMBER);
+        writer.writeLong(PledgeResult.INDEX_FIELD_NUMBER, index);
+        return mark;
+    }
+
+    private void endResult(WireWriter writer, int mark) {
+        writer.endMessage(mark);
+        batchResultCount++;
+        if (writer.getSize() >= MAX_BATCH_BYTES) {
             flush();
         }
     }

@@ -187,7 +187,7 @@ public final class TrothService {
     }
 
     /** Throws {@link ApiException} if the stream is refused. */
-    public PledgeIntake streamPledges(Caller caller, ResponseStream<PledgeResultBatch> output) {
+    public PledgeIntake streamPledges(Caller caller, ResponseStream<EncodedResults> output) {
         access.openStream(caller, Permission.USE_RESOURCES, REQUEST_COST, output);
         return new PledgeIntake(caller, output, executor, admission, pledges);
     }
@@ -332,8 +332,7 @@ public final class TrothService {
                 caller, Permission.USE_RESOURCES, 2 * PLEDGE_COST + command.getSerializedSize(), () -> {
                     UnaryPledgeSink sink = new UnaryPledgeSink();
                     PledgeCall.Group group = new PledgeCall.Group(caller, sink);
-                    group.add(command, 0);
-                    pledges.dispatch(group);
+                    pledges.dispatch(group, List.of(group.add(command, 0, 0)));
                     return sink.getResult();
                 });
     }

@@ -1,5 +1,7 @@
 package dev.troth.node.api.server;
 
+import java.util.function.Function;
+import java.nio.ByteBuffer;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -27,7 +29,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC call. Apart from the {@link ResponseStream} methods, use it on its connection's event loop. */
-final class GrpcCall<R extends Message> implements ResponseStream<R> {
+final class GrpcCall<R> implements ResponseStream<R> {
     private static final String ERROR_TRAILER = "troth-error-bin";
 
     /** The message is sent twice, and clients refuse more than 8 KiB of trailers. */
@@ -39,15 +41,17 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
     private final TrothService service;
     private final GrpcServerRequest<Buffer, Buffer> request;
     private final GrpcServerResponse<Buffer, Buffer> response;
+    private final Function<R, ByteBuffer> encoder;
     private final Context context = Vertx.currentContext();
     private final MeteredRequest input = MeteredRequest.getFromContext(context);
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
     private Consumer<R> writeListener = _ -> {};
     private boolean headersSent;
 
-    GrpcCall(TrothService service, GrpcServerRequest<Buffer, Buffer> request) {
+    GrpcCall(TrothService service, GrpcServerRequest<Buffer, Buffer> request, Function<R, ByteBuffer> encoder) {
         this.service = service;
         this.request = request;
+        this.encoder = encoder;
         this.response = request.response();
         input.setRefusalHandler(this::endNow);
         request.exceptionHandler(_ -> onConnectionFailure());
@@ -157,7 +161,7 @@ final class GrpcCall<R extends Message> implements ResponseStream<R> {
 
     private Future<Void> writeNow(R message) {
         addHeaders();
-        return response.write(Requests.wrapBytes(message.toByteArray())).onSuccess(_ -> writeListener.accept(message));
+        return response.write(Requests.wrapBytes(encoder.apply(message))).onSuccess(_ -> writeListener.accept(message));
     }
 
     private void endNow(@Nullable ApiError error) {

@@ -1,5 +1,8 @@
 package dev.troth.node.api.server;
 
+import java.util.function.Function;
+import java.nio.ByteBuffer;
+import dev.troth.node.api.EncodedResults;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.troth.node.api.ApiLimits;
@@ -58,10 +61,10 @@ final class GrpcRoutes {
         Endpoints.UNARY.forEach(endpoint -> troth.addUnary(endpoint, metrics));
         troth.addStreams();
         GrpcRoutes standard = new GrpcRoutes(vertx, service, MAX_STANDARD_REQUEST_BYTES);
-        standard.add("grpc.health.v1.Health", "Check", standard::checkHealth);
+        standard.add("grpc.health.v1.Health", "Check", GrpcRoutes::encodeMessage, standard::checkHealth);
         // The two versions have the same wire format.
-        standard.add("grpc.reflection.v1.ServerReflection", "ServerReflectionInfo", GrpcRoutes::reflect);
-        standard.add("grpc.reflection.v1alpha.ServerReflection", "ServerReflectionInfo", GrpcRoutes::reflect);
+        standard.add("grpc.reflection.v1.ServerReflection", "ServerReflectionInfo", GrpcRoutes::encodeMessage, GrpcRoutes::reflect);
+        standard.add("grpc.reflection.v1alpha.ServerReflection", "ServerReflectionInfo", GrpcRoutes::encodeMessage, GrpcRoutes::reflect);
         return request -> (request.path().startsWith("/grpc.") ? standard : troth).server.handle(request);
     }
 
@@ -69,6 +72,7 @@ final class GrpcRoutes {
         Parser<? extends Message> parser = endpoint.requestPrototype().getParserForType();
         addAuthenticated(
                 endpoint.route().rpc().getName(),
+ GrpcRoutes::encodeMessage,
                 (GrpcCall<Message> call, Caller caller) -> call.readSingle(
                         parser,
                         request -> call.reply(
@@ -77,15 +81,17 @@ final class GrpcRoutes {
 
     private void addStreams() {
         addAuthenticated(
-                "StreamPledges",
-                (GrpcCall<PledgeResultBatch> call, Caller caller) ->
+                "StreamPledges", EncodedResults::bytes,
+                (GrpcCall<EncodedResults> call, Caller caller) ->
                         new PledgeStreamCall(call).start(service.streamPledges(caller, call)));
         addAuthenticated(
                 "WatchOutcomes",
+ GrpcRoutes::encodeMessage,
                 (GrpcCall<OutcomeBatch> call, Caller caller) ->
                         call.readSingle(WatchOutcomesRequest.parser(), _ -> service.watchOutcomes(caller, call)));
         addAuthenticated(
                 "ExportRound",
+ GrpcRoutes::encodeMessage,
                 (GrpcCall<BundleChunk> call, Caller caller) -> call.readSingle(
                         ExportRoundRequest.parser(), request -> BundleTransfer.start(service, caller, request, call)));
     }
@@ -114,16 +120,20 @@ final class GrpcRoutes {
                 () -> call.end(null));
     }
 
-    private <R extends Message> void addAuthenticated(String methodName, BiConsumer<GrpcCall<R>, Caller> handler) {
+    private <R> void addAuthenticated(String methodName, Function<R, ByteBuffer> encoder, BiConsumer<GrpcCall<R>, Caller> handler) {
         add(
                 Route.SERVICE.getFullName(),
-                methodName,
+                methodName, encoder,
                 (GrpcCall<R> call) -> call.authenticate(caller -> handler.accept(call, caller)));
     }
 
-    private <R extends Message> void add(String serviceName, String methodName, Consumer<GrpcCall<R>> handler) {
+    private <R> void add(String serviceName, String methodName, Function<R, ByteBuffer> encoder, Consumer<GrpcCall<R>> handler) {
         ServiceMethod<Buffer, Buffer> method = ServiceMethod.server(
                 ServiceName.create(serviceName), methodName, GrpcMessageEncoder.IDENTITY, GrpcMessageDecoder.IDENTITY);
-        server.callHandler(method, request -> handler.accept(new GrpcCall<>(service, request)));
+        server.callHandler(method, request -> handler.accept(new GrpcCall<>(service, request, encoder)));
+    }
+
+    private static ByteBuffer encodeMessage(Message message) {
+        return ByteBuffer.wrap(message.toByteArray());
     }
 }

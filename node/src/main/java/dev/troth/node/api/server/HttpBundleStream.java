@@ -1,5 +1,6 @@
 package dev.troth.node.api.server;
 
+import io.vertx.core.buffer.Buffer;
 import dev.troth.node.api.ResponseStream;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.BundleChunk;
@@ -31,7 +32,7 @@ final class HttpBundleStream implements ResponseStream<BundleChunk> {
             if (!response.headWritten()) {
                 call.setHead(200, CONTENT_TYPE).setChunked(true);
             }
-            return response.write(Requests.wrapBytes(chunk.getData().toByteArray()));
+            return response.write(Buffer.buffer(chunk.getData().toByteArray()));
         });
     }
 

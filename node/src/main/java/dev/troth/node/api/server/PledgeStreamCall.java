@@ -1,5 +1,6 @@
 package dev.troth.node.api.server;
 
+import dev.troth.node.api.EncodedResults;
 import dev.troth.node.api.PledgeIntake;
 import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PledgeResultBatch;
@@ -9,15 +10,15 @@ final class PledgeStreamCall {
     /** At 30,000 pledges a second, half a second of work. It fits in one token's admission share. */
     private static final int MAX_OUTSTANDING_PLEDGES = 16_384;
 
-    private final GrpcCall<PledgeResultBatch> call;
+    private final GrpcCall<EncodedResults> call;
     private long outstandingCount;
 
-    PledgeStreamCall(GrpcCall<PledgeResultBatch> call) {
+    PledgeStreamCall(GrpcCall<EncodedResults> call) {
         this.call = call;
     }
 
     void start(PledgeIntake intake) {
-        call.setWriteListener(results -> addOutstanding(-results.getResultsCount()));
+        call.setWriteListener(results -> addOutstanding(-results.resultCount()));
         call.readStream(
                 PledgeBatch.parser(),
                 batch -> {

@@ -1,5 +1,6 @@
 package dev.troth.node.api.server;
 
+import java.nio.ByteBuffer;
 import dev.troth.node.api.ApiLimits;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.ResponseStream;
@@ -46,7 +47,7 @@ final class Requests {
     }
 
     /** Unlike {@link Buffer#buffer(byte[])}, this does not copy {@code bytes}. */
-    static Buffer wrapBytes(byte[] bytes) {
+    static Buffer wrapBytes(ByteBuffer bytes) {
         return BufferInternal.buffer(Unpooled.wrappedBuffer(bytes));
     }
 

@@ -1,5 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.node.api.EncodedResults;
 import dev.troth.node.api.PledgeIntake;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
@@ -223,7 +224,8 @@ final class OrganizationClient {
      */
     private CompletableFuture<Boolean> callStream(TrothService service, List<SubmitPledgeRequest> requests) {
         List<PledgeResult> results = new ArrayList<>();
-        var stream = new RecordingStream<PledgeResultBatch>(batch -> {
+        var stream = new RecordingStream<EncodedResults>(encoded -> {
+            PledgeResultBatch batch = encoded.parseBatch();
             recordResults(requests, batch);
             results.addAll(batch.getResultsList());
         });

@@ -1,5 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.node.api.EncodedResults;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -48,13 +49,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The API's waits, timeouts and refusals, which need partitions, restarts and a clock that the test controls. */
 class ApiScenarioTest extends TwoOrganizationScenario {
     /** A client that reads nothing until it is told to. */
-    private static final class StalledStream implements ResponseStream<PledgeResultBatch> {
+    private static final class StalledStream implements ResponseStream<EncodedResults> {
         final List<PledgeResult> results = new ArrayList<>();
         final CompletableFuture<Boolean> read = new CompletableFuture<>();
 
         @Override
-        public CompletionStage<?> write(PledgeResultBatch batch) {
-            results.addAll(batch.getResultsList());
+        public CompletionStage<?> write(EncodedResults batch) {
+            results.addAll(batch.parseBatch().getResultsList());
             return read;
         }
 

@@ -1,0 +1,18 @@
+package dev.troth.node.api;
+
+import dev.troth.proto.PledgeResultBatch;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.ledger.InvariantViolation;
+import java.nio.ByteBuffer;
+
+/** A serialized {@link PledgeResultBatch}. Nothing may change the contents or the position of {@code bytes}. */
+public record EncodedResults(ByteBuffer bytes, int resultCount) {
+    /** For a reader in this process. */
+    public PledgeResultBatch parseBatch() {
+        try {
+            return PledgeResultBatch.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new InvariantViolation("a batch of " + resultCount + " results is malformed", e);
+        }
+    }
+}
