@@ -317,6 +317,8 @@ class ApiScenarioTest extends TwoOrganizationScenario {
             }
             return service.listRounds(other, ListRoundsRequest.getDefaultInstance());
         });
+        // The read runs on other executors than the stream, so its reply does not imply that the results are written.
+        simulation.runUntil("the results are written", () -> stream.results.size() >= 80_000, Duration.ofMillis(100));
 
         assertThat(stream.results).hasSize(80_000);
         assertThat(stream.results)
