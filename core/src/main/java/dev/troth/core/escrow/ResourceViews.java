@@ -1,6 +1,5 @@
 package dev.troth.core.escrow;
 
-import dev.troth.core.actor.Actor;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.CapacityStep;
 import dev.troth.proto.EscrowHolder;

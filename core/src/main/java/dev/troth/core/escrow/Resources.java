@@ -1,10 +1,5 @@
 package dev.troth.core.escrow;
 
-import dev.troth.proto.ResourcePut;
-import java.util.Collections;
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.Map;
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
@@ -12,13 +7,18 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.ResourceHeadRow;
+import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourceRow;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The resources of one organization, by id and by number. A resource is never removed. */
@@ -83,7 +83,8 @@ public final class Resources {
 
     void applyPut(ResourceActor resource, ResourcePut event) {
         for (String subject : resource.getTerms().getAgentsList()) {
-            idsByAgent.computeIfPresent(subject, (_, ids) -> ids.remove(resource.getId()) && ids.isEmpty() ? null : ids);
+            idsByAgent.computeIfPresent(
+                    subject, (_, ids) -> ids.remove(resource.getId()) && ids.isEmpty() ? null : ids);
         }
         resource.applyPut(event);
         indexAgents(resource);

@@ -138,7 +138,10 @@ final class Dispatcher {
     }
 
     private CommandResult executeCommand(Caller caller, Command command) {
-        if (actors.organization.isRevoked(caller) && !command.hasAddOrganization()) {
+        // These two take effect before the fold sees them, so their events must be logged.
+        if (actors.organization.isRevoked(caller)
+                && !command.hasAddOrganization()
+                && !command.hasRecordOperatorAction()) {
             return Refusals.refuse(ERROR_CODE_UNAUTHENTICATED, "token name=" + caller.getTokenName() + " is revoked");
         }
         CommandResult result = routeCommand(caller, command);

@@ -50,7 +50,10 @@ final class RoundSnapshot implements RoundView {
         RoundViews.listPledges(round, firstIndex, limit, view);
         // Solving for every page would make reading a round quadratic in its size.
         return new RoundSnapshot(
-                participation, round, view, firstIndex == 0 ? RoundViews.captureHoldingKw(round) : UnaryOperator.identity());
+                participation,
+                round,
+                view,
+                firstIndex == 0 ? RoundViews.captureHoldingKw(round) : UnaryOperator.identity());
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.troth.node.api;
 
-import dev.troth.proto.PledgeResultBatch;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.proto.PledgeResultBatch;
 import java.nio.ByteBuffer;
 
 /** A serialized {@link PledgeResultBatch}. Nothing may change the contents or the position of {@code bytes}. */

@@ -57,24 +57,23 @@ final class PledgeCall {
     private PledgeCall(Group group, Command command, long index, long costBytes) {
         this.group = group;
         this.withdrawal = command.hasWithdrawPledge();
-        this.pledgeName = withdrawal ? command.getWithdrawPledge().getName() : command.getSubmitPledge().getName();
+        this.pledgeName = withdrawal
+                ? command.getWithdrawPledge().getName()
+                : command.getSubmitPledge().getName();
         this.costBytes = costBytes;
         this.index = index;
     }
 
     /** Returns whether {@code pledge} still lacks the answer that this call waits for. */
     boolean isUnanswered(PledgeView pledge) {
-        return withdrawal
-                ? pledge.isChangePending()
-                : pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING;
+        return withdrawal ? pledge.isChangePending() : pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING;
     }
 
     /** Returns the refusal of this call, as opposed to that of an earlier withdrawal of the same pledge. */
     @Nullable
     ApiError getRefusal(PledgeView pledge) {
-        boolean withdrawalRefused = withdrawal
-                && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED
-                && !pledge.isChangePending();
+        boolean withdrawalRefused =
+                withdrawal && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED && !pledge.isChangePending();
         return withdrawalRefused || pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_REFUSED
                 ? pledge.getRefusal()
                 : null;

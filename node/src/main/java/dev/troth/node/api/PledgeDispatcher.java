@@ -1,14 +1,14 @@
 package dev.troth.node.api;
 
-import dev.troth.node.api.PledgeCall.Submission;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
+
 import dev.troth.core.block.ChainState;
 import dev.troth.core.validation.Validation;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.PledgeView;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.node.api.PledgeCall.Group;
+import dev.troth.node.api.PledgeCall.Submission;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.Environment;
@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -141,12 +142,14 @@ final class PledgeDispatcher {
         CompletableFuture<Map<Boolean, List<Submission>>> partition = replica.read(
                 true,
                 queries -> submissions.stream()
-                        .collect(Collectors.partitioningBy(submission ->
-                                queries.getPledge(submission.command().getSubmitPledge().getName()) != null)));
+                        .collect(Collectors.partitioningBy(submission -> queries.getPledge(
+                                        submission.command().getSubmitPledge().getName())
+                                != null)));
         continueWith(partition, submissions, Submission::call, submissionsByBound -> {
             submit(submissionsByBound.getOrDefault(true, List.of()));
             for (Submission submission : submissionsByBound.getOrDefault(false, List.of())) {
-                String message = "the round's home, " + getHomeId(submission) + ", is unreachable; this request held nothing";
+                String message =
+                        "the round's home, " + getHomeId(submission) + ", is unreachable; this request held nothing";
                 fail(submission.call(), ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, message));
             }
         });
@@ -163,7 +166,11 @@ final class PledgeDispatcher {
             }
             List<Submission> submitted = submissions.subList(start, start + commands.size());
             Caller caller = submitted.getFirst().call().group.caller;
-            continueWith(replica.submit(caller, commands), submitted, Submission::call, results -> onResults(submitted, results));
+            continueWith(
+                    replica.submit(caller, commands),
+                    submitted,
+                    Submission::call,
+                    results -> onResults(submitted, results));
             start += commands.size();
         }
     }
@@ -175,9 +182,11 @@ final class PledgeDispatcher {
             switch (results.get(index)) {
                 case CommandResult.OfPledge(PledgeView pledge) -> advance(submission.call(), pledge, null);
                 case CommandResult.Refused(ApiError error)
-                when error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND && submission.command().hasSubmitPledge() ->
+                when error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND
+                        && submission.command().hasSubmitPledge() ->
                     errorsByUnknownRound
-                            .computeIfAbsent(submission.command().getSubmitPledge().getRoundId(), _ -> new LinkedHashMap<>())
+                            .computeIfAbsent(
+                                    submission.command().getSubmitPledge().getRoundId(), _ -> new LinkedHashMap<>())
                             .put(submission, error);
                 case CommandResult.Refused(ApiError error) -> fail(submission.call(), error);
                 default -> throw new InvariantViolation("a pledge command has the result " + results.get(index));
@@ -224,7 +233,8 @@ final class PledgeDispatcher {
         archivedAnswers = new ArrayList<>();
         continueWith(
                 receipts.readAll(answers.stream().map(ArchivedAnswer::location).toList()),
-                answers, ArchivedAnswer::call,
+                answers,
+                ArchivedAnswer::call,
                 found -> {
                     for (int index = 0; index < answers.size(); index++) {
                         ArchivedAnswer answer = answers.get(index);
@@ -269,7 +279,8 @@ final class PledgeDispatcher {
     }
 
     /** Continues on the API executor. If {@code future} fails, so does the call of each of {@code items}. */
-    private <T, I> void continueWith(CompletableFuture<T> future, List<I> items, Function<I, PledgeCall> getCall, Consumer<T> continuation) {
+    private <T, I> void continueWith(
+            CompletableFuture<T> future, List<I> items, Function<I, PledgeCall> getCall, Consumer<T> continuation) {
         Futures.onCompletion(
                 future,
                 value -> enqueueCompletion(() -> continuation.accept(value)),
@@ -314,6 +325,7 @@ final class PledgeDispatcher {
     }
 
     private static String getHomeId(Submission submission) {
-        return Identifiers.getOrganizationId(submission.command().getSubmitPledge().getRoundId());
+        return Identifiers.getOrganizationId(
+                submission.command().getSubmitPledge().getRoundId());
     }
 }

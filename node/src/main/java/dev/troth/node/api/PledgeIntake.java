@@ -1,17 +1,16 @@
 package dev.troth.node.api;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.PledgeBatch;
-import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /**

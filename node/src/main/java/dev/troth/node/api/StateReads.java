@@ -42,7 +42,12 @@ final class StateReads {
     private final WaitRegistry roundWaiters;
 
     /** A round's live total runs the solver. It does so on {@code bulkExecutor}, so that no effect waits for it. */
-    StateReads(ReplicaService replica, Executor queryExecutor, Executor bulkExecutor, ReceiptReader receipts, WaitRegistry roundWaiters) {
+    StateReads(
+            ReplicaService replica,
+            Executor queryExecutor,
+            Executor bulkExecutor,
+            ReceiptReader receipts,
+            WaitRegistry roundWaiters) {
         this.replica = replica;
         this.queryExecutor = queryExecutor;
         this.bulkExecutor = bulkExecutor;

@@ -47,8 +47,10 @@ final class StreamingPledgeSink implements PledgeSink {
         if (refusal != null) {
             writer.writeMessage(PledgeResult.ERROR_FIELD_NUMBER, refusal);
         } else {
-            writer.writeLong(PledgeResult.STATUS_FIELD_NUMBER, pledge.getStatus().getNumber());
-            writer.writeLong(PledgeResult.ESCROW_FIELD_NUMBER, pledge.getEscrow().getNumber());
+            writer.writeLong(
+                    PledgeResult.STATUS_FIELD_NUMBER, pledge.getStatus().getNumber());
+            writer.writeLong(
+                    PledgeResult.ESCROW_FIELD_NUMBER, pledge.getEscrow().getNumber());
         }
         if (receipt != null) {
             writer.writeMessage(PledgeResult.MESSAGE_PROOF_FIELD_NUMBER, receipt.getMessage());

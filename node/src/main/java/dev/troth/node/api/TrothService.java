@@ -44,7 +44,6 @@ import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Pledge;
-import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
@@ -249,8 +248,15 @@ public final class TrothService {
         });
     }
 
+    /** The state machine does not refuse this command from a revoked token, so a read checks the token first. */
     public CompletableFuture<Organization> addOrganization(Caller caller, Organization organization) {
-        return execute(caller, Permission.ADMINISTER, Command.newBuilder().setAddOrganization(organization))
+        return access.runRead(
+                        caller,
+                        Permission.ADMINISTER,
+                        REQUEST_COST + organization.getSerializedSize(),
+                        () -> replica.read(false, _ -> true))
+                .thenCompose(_ -> execute(
+                        caller, Permission.ADMINISTER, Command.newBuilder().setAddOrganization(organization)))
                 .thenApply(_ -> organization);
     }
 
@@ -339,8 +345,7 @@ public final class TrothService {
 
     private CompletableFuture<Round> executeOnRound(Caller caller, Command.Builder command) {
         return execute(caller, Permission.MANAGE_ROUNDS, command)
-                .thenCompose(result ->
-                        stateReads.toRound(((CommandResult.OfRound) result).round()));
+                .thenCompose(result -> stateReads.toRound(((CommandResult.OfRound) result).round()));
     }
 
     private CompletableFuture<CommandResult> execute(Caller caller, Permission permission, Command.Builder builder) {

@@ -1,7 +1,5 @@
 package dev.troth.node.api.server;
 
-import java.util.function.Function;
-import java.nio.ByteBuffer;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -20,12 +18,14 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.grpc.common.MessageSizeOverflowException;
 import io.vertx.grpc.server.GrpcServerRequest;
 import io.vertx.grpc.server.GrpcServerResponse;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC call. Apart from the {@link ResponseStream} methods, use it on its connection's event loop. */

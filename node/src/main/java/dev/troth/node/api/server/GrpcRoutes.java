@@ -1,18 +1,15 @@
 package dev.troth.node.api.server;
 
-import java.util.function.Function;
-import java.nio.ByteBuffer;
-import dev.troth.node.api.EncodedResults;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.troth.node.api.ApiLimits;
+import dev.troth.node.api.EncodedResults;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.BundleChunk;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.OutcomeBatch;
-import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.json.InputErrors;
@@ -33,9 +30,11 @@ import io.vertx.grpc.common.WireFormat;
 import io.vertx.grpc.server.GrpcProtocol;
 import io.vertx.grpc.server.GrpcServer;
 import io.vertx.grpc.server.GrpcServerOptions;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Registers the gRPC methods. They take raw buffers, so that a malformed message gets an ApiError too. */
 final class GrpcRoutes {
@@ -63,8 +62,16 @@ final class GrpcRoutes {
         GrpcRoutes standard = new GrpcRoutes(vertx, service, MAX_STANDARD_REQUEST_BYTES);
         standard.add("grpc.health.v1.Health", "Check", GrpcRoutes::encodeMessage, standard::checkHealth);
         // The two versions have the same wire format.
-        standard.add("grpc.reflection.v1.ServerReflection", "ServerReflectionInfo", GrpcRoutes::encodeMessage, GrpcRoutes::reflect);
-        standard.add("grpc.reflection.v1alpha.ServerReflection", "ServerReflectionInfo", GrpcRoutes::encodeMessage, GrpcRoutes::reflect);
+        standard.add(
+                "grpc.reflection.v1.ServerReflection",
+                "ServerReflectionInfo",
+                GrpcRoutes::encodeMessage,
+                GrpcRoutes::reflect);
+        standard.add(
+                "grpc.reflection.v1alpha.ServerReflection",
+                "ServerReflectionInfo",
+                GrpcRoutes::encodeMessage,
+                GrpcRoutes::reflect);
         return request -> (request.path().startsWith("/grpc.") ? standard : troth).server.handle(request);
     }
 
@@ -72,7 +79,7 @@ final class GrpcRoutes {
         Parser<? extends Message> parser = endpoint.requestPrototype().getParserForType();
         addAuthenticated(
                 endpoint.route().rpc().getName(),
- GrpcRoutes::encodeMessage,
+                GrpcRoutes::encodeMessage,
                 (GrpcCall<Message> call, Caller caller) -> call.readSingle(
                         parser,
                         request -> call.reply(
@@ -81,17 +88,18 @@ final class GrpcRoutes {
 
     private void addStreams() {
         addAuthenticated(
-                "StreamPledges", EncodedResults::bytes,
+                "StreamPledges",
+                EncodedResults::bytes,
                 (GrpcCall<EncodedResults> call, Caller caller) ->
                         new PledgeStreamCall(call).start(service.streamPledges(caller, call)));
         addAuthenticated(
                 "WatchOutcomes",
- GrpcRoutes::encodeMessage,
+                GrpcRoutes::encodeMessage,
                 (GrpcCall<OutcomeBatch> call, Caller caller) ->
                         call.readSingle(WatchOutcomesRequest.parser(), _ -> service.watchOutcomes(caller, call)));
         addAuthenticated(
                 "ExportRound",
- GrpcRoutes::encodeMessage,
+                GrpcRoutes::encodeMessage,
                 (GrpcCall<BundleChunk> call, Caller caller) -> call.readSingle(
                         ExportRoundRequest.parser(), request -> BundleTransfer.start(service, caller, request, call)));
     }
@@ -120,14 +128,17 @@ final class GrpcRoutes {
                 () -> call.end(null));
     }
 
-    private <R> void addAuthenticated(String methodName, Function<R, ByteBuffer> encoder, BiConsumer<GrpcCall<R>, Caller> handler) {
+    private <R> void addAuthenticated(
+            String methodName, Function<R, ByteBuffer> encoder, BiConsumer<GrpcCall<R>, Caller> handler) {
         add(
                 Route.SERVICE.getFullName(),
-                methodName, encoder,
+                methodName,
+                encoder,
                 (GrpcCall<R> call) -> call.authenticate(caller -> handler.accept(call, caller)));
     }
 
-    private <R> void add(String serviceName, String methodName, Function<R, ByteBuffer> encoder, Consumer<GrpcCall<R>> handler) {
+    private <R> void add(
+            String serviceName, String methodName, Function<R, ByteBuffer> encoder, Consumer<GrpcCall<R>> handler) {
         ServiceMethod<Buffer, Buffer> method = ServiceMethod.server(
                 ServiceName.create(serviceName), methodName, GrpcMessageEncoder.IDENTITY, GrpcMessageDecoder.IDENTITY);
         server.callHandler(method, request -> handler.accept(new GrpcCall<>(service, request, encoder)));

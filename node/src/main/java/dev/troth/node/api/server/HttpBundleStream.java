@@ -1,11 +1,11 @@
 package dev.troth.node.api.server;
 
-import io.vertx.core.buffer.Buffer;
 import dev.troth.node.api.ResponseStream;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.BundleChunk;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;

@@ -3,7 +3,6 @@ package dev.troth.node.api.server;
 import dev.troth.node.api.EncodedResults;
 import dev.troth.node.api.PledgeIntake;
 import dev.troth.proto.PledgeBatch;
-import dev.troth.proto.PledgeResultBatch;
 
 /** Connects a StreamPledges call to the service, and stops reading while too many pledges lack a written result. */
 final class PledgeStreamCall {

@@ -1,6 +1,5 @@
 package dev.troth.node.api.server;
 
-import java.nio.ByteBuffer;
 import dev.troth.node.api.ApiLimits;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.ResponseStream;
@@ -17,6 +16,7 @@ import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.internal.buffer.BufferInternal;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;

@@ -1,11 +1,11 @@
 package dev.troth.testkit.simulation.federation;
 
-import dev.troth.node.api.EncodedResults;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.node.api.ClientProbe;
+import dev.troth.node.api.EncodedResults;
 import dev.troth.node.api.MetricsSnapshot;
 import dev.troth.node.api.PledgeIntake;
 import dev.troth.node.api.ResponseStream;
@@ -23,7 +23,6 @@ import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PledgeResult;
-import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaRole;
@@ -217,6 +216,25 @@ class ApiScenarioTest extends TwoOrganizationScenario {
 
         assertThatThrownBy(() -> await(read)).hasMessageContaining("revoked");
         assertThatThrownBy(() -> await(command)).hasMessageContaining("revoked");
+    }
+
+    @Test
+    void replicaThatMissedARevocationAddsNoOrganization() {
+        String secret = createToken("leaver");
+        SimulatedReplica lagging = findFollower();
+        Caller caller = call(lagging, service -> service.authenticate(secret));
+        simulation.getNetwork().isolate(List.of(lagging.getMachine()));
+        call(
+                participant.findLeader(),
+                service -> service.revokeToken(
+                        ADMIN, RevokeTokenRequest.newBuilder().setName("leaver").build()));
+
+        var organization = home.getDescription().toBuilder().setId("org-3").build();
+        var addition = send(lagging, service -> service.addOrganization(caller, organization));
+        simulation.runFor(Duration.ofMillis(10));
+        simulation.getNetwork().heal();
+
+        assertThatThrownBy(() -> await(addition)).hasMessageContaining("revoked");
     }
 
     @Test
