@@ -7,6 +7,8 @@ whole log. The targets are 1 s to export and verify a round of 300 participants,
 
 ## The bundle (reasoning)
 
+The hash chain described here was later removed; [block-cost.md](block-cost.md#events) says why.
+
 Each event names its predecessor's leaf hash and height, so an export walks backwards with no index, and the hash chain
 proves that nothing is missing in the middle. Only the last event of each block needs a Merkle path. The file lists blocks
 latest first, in the order that the walk finds them: a replica can then stream it while holding one block.

@@ -29,6 +29,8 @@ The replica knows from its checkpoint that they existed, raises the height with 
 A header's checksum covers its position in the file, so that a scan past a damaged region does not mistake a copy of a
 header inside a payload for a record.
 
+Small blocks now share a record, so damage costs more than one block; see [block-cost.md](block-cost.md#small-blocks).
+
 ## Evidence
 
 - The tests cut the tail at every seventh byte, corrupt every byte of a synced record in turn, and delete, truncate and

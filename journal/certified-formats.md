@@ -7,6 +7,8 @@ firm pledge that commits has five events and two messages of its own, so about n
 budget for a whole pledge is 75 µs. A proof must also reveal nothing about the leaves next to it, because one block holds
 many rounds.
 
+Events no longer have a leaf each, and trees now have arity 4; see [block-cost.md](block-cost.md).
+
 ## Measurements
 
 A throwaway loop on one thread, timed by that thread's CPU clock, on a shared 32-core EPYC at a load average of about 30.
