@@ -22,6 +22,7 @@ public final class ClusterReplica {
     private final ReplicaDirectory directory;
     private final Member member;
     private final ReplicaAddress address;
+    /** Cleared once the process has exited, because it counts as alive until another thread has reaped it. */
     private volatile @Nullable Process child;
 
     ClusterReplica(String organizationId, ReplicaDirectory directory) {
@@ -84,6 +85,7 @@ public final class ClusterReplica {
             if (!awaitExit(process, EXIT_TIMEOUT)) {
                 throw new DeploymentException(this + " (pid " + process.pid() + ") did not exit after SIGKILL");
             }
+            child = null;
         });
     }
 
@@ -94,6 +96,7 @@ public final class ClusterReplica {
             if (!awaitExit(process, gracePeriod)) {
                 kill();
             }
+            child = null;
         });
     }
 
