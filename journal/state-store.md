@@ -1,5 +1,7 @@
 # Tuning the state store
 
+Pledge names have since left this layout ([name-index.md](name-index.md)).
+
 ## Problem
 
 A busy replica writes one sorted batch of about 200,000 rows every 2 s, and looks up each new pledge name, which is

@@ -110,7 +110,7 @@ final class NodeCommandLine {
     }
 
     /** The cache was chosen for the jars as they were when this process started, and the JVM would not notice others. */
-    private static boolean isUnchangedSinceStart(List<Path> classPath) throws IOException {
+    static boolean isUnchangedSinceStart(List<Path> classPath) throws IOException {
         long startMillis = ManagementFactory.getRuntimeMXBean().getStartTime();
         for (Path file : classPath) {
             if (((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis() >= startMillis) {
