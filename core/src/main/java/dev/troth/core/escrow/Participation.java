@@ -282,7 +282,7 @@ public final class Participation extends Actor {
         if (outcome != null) {
             row.setOutcome(outcome);
         }
-        PledgePage lastPledges = lastPage == null ? null : lastPage.capture(isRetired());
+        PledgePage lastPledges = lastPage == null ? null : lastPage.capture();
         sources.add(captureRow(
                 log -> (lastPledges == null ? row : row.setLastPage(lastPledges.toRow()))
                         .setLog(log)
@@ -292,7 +292,7 @@ public final class Participation extends Actor {
         for (int pageIndex = 0; pageIndex < getFullPageCount(); pageIndex++) {
             PledgePage page = fullPages[pageIndex];
             if (page != null && page.isChanged()) {
-                sources.add(capturePage(getId(), pageIndex, page.capture(isRetired())));
+                sources.add(capturePage(getId(), pageIndex, page.capture()));
             }
         }
     }

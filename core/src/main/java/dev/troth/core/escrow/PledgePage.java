@@ -8,52 +8,66 @@ import dev.troth.core.actor.WireWriter;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.PledgeDetails;
 import dev.troth.proto.PledgePageRow;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive pledges of one round. A live page is one block of native memory, with the words at its start and the
- * records after them. Copies, stored pages and the pages of retired rounds are arrays on the heap.
+ * Consecutive pledges of one round, in two primitive arrays, so that the garbage collector has no object to trace for a
+ * pledge. A pledge's position in its page is its slot. journal/pledge-layout.md has the measurements.
  */
 final class PledgePage {
+    /** A checkpoint rewrites a whole page if one of its pledges changed. */
     static final int CAPACITY = 64;
 
-    private static final int PLEDGE_BYTES = PledgeField.WORD_COUNT * Long.BYTES;
-    private static final int INITIAL_BLOCK_BYTES = 512;
-    private static final long[] NO_WORDS = {};
-    private static final byte[] NO_RECORDS = {};
+    private static final int INITIAL_CAPACITY = 4;
+    private static final int EXPECTED_RECORD_BYTES = 20;
 
-    /** 0 if the page is on the heap. */
-    private long address;
-
-    private int blockBytes;
-    private int wordBytes;
-    private long[] words = NO_WORDS;
-    private byte[] records = NO_RECORDS;
+    /** {@link PledgeField#WORD_COUNT} for each pledge. */
+    private long[] words;
+    /** For each pledge, its name and its options. Written bytes never change, so copies of the page share the array. */
+    private byte[] records;
+    /** Null while no pledge has details. */
     private @Nullable PledgeDetails @Nullable [] details;
+
     private int size;
     private int recordsLength;
+    /** A capture shares the arrays, and reads this many slots of them. Changing one of those copies the arrays first. */
+    private int capturedSize;
+
     private boolean changed;
 
-    static PledgePage fromRow(PledgePageRow row) {
-        PledgePage page = new PledgePage();
-        page.size = row.getWordsCount() / PledgeField.STORED_WORD_COUNT;
-        page.words = new long[page.size * PledgeField.WORD_COUNT];
-        for (int slot = 0; slot < page.size; slot++) {
-            for (int word = 0; word < PledgeField.STORED_WORD_COUNT; word++) {
-                page.words[slot * PledgeField.WORD_COUNT + word] =
-                        row.getWords(slot * PledgeField.STORED_WORD_COUNT + word);
-            }
-        }
-        page.records = row.getRecords().toByteArray();
-        page.recordsLength = page.records.length;
-        page.details = row.getDetailsCount() == 0 ? null : row.getDetailsList().toArray(new PledgeDetails[CAPACITY]);
-        return page;
+    PledgePage() {
+        this(
+                new long[INITIAL_CAPACITY * PledgeField.WORD_COUNT],
+                new byte[INITIAL_CAPACITY * EXPECTED_RECORD_BYTES],
+                null,
+                0,
+                0);
     }
 
-    /** Requires a capture. */
+    private PledgePage(
+            long[] words, byte[] records, @Nullable PledgeDetails @Nullable [] details, int size, int recordsLength) {
+        this.words = words;
+        this.records = records;
+        this.details = details;
+        this.size = size;
+        this.recordsLength = recordsLength;
+    }
+
+    static PledgePage fromRow(PledgePageRow row) {
+        int size = row.getWordsCount() / PledgeField.STORED_WORD_COUNT;
+        long[] words = new long[size * PledgeField.WORD_COUNT];
+        for (int slot = 0; slot < size; slot++) {
+            for (int word = 0; word < PledgeField.STORED_WORD_COUNT; word++) {
+                words[slot * PledgeField.WORD_COUNT + word] = row.getWords(slot * PledgeField.STORED_WORD_COUNT + word);
+            }
+        }
+        byte[] records = row.getRecords().toByteArray();
+        PledgeDetails[] details =
+                row.getDetailsCount() == 0 ? null : row.getDetailsList().toArray(new PledgeDetails[CAPACITY]);
+        return new PledgePage(words, records, details, size, records.length);
+    }
+
     PledgePageRow toRow() {
         PledgePageRow.Builder row =
                 PledgePageRow.newBuilder().setRecords(UnsafeByteOperations.unsafeWrap(records, 0, recordsLength));
@@ -72,26 +86,18 @@ final class PledgePage {
         return size;
     }
 
+    /** Adds a pledge whose other fields are 0, and returns its slot. */
     int addPledge(byte[] name, ByteString options) {
+        if (size * PledgeField.WORD_COUNT == words.length) {
+            words = Arrays.copyOf(words, Math.min(2 * size, CAPACITY) * PledgeField.WORD_COUNT);
+        }
         int endOffset = recordsLength + name.length + options.size();
-        if ((size + 1) * PLEDGE_BYTES > wordBytes || wordBytes + endOffset > blockBytes) {
-            grow(endOffset);
+        if (endOffset > records.length) {
+            records = Arrays.copyOf(records, Math.max(2 * records.length, endOffset));
         }
-        MemorySegment.copy(
-                name, 0, OffHeapPool.MEMORY, ValueLayout.JAVA_BYTE, address + wordBytes + recordsLength, name.length);
-        if (!options.isEmpty()) {
-            MemorySegment.copy(
-                    options.toByteArray(),
-                    0,
-                    OffHeapPool.MEMORY,
-                    ValueLayout.JAVA_BYTE,
-                    address + wordBytes + recordsLength + name.length,
-                    options.size());
-        }
+        System.arraycopy(name, 0, records, recordsLength, name.length);
+        options.copyTo(records, recordsLength + name.length);
         int slot = size++;
-        for (int word = 0; word < PledgeField.WORD_COUNT; word++) {
-            setWord(slot * PledgeField.WORD_COUNT + word, 0);
-        }
         set(slot, PledgeField.NAME_LENGTH, name.length);
         set(slot, PledgeField.RECORD_OFFSET, recordsLength);
         set(slot, PledgeField.OPTIONS_LENGTH, options.size());
@@ -100,21 +106,22 @@ final class PledgePage {
     }
 
     long get(int slot, PledgeField field) {
-        return field.read(getWord(slot * PledgeField.WORD_COUNT + field.word()));
+        return field.read(words[slot * PledgeField.WORD_COUNT + field.word()]);
     }
 
     void set(int slot, PledgeField field, long value) {
-        changed = true;
+        prepareChange(slot);
         int index = slot * PledgeField.WORD_COUNT + field.word();
-        setWord(index, field.write(getWord(index), value));
+        words[index] = field.write(words[index], value);
     }
 
     int getLink(int slot) {
         return (int) get(slot, PledgeField.LINK);
     }
 
+    /** No capture reads the link, so this is not a change. */
     void setLink(int slot, int link) {
-        setWord(slot * PledgeField.WORD_COUNT + PledgeField.LINK.word(), link);
+        words[slot * PledgeField.WORD_COUNT + PledgeField.LINK.word()] = link;
     }
 
     PledgeDetails getDetails(int slot) {
@@ -123,7 +130,7 @@ final class PledgePage {
     }
 
     void setDetails(int slot, PledgeDetails value) {
-        changed = true;
+        prepareChange(slot);
         if (details == null) {
             details = new PledgeDetails[CAPACITY];
         }
@@ -131,130 +138,61 @@ final class PledgePage {
     }
 
     String getName(int slot) {
-        return new String(readRecords(getRecordOffset(slot), getNameLength(slot)), UTF_8);
-    }
-
-    void writeName(int slot, int fieldNumber, WireWriter output) {
-        output.writeBytes(fieldNumber, readRecords(getRecordOffset(slot), getNameLength(slot)), 0, getNameLength(slot));
-    }
-
-    ByteString getOptions(int slot) {
-        int length = (int) get(slot, PledgeField.OPTIONS_LENGTH);
-        return length == 0
-                ? ByteString.EMPTY
-                : UnsafeByteOperations.unsafeWrap(readRecords(getRecordOffset(slot) + getNameLength(slot), length));
-    }
-
-    PledgePage copyPledge(int slot) {
-        PledgePage copy = new PledgePage();
-        copy.words = readWords(slot, 1);
-        copy.records =
-                readRecords(getRecordOffset(slot), getNameLength(slot) + (int) get(slot, PledgeField.OPTIONS_LENGTH));
-        copy.details = details == null ? null : new PledgeDetails[] {details[slot]};
-        copy.set(0, PledgeField.RECORD_OFFSET, 0);
-        return copy;
-    }
-
-    boolean isChanged() {
-        return changed;
-    }
-
-    /** Returns a copy on the heap. If the round has {@code retired}, this page moves there too, and frees its block. */
-    PledgePage capture(boolean retired) {
-        changed = false;
-        PledgePage copy = new PledgePage();
-        copy.words = readWords(0, size);
-        copy.records = readRecords(0, recordsLength);
-        copy.details = details == null ? null : details.clone();
-        copy.size = size;
-        copy.recordsLength = recordsLength;
-        if (retired && address != 0) {
-            OffHeapPool.free(address, blockBytes);
-            address = 0;
-            words = copy.words.clone();
-            records = copy.records;
-        }
-        return copy;
-    }
-
-    void prefetchPledge(int slot, Prefetcher prefetcher) {
-        prefetcher.touch(getWord(slot * PledgeField.WORD_COUNT));
-        prefetcher.touch(getWord((slot + 1) * PledgeField.WORD_COUNT - 1));
-        if (address != 0) {
-            prefetcher.touch(OffHeapPool.MEMORY.get(ValueLayout.JAVA_BYTE, address + wordBytes + recordsLength - 1));
-        }
-    }
-
-    private void grow(int recordBytes) {
-        int newBlockBytes = Math.max(INITIAL_BLOCK_BYTES, 2 * blockBytes);
-        while (newBlockBytes / 4 * 3 < (size + 1) * PLEDGE_BYTES || newBlockBytes / 4 < recordBytes) {
-            newBlockBytes *= 2;
-        }
-        long newAddress = OffHeapPool.allocate(newBlockBytes);
-        int newWordBytes = newBlockBytes / 4 * 3;
-        if (address == 0) {
-            MemorySegment.copy(words, 0, OffHeapPool.MEMORY, ValueLayout.JAVA_LONG, newAddress, words.length);
-            MemorySegment.copy(
-                    records, 0, OffHeapPool.MEMORY, ValueLayout.JAVA_BYTE, newAddress + newWordBytes, recordsLength);
-        } else {
-            MemorySegment.copy(OffHeapPool.MEMORY, address, OffHeapPool.MEMORY, newAddress, (long) size * PLEDGE_BYTES);
-            MemorySegment.copy(
-                    OffHeapPool.MEMORY,
-                    address + wordBytes,
-                    OffHeapPool.MEMORY,
-                    newAddress + newWordBytes,
-                    recordsLength);
-            OffHeapPool.free(address, blockBytes);
-        }
-        address = newAddress;
-        blockBytes = newBlockBytes;
-        wordBytes = newWordBytes;
-    }
-
-    private long getWord(int index) {
-        return address == 0
-                ? words[index]
-                : OffHeapPool.MEMORY.get(ValueLayout.JAVA_LONG_UNALIGNED, address + (long) index * Long.BYTES);
-    }
-
-    private void setWord(int index, long value) {
-        if (address == 0) {
-            words[index] = value;
-        } else {
-            OffHeapPool.MEMORY.set(ValueLayout.JAVA_LONG_UNALIGNED, address + (long) index * Long.BYTES, value);
-        }
-    }
-
-    private long[] readWords(int firstSlot, int slotCount) {
-        long[] copy = new long[slotCount * PledgeField.WORD_COUNT];
-        if (address == 0) {
-            System.arraycopy(words, firstSlot * PledgeField.WORD_COUNT, copy, 0, copy.length);
-        } else {
-            MemorySegment.copy(
-                    OffHeapPool.MEMORY,
-                    ValueLayout.JAVA_LONG,
-                    address + (long) firstSlot * PLEDGE_BYTES,
-                    copy,
-                    0,
-                    copy.length);
-        }
-        return copy;
-    }
-
-    private byte[] readRecords(int offset, int length) {
-        if (address == 0) {
-            return Arrays.copyOfRange(records, offset, offset + length);
-        }
-        byte[] copy = new byte[length];
-        MemorySegment.copy(OffHeapPool.MEMORY, ValueLayout.JAVA_BYTE, address + wordBytes + offset, copy, 0, length);
-        return copy;
+        return new String(records, getRecordOffset(slot), getNameLength(slot), UTF_8);
     }
 
     private int getNameLength(int slot) {
         return (int) get(slot, PledgeField.NAME_LENGTH);
     }
 
+    void writeName(int slot, int fieldNumber, WireWriter output) {
+        output.writeBytes(fieldNumber, records, getRecordOffset(slot), getNameLength(slot));
+    }
+
+    ByteString getOptions(int slot) {
+        int length = (int) get(slot, PledgeField.OPTIONS_LENGTH);
+        return length == 0
+                ? ByteString.EMPTY
+                : UnsafeByteOperations.unsafeWrap(records, getRecordOffset(slot) + getNameLength(slot), length);
+    }
+
+    /** Returns a page that has only the pledge at {@code slot}, at slot 0, and that later changes do not affect. */
+    PledgePage copyPledge(int slot) {
+        long[] pledgeWords =
+                Arrays.copyOfRange(words, slot * PledgeField.WORD_COUNT, (slot + 1) * PledgeField.WORD_COUNT);
+        return new PledgePage(
+                pledgeWords, records, details == null ? null : new PledgeDetails[] {details[slot]}, 1, recordsLength);
+    }
+
+    /** Returns whether the page has changed since it was captured or read from the store. */
+    boolean isChanged() {
+        return changed;
+    }
+
+    /** Returns, in constant time, a page that later changes do not affect. Another thread may read it. */
+    PledgePage capture() {
+        capturedSize = size;
+        changed = false;
+        return new PledgePage(words, records, details, size, recordsLength);
+    }
+
+    /** Prefetches the pledge at {@code slot}. */
+    void prefetchPledge(int slot, Prefetcher prefetcher) {
+        prefetcher.touch(words[slot * PledgeField.WORD_COUNT]);
+        prefetcher.touch(words[(slot + 1) * PledgeField.WORD_COUNT - 1]);
+        prefetcher.touch(records[recordsLength - 1]);
+    }
+
     private int getRecordOffset(int slot) {
         return (int) get(slot, PledgeField.RECORD_OFFSET);
+    }
+
+    private void prepareChange(int slot) {
+        changed = true;
+        if (slot < capturedSize) {
+            words = words.clone();
+            details = details == null ? null : details.clone();
+            capturedSize = 0;
+        }
     }
 }
