@@ -7,6 +7,8 @@ open rounds, a checkpoint must not pause the fold, and a replica that restarted 
 did not. A random RocksDB write costs 2.6 to 6.8 µs and a random read 11 to 18 µs, against a budget of about 12 µs for
 a whole pledge.
 
+The participant's side has since moved to pages of primitive arrays: [pledge-layout.md](pledge-layout.md).
+
 ## Options
 
 Only the chosen layout was built. The comparison is reasoning.

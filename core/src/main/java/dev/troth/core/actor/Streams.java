@@ -2,7 +2,6 @@ package dev.troth.core.actor;
 
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
 
-import com.google.protobuf.ByteString;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.Protobufs;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,11 +96,19 @@ public final class Streams {
 
     /** Sends an urgent message without building it. A message to this organization is parsed again. */
     public void send(String receiver, String roundId, WireBody message) {
+        send(
+                receiver,
+                roundId,
+                message,
+                () -> Protobufs.parseTrusted(StreamMessage.parser(), output.toByteString(), "own message"));
+    }
+
+    /** As above, but for a message to this organization, {@code factory} builds the equal object, which is cheaper. */
+    public void send(String receiver, String roundId, WireBody message, Supplier<StreamMessage> factory) {
         output.clear();
         message.writeFields(output);
         if (receiver.equals(organizationId)) {
-            ByteString bytes = output.toByteString();
-            addMessage(receiver, roundId, Protobufs.parseTrusted(StreamMessage.parser(), bytes, "own message"));
+            addMessage(receiver, roundId, factory.get());
         } else {
             getPeer(receiver).addMessage(output, true);
         }
@@ -113,10 +121,6 @@ public final class Streams {
         for (String receiver : receivers) {
             addMessage(receiver, roundId, message);
         }
-    }
-
-    public boolean isLocal(String receiver) {
-        return receiver.equals(organizationId);
     }
 
     public void sendControl(String receiver, StreamControl control) {

@@ -113,11 +113,16 @@ public final class EscrowHost {
             resourceIds[index] = requests.get(index).getTerms().getResource();
         }
         List<@Nullable ResourceActor> found = resources.prefetchActors(resourceIds, prefetcher);
+        for (ResourceActor resource : found) {
+            if (resource != null) {
+                resource.prefetchHoldings(prefetcher);
+            }
+        }
         for (int index = 0; index < requests.size(); index++) {
             ResourceActor resource = found.get(index);
             Participation round = requestedRounds.get(index);
             if (resource != null && round != null) {
-                resource.prefetchNames(prefetcher);
+
                 resource.prefetchWindow(round.getWindow(), prefetcher);
             }
         }

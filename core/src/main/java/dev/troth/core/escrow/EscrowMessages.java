@@ -6,6 +6,7 @@ import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 import static dev.troth.proto.LockState.LOCK_STATE_UNSPECIFIED;
 
 import dev.troth.core.actor.Streams;
+import dev.troth.core.actor.WireBody;
 import dev.troth.proto.Applied;
 import dev.troth.proto.EffectReport;
 import dev.troth.proto.EffectResponded;
@@ -40,25 +41,28 @@ final class EscrowMessages {
     }
 
     void sendOffer(Participation round, SubmitPledgeRequest request, ResourceActor resource) {
-        if (streams.isLocal(round.getHomeId())) {
-            // The round actor reads the message as an object, and building that is cheaper than parsing it.
-            Offer.Builder offer = Offer.newBuilder()
-                    .setName(request.getName())
-                    .setTerms(request.getTerms())
-                    .setProduct(resource.getProduct())
-                    .setZone(resource.getZone());
-            sendToHome(round, StreamMessage.newBuilder().setOffer(offer));
-            return;
-        }
-        streams.send(round.getHomeId(), round.getId(), fields -> {
-            fields.writeString(StreamMessage.ROUND_NAME_FIELD_NUMBER, round.getName());
+        String roundName = round.getName();
+        WireBody message = fields -> {
+            fields.writeString(StreamMessage.ROUND_NAME_FIELD_NUMBER, roundName);
             int mark = fields.beginMessage(StreamMessage.OFFER_FIELD_NUMBER);
             fields.writeString(Offer.NAME_FIELD_NUMBER, request.getName());
             PledgeOptions.writeTerms(fields, Offer.TERMS_FIELD_NUMBER, request.getTerms());
             fields.writeString(Offer.PRODUCT_FIELD_NUMBER, resource.getProduct());
             fields.writeString(Offer.ZONE_FIELD_NUMBER, resource.getZone());
             fields.endMessage(mark);
-        });
+        };
+        streams.send(
+                round.getHomeId(),
+                round.getId(),
+                message,
+                () -> StreamMessage.newBuilder()
+                        .setRoundName(roundName)
+                        .setOffer(Offer.newBuilder()
+                                .setName(request.getName())
+                                .setTerms(request.getTerms())
+                                .setProduct(resource.getProduct())
+                                .setZone(resource.getZone()))
+                        .build());
     }
 
     /** Requires that {@code event} was applied, and changed the pledge from {@code previousState}. */

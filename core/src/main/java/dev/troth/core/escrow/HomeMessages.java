@@ -145,6 +145,9 @@ public final class HomeMessages {
             return;
         }
         for (OwnPledge pledge : pledges) {
+            pledge.getResource().prefetchHoldings(prefetcher);
+        }
+        for (OwnPledge pledge : pledges) {
             ResourceActor resource = pledge.getResource();
             prefetcher.touch(resource.getId());
             resource.prefetchWindow(round.getWindow(), prefetcher);

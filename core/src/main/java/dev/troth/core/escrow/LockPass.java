@@ -10,7 +10,6 @@ import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +25,16 @@ import java.util.function.BiConsumer;
  * complete pass, a second one would decide nothing more. A pass that reaches its limit stops, and the next one continues.
  */
 final class LockPass {
+    /** The first waiter for a window, with a copy of its round's priority. A round has one window, so no two are equal. */
+    private record Head(long deadlineMillis, String roundId, OwnPledge waiter, LockQueue.Requests requests)
+            implements Comparable<Head> {
+        @Override
+        public int compareTo(Head other) {
+            int order = Long.compare(deadlineMillis, other.deadlineMillis);
+            return order != 0 ? order : roundId.compareTo(other.roundId);
+        }
+    }
+
     private final Holdings holdings;
     private final Capacity capacity;
     private final LockQueue queue;
@@ -106,16 +115,12 @@ final class LockPass {
 
     /** Serves the waiters in priority order. Those behind a blocked one for the same window are blocked as well. */
     private void grantLocks(List<LockQueue.Requests> windows) {
-        Queue<NavigableSet<OwnPledge>> unblocked =
-                new PriorityQueue<>(Comparator.comparing(NavigableSet::first, OwnPledge.PRIORITY));
-        for (LockQueue.Requests requests : windows) {
-            if (!requests.waiters.isEmpty()) {
-                unblocked.add(requests.waiters);
-            }
-        }
+
+        Queue<Head> unblocked = new PriorityQueue<>();
+        windows.forEach(requests -> addHead(unblocked, requests));
         while (canChange() && !unblocked.isEmpty()) {
-            NavigableSet<OwnPledge> waiters = unblocked.remove();
-            OwnPledge waiter = waiters.first();
+            Head head = unblocked.remove();
+            OwnPledge waiter = head.waiter();
             if (isTaken(waiter)) {
                 recordTaken(waiter);
             } else if (isFree(waiter)) {
@@ -125,9 +130,15 @@ final class LockPass {
                 blockedWindows.add(waiter.getWindow());
                 continue;
             }
-            if (!waiters.isEmpty()) {
-                unblocked.add(waiters);
-            }
+            addHead(unblocked, head.requests());
+        }
+    }
+
+    private static void addHead(Queue<Head> heads, LockQueue.Requests requests) {
+        if (!requests.waiters.isEmpty()) {
+            OwnPledge waiter = requests.waiters.first();
+            heads.add(new Head(
+                    waiter.getRound().getDeadlineMillis(), waiter.getRound().getId(), waiter, requests));
         }
     }
 
@@ -145,7 +156,7 @@ final class LockPass {
     }
 
     private void refuseLargest(NavigableSet<OwnPledge> requestsByKw) {
-        while (canChange() && !requestsByKw.isEmpty() && isTaken(requestsByKw.last())) {
+        while (mayBeTaken && canChange() && !requestsByKw.isEmpty() && isTaken(requestsByKw.last())) {
             recordTaken(requestsByKw.last());
         }
     }

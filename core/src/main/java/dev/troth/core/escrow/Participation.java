@@ -144,10 +144,19 @@ public final class Participation extends Actor {
         }
     }
 
-    /** Prefetches what recording a pledge writes. */
-    public void prefetchPledges(Prefetcher prefetcher) {
-        if (lastPage != null) {
-            lastPage.prefetchPledge(lastPage.size() - 1, prefetcher);
+    /** Prefetches what recording a pledge in each of {@code rounds} writes. Each loop follows one level of references. */
+    public static void prefetchLastPages(List<@Nullable Participation> rounds, Prefetcher prefetcher) {
+        List<PledgePage> pages = new ArrayList<>(rounds.size());
+        for (Participation round : rounds) {
+            if (round != null && round.lastPage != null) {
+                pages.add(round.lastPage);
+            }
+        }
+        for (PledgePage page : pages) {
+            prefetcher.touch(page.size());
+        }
+        for (PledgePage page : pages) {
+            page.prefetchEnd(prefetcher);
         }
     }
 

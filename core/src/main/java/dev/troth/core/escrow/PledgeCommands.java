@@ -74,16 +74,18 @@ public final class PledgeCommands {
                 : findPledge(Identifiers.getName(terms.getReplaces()), storedNames);
         ApiError refusal = checkNewPledge(resource, round, terms, replaced);
         if (refusal != null) {
+            PledgeRefused refused = PledgeRefused.newBuilder()
+                    .setTerms(terms)
+                    .setSubject(caller.getSubject())
+                    .setRefusal(refusal)
+                    .build();
             escrow.recordEvent(
                     resource,
                     EscrowEvent.newBuilder()
                             .setRoundId(round.getId())
                             .setPledgeName(request.getName())
-                            .setRefused(PledgeRefused.newBuilder()
-                                    .setTerms(terms)
-                                    .setSubject(caller.getSubject())
-                                    .setRefusal(refusal)));
-            return new CommandResult.OfPledge(Objects.requireNonNull(escrow.peekPledge(request.getName())));
+                            .setRefused(refused));
+            return new CommandResult.OfPledge(new RefusedPledge(round.getId(), request.getName(), refused));
         }
         return new CommandResult.OfPledge(
                 escrow.recordNewPledge(resource, round, request, caller.getSubject(), replaced)

@@ -180,7 +180,15 @@ final class PledgePage {
     void prefetchPledge(int slot, Prefetcher prefetcher) {
         prefetcher.touch(words[slot * PledgeField.WORD_COUNT]);
         prefetcher.touch(words[(slot + 1) * PledgeField.WORD_COUNT - 1]);
-        prefetcher.touch(records[recordsLength - 1]);
+        prefetcher.touch(records[getRecordOffset(slot)]);
+    }
+
+    /** Prefetches what {@link #addPledge} writes, or else the end of what it copies. */
+    void prefetchEnd(Prefetcher prefetcher) {
+        int lastIndex = words.length - 1;
+        prefetcher.touch(words[Math.min(size * PledgeField.WORD_COUNT, lastIndex)]
+                + words[Math.min((size + 1) * PledgeField.WORD_COUNT - 1, lastIndex)]
+                + records[recordsLength - 1]);
     }
 
     private int getRecordOffset(int slot) {

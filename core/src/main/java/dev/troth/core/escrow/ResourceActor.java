@@ -132,9 +132,9 @@ final class ResourceActor extends Actor {
         holdings.prefetchWindow(window, prefetcher);
     }
 
-    /** Prefetches what an event's header and the check of its caller read. */
-    void prefetchNames(Prefetcher prefetcher) {
-        prefetcher.touch(getId());
+    /** Prefetches the first references that {@link #prefetchWindow} follows, and what checking the caller reads. */
+    void prefetchHoldings(Prefetcher prefetcher) {
+        prefetcher.touch(holdings.getCapacity().hasEnergyBudget() ? 1 : 0);
         prefetcher.touch(lastSubject);
     }
 

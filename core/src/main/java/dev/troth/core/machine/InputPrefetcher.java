@@ -58,13 +58,14 @@ final class InputPrefetcher {
         for (int index = 0; index < requests.size(); index++) {
             Participation participation = participations.get(index);
             if (participation != null) {
-                participation.prefetchPledges(prefetcher);
+
                 homeRoundIds[index] = participation.getHomeId().equals(actors.organizationId) ? roundIds[index] : null;
             }
             senders[index] = actors.organizationId;
             pledgeNames[index] = requests.get(index).getName();
         }
         actors.rounds.prefetchMessages(homeRoundIds, senders, pledgeNames, prefetcher);
+        Participation.prefetchLastPages(participations, prefetcher);
         actors.escrow.prefetchSubmissions(requests, participations, prefetcher);
     }
 }
