@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The organizations that a round is announced to. A round refers to one by its index here. Immutable, so that the rounds
@@ -12,21 +13,23 @@ final class Audience {
     static final int ABSENT = -1;
     private static final String SEPARATOR = ",";
 
-    /** Returns the previous instance for an equal audience. Nearly all rounds have the same one: the whole federation. */
+    /** Returns one instance for equal audiences. A home uses few, and most rounds have the whole federation. */
     static final class Cache {
-        private Audience last = new Audience(List.of());
+        private static final int MAX_SIZE = 256;
+
+        private final Map<String, Audience> audienceByEncoding = new HashMap<>();
 
         /** Requires ascending, distinct ids. */
         Audience getAudience(List<String> organizationIds) {
-            if (!last.organizationIds.equals(organizationIds)) {
-                last = new Audience(organizationIds);
-            }
-            return last;
+            return decodeAudience(String.join(SEPARATOR, organizationIds));
         }
 
         /** Takes a result of {@link Audience#getEncoded}. */
         Audience decodeAudience(String encoded) {
-            return last.encoded.equals(encoded) ? last : getAudience(List.of(encoded.split(SEPARATOR, -1)));
+            if (audienceByEncoding.size() >= MAX_SIZE) {
+                audienceByEncoding.clear();
+            }
+            return audienceByEncoding.computeIfAbsent(encoded, Audience::new);
         }
     }
 
@@ -34,10 +37,12 @@ final class Audience {
     private final Map<String, Integer> indexById = new HashMap<>();
     private final String encoded;
 
-    private Audience(List<String> organizationIds) {
-        this.organizationIds = List.copyOf(organizationIds);
+    private Audience(String encoded) {
+        this.encoded = encoded;
+        // Interned like the senders of messages, so that a lookup compares references.
+        organizationIds =
+                Stream.of(encoded.split(SEPARATOR, -1)).map(String::intern).toList();
         organizationIds.forEach(id -> indexById.put(id, indexById.size()));
-        encoded = String.join(SEPARATOR, organizationIds);
     }
 
     int size() {

@@ -200,6 +200,8 @@ public final class RoundHost {
             if (round != null) {
                 pledges[index] = round.getPledges();
                 prefetcher.touch(round.getPledges().size());
+                prefetcher.touch(round.getDeadlineMillis());
+                prefetcher.touchReference(round.getAudience());
             }
         }
         for (AcceptedPledges roundPledges : pledges) {

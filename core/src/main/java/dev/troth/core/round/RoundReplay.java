@@ -76,6 +76,9 @@ public final class RoundReplay {
         if (event.getTimeMillis() >= opened.getTerms().getDeadlineMillis()) {
             throw new InvalidMessageException("the round opens after its deadline");
         }
+        if (!opened.getAudienceList().stream().allMatch(Identifiers::isValidName)) {
+            throw new InvalidMessageException("audience has an invalid organization id");
+        }
         List<String> audience = RoundHost.addHome(
                 opened.getTerms().getAudienceCount() == 0
                         ? opened.getAudienceList()
