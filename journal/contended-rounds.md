@@ -1,0 +1,74 @@
+# The chain of waits among contended rounds
+
+## Problem
+
+A round waits for the vote of every shared pledge, and a queued pledge cannot vote until the round that holds the lock
+has an outcome. That round may itself be queued elsewhere. At a common deadline, rounds therefore resolved one after
+another, a round trip each.
+
+## Measurement
+
+Commit 3e87640 has the experiment and all four variants. It runs 8 organizations of 3 replicas in the simulation, 40 ms
+apart, with 5 ms blocks. After building that commit:
+
+```sh
+java -cp 'cli/target/lib/*' [-Dno-precommit=true] [-Dhash=true] [-Deager=true] \
+    dev.troth.testkit.simulation.federation.ClosingExperiment SEED contended 20
+```
+
+- `contended P`: 300 rounds with a target of 80% of their pledges. P% of each round's capacity is shared, on resources
+  that are each offered to about 30 rounds. The rest is firm.
+- `adjacent N`: 96 rounds in a row. Each shares one resource with either neighbor, and needs N of the two.
+
+Deadline-to-effect p99 in ms for seeds 1, 2 and 3. An uncontended round takes about 100.
+
+| Workload | Before | Hashed priority | Eager | **Precommit** | Precommit and hash |
+| --- | --- | --- | --- | --- | --- |
+| `contended 20` | 669, 557, 597 | 744, 530, 678 | 152, 123, 109 | 255, 265, 255 | 273, 246, 308 |
+| `contended 100` | 662, 612, 522 | 511, 502, 541 | 478, 474, 350 | 464, 446, 324 | 376, 413, 413 |
+| `adjacent 0` | 3,036, 3,036, 3,077 | 375, 355, 385 | 91, 97, 95 | 154, 168, 160 | 154, 172, 159 |
+| `adjacent 1` | 3,034, 3,070, 3,042 | 362, 328, 373 | 95, 96, 98 | 178, 201, 165 | 157, 172, 167 |
+| `adjacent 2` | 3,255, 3,419, 3,494 | 372, 316, 371 | as before | as before | 372, 316, 371 |
+
+| Outcomes | Before | Hashed priority | Eager | **Precommit** |
+| --- | --- | --- | --- | --- |
+| `contended 100`, MW committed | 17.4 to 17.5 | 17.3 to 17.7 | 16.4 to 16.9 | as before |
+| `adjacent 0`, MW committed | 19.3 | 19.3 | 16.4 to 16.9 | as before |
+| `adjacent 1`, rounds finalized | 96 | 66 | 96 | as before |
+| `adjacent 2`, rounds finalized | 47 to 48 | 43 | as before | as before |
+
+## Options
+
+**Hashed priority** breaks ties between deadlines by a hash of the round id. In a random order, chains are short. I expected
+this to be the remedy. It does nothing when the conflicts are random already, and where they are regular it finalizes
+up to a third fewer rounds, because a round can win on both sides and starve two neighbors.
+
+**Eager** finalizes as soon as the target is met, without the queued pledges. It is the fastest, and it breaks the rule
+that a shared pledge counts unless another round took it or grace elapsed: up to 15% of the capacity went unused. It was
+built as a bound, and showed that most of the waiting is by rounds whose own result is no longer in doubt.
+
+**Precommit** uses that. Conditions are monotone, so once the locked and confirmed pledges meet the target, later votes
+can only add to them. The round says so to the owners, who then answer `TAKEN` to the rounds behind it. It still waits for
+its own queued pledges, so it commits what it would have committed anyway. The chain becomes a few parallel steps.
+
+## Decision
+
+Precommit: the median fell from 493-569 to 215-221 ms in `contended 20`, and from 2.3-2.4 s to 150 ms in `adjacent 0` and
+`adjacent 1`, with the same totals. Uncontended rounds send nothing more, because the rule needs a `BUSY` vote.
+
+Its price:
+
+- A round that has precommitted cannot be cancelled. Otherwise its rivals could have aborted for capacity that nobody
+  took. Allowing that was rejected, although a firm hold that is later released has the same effect.
+- A recall that crosses a precommit loses, as one that crosses an outcome always has.
+- Rounds with `cap_kw` or `decide_by` cannot be certain, and do not precommit.
+
+**Not solved:** `adjacent 2`, in which no round meets its target until its predecessor is decided. It takes 3.4 s, and a
+third of the rounds park. Adding the hash would cut that to 0.4 s and lose rounds in `adjacent 1`. A round that aborts
+seemed worse than one that is late, so the order stays by id.
+
+## Checks
+
+Spin explores precommits that cross recalls, cancellations and timeouts, and catches three planted bugs. The history
+checker accepts a `TAKEN` vote that rests on a precommitted lock, and in return requires that the lock is committed in
+full.
