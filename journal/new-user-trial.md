@@ -25,6 +25,7 @@ With correct input, every step worked at the first attempt. No CSV file was misr
 | A replica got another organization's data directory | It started, and Raft began to truncate that log | As above |
 | The TLS key of another replica, another organization's certificate, or no signing key | The replica started. The first gave a BoringSSL error at each handshake, and the others no message. | It refuses to start, and names the file |
 | The same with the OpenADR adapter's key | It logged "Started" | It refuses to start |
+| A mistyped round in `troth pledge` | After 30 s, "the result is unknown" and status 75, in 5 of 6 tries on a busy machine. By reasoning, the cold JVM failed over from a healthy replica, which leaves an earlier copy unaccounted for. | Commands fail over after 3 s instead of 480 ms: `UNKNOWN_ROUND` in 3 of 3 tries |
 | A CSV file in UTF-16, or in Windows-1252 with no-break spaces in numbers | Errors about names such as `?b?a?t?` or a number that looked valid, all on one line | The message names the encoding, and each row has a line |
 | A token file with a byte order mark | "must be printable ASCII" | It is read, as are a replica's PEM files |
 | A directory or a missing file as an argument, a URL or address of the wrong form | Java class names and parser internals | One description of file errors, and a message with the expected form |
@@ -33,6 +34,22 @@ With correct input, every step worked at the first attempt. No CSV file was misr
 | Reading the manual | It did not say how to try a deployment on one machine, that `troth` must be on `PATH`, or that OpenLEADR needs `disable_signature` | It does |
 
 The first two rows are the ones that matter. The printed SHA-256 would have shown the mistake, but nothing made anyone compare it.
+
+## The systemd units
+
+Neither had ever run. `systemd-analyze verify` had no complaint, and `security` rated the replica's unit 7.5 of 10, "exposed". With
+no capabilities, a system call filter and the kernel protections, it is 1.5. Both checks below used the release built from
+`3a1f089` with those settings.
+
+**Under systemd 252**, in a Debian 12 guest with software emulation, installed as in `docs/deployment.md`: the replica joined two
+outside the guest and became ready, came back after `SIGKILL`, and `systemctl stop` ended with `Result=success`. Before the kill, it had
+restarted three times by itself. The two crashes that we read were a `SIGSEGV` and a `SIGILL` at the entry of compiled JDK methods.
+We attribute them to QEMU 7.2's emulation of self-modifying code on several processors, but did not prove that. The guest was too
+slow to finish a write, a halt with status 70, or the cache's training run.
+
+**At native speed**, each unit's command line ran as an unprivileged user without capabilities, with a read-only root, a private `/tmp`
+and its one writable directory, and the cache's also in an empty network namespace. It recorded both caches, and the replica, with its
+heap limited to 1 GB, mapped one and cleared a round. `strace` saw no system call outside the units' filter.
 
 ## Left as it is
 

@@ -94,6 +94,16 @@ class CommandTest {
     }
 
     @Test
+    void refusesAPledgeToAMistypedRound() {
+        succeed("resource put org-02:unused --capacity 1MW");
+
+        Result result = run("pledge org-01:mistyped p --resource org-02:unused --power 1MW");
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(result.err()).contains("UNKNOWN_ROUND");
+    }
+
+    @Test
     void readsATokenFileThatWindowsSaved(@TempDir Path directory) throws IOException {
         String token = cluster.getOrganization("org-01").adminToken();
         Path tokenFile = Files.writeString(directory.resolve("token"), "\uFEFF" + token + "\r\n");

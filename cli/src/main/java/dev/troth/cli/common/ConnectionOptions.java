@@ -18,6 +18,11 @@ import picocli.CommandLine.Option;
 /** Says which organization a command talks to, and as whom. A token is never an argument, where others could read it. */
 public final class ConnectionOptions extends FederationOptions {
     private static final String TOKEN_VARIABLE = "TROTH_TOKEN";
+    /**
+     * A new JVM's first TLS handshake can outlast the SDK's default. The false failover would make the result of a write
+     * unknown, where a mistyped round deserves a plain refusal.
+     */
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(3);
 
     @Option(
             names = "--organization",
@@ -61,6 +66,7 @@ public final class ConnectionOptions extends FederationOptions {
                 .setCaCertificate(organization.getCaCertificate())
                 .setToken(readToken(organization.getId()))
                 .setFederation(federation)
+                .setFailoverTimeout(FAILOVER_TIMEOUT)
                 .setTimeout(timeout);
     }
 
