@@ -7,6 +7,7 @@ import dev.troth.cli.common.Logging;
 import dev.troth.testkit.growth.Cost;
 import dev.troth.testkit.growth.FederationSize;
 import dev.troth.testkit.growth.GrowthRun;
+import dev.troth.testkit.load.BenchmarkSeries;
 import io.vertx.core.json.JsonObject;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -82,7 +83,14 @@ final class GrowthCommand implements Callable<Integer> {
         runs.forEach((name, run) -> report.put(name, describeResult(run.join(), baseline.join())));
         boolean correct =
                 runs.values().stream().allMatch(run -> run.join().check().isCorrect());
-        spec.commandLine().getOut().println(report.put("correct", correct).encode());
+        boolean valid = correct
+                && runs.values().stream()
+                        .map(CompletableFuture::join)
+                        .allMatch(result -> 100.0 * result.acceptedCount() / result.pledgeCount()
+                                >= BenchmarkSeries.MIN_ACKNOWLEDGED_PERCENT);
+        spec.commandLine()
+                .getOut()
+                .println(report.put("valid", valid).put("correct", correct).encode());
         return correct ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
     }
 

@@ -6,11 +6,13 @@ import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.node.runtime.Environment;
+import dev.troth.proto.ApiError;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.Organization;
+import dev.troth.protocol.ApiException;
 import dev.troth.testkit.history.ReplicaLog;
 import dev.troth.testkit.simulation.Identities;
 import dev.troth.testkit.simulation.SimulatedMachine;
@@ -84,18 +86,31 @@ final class GrowthFederation {
         return file.getOrganizationsList().stream().map(Organization::getId).toList();
     }
 
-    /** Sends {@code request} to the organization's replicas in turn. An error reply fails the run. */
+    /** Sends {@code request} to the organization's replicas in turn. A refusal fails the run. */
     <T> void call(int organizationIndex, Function<TrothService, CompletableFuture<T>> request, Consumer<T> onReply) {
+        call(organizationIndex, request, onReply, refusal -> {
+            throw new SimulationFailure(simulation, "a request was refused: " + refusal.getMessage(), null);
+        });
+    }
+
+    <T> void call(
+            int organizationIndex,
+            Function<TrothService, CompletableFuture<T>> request,
+            Consumer<T> onReply,
+            Consumer<ApiError> onRefusal) {
         RunningReplica target =
                 replicasByOrganization.get(organizationIndex).get((int) (requestCount++ % REPLICA_COUNT));
         target.machine().execute(() -> {
             var _ = request.apply(target.service())
                     .whenComplete((reply, failure) -> simulation.schedule(Duration.ZERO, () -> {
-                        if (failure != null) {
+                        replyCount++;
+                        if (failure == null) {
+                            onReply.accept(reply);
+                        } else if (Objects.requireNonNullElse(failure.getCause(), failure) instanceof ApiException e) {
+                            onRefusal.accept(e.getError());
+                        } else {
                             throw new SimulationFailure(simulation, target.machine() + " failed a request", failure);
                         }
-                        replyCount++;
-                        onReply.accept(reply);
                     }));
         });
     }

@@ -148,12 +148,17 @@ public final class GrowthRun {
                 .setSubject(agentName)
                 .setRole(Role.ROLE_AGENT)
                 .build();
-        federation.call(organizationIndex, service -> service.submitPledge(agent, request), reply -> {
-            history.record(Observation.PledgeReply.of(organizationIds.get(organizationIndex), request, reply));
-            if (reply.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED) {
-                acceptedCount++;
-            }
-        });
+        String organizationId = organizationIds.get(organizationIndex);
+        federation.call(
+                organizationIndex,
+                service -> service.submitPledge(agent, request),
+                reply -> {
+                    history.record(Observation.PledgeReply.of(organizationId, request, reply));
+                    if (reply.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED) {
+                        acceptedCount++;
+                    }
+                },
+                refusal -> history.record(Observation.PledgeReply.of(organizationId, request, refusal)));
     }
 
     private Map<Cost, Double> measureCostsPerPledge(Duration duration) {

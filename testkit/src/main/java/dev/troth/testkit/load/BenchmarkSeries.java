@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  */
 public final class BenchmarkSeries implements AutoCloseable {
     /** A run that refuses its load is correct, but its latency means nothing. */
-    private static final double MIN_ACKNOWLEDGED_PERCENT = 99.9;
+    public static final double MIN_ACKNOWLEDGED_PERCENT = 99.9;
 
     private final Cluster cluster;
     private final LoadOptions options;
