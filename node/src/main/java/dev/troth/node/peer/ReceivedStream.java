@@ -31,7 +31,7 @@ final class ReceivedStream {
     private static final int MAX_DEFERRED_SLICE_BYTES = 16 << 10;
 
     private static final int MAX_DEFERRED_SLICE_COUNT = 16;
-    /** TCP needs two round trips or more to repair the loss of a lone packet. Above this, that outlasts a closing. */
+    /** TCP needs two round trips or more to repair a loss. Below this, a standby costs more latency than it saves. */
     private static final long MIN_STANDBY_ROUND_TRIP_MILLIS = 60;
 
     private static final long MAX_STANDBY_BYTES_PER_SECOND = 512 << 10;

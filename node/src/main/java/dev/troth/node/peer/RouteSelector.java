@@ -272,7 +272,10 @@ final class RouteSelector {
     }
 
     private void cancel(Subscription subscription) {
-        subscriptions.remove(subscription);
+        // A subscription has already ended if its link closed, and a cancellation would open that link again.
+        if (!subscriptions.remove(subscription)) {
+            return;
+        }
         if (subscription.equals(active)) {
             active = null;
         }

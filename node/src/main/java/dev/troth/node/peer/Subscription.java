@@ -5,6 +5,7 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.stream.Slices;
 import dev.troth.node.runtime.Network;
 import dev.troth.proto.Slice;
 import dev.troth.proto.SliceFragment;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Subscription {
     /** Leaves room for the rest of a block in a frame between replicas. */
     private static final int MAX_SLICE_BYTES = Network.MAX_FRAME_BYTES - (8 << 20);
+
+    /** An empty message takes one byte to send and over 40 to verify. A block sends far fewer than this. */
+    private static final int MAX_SLICE_MESSAGE_COUNT = 1 << 21;
 
     /** Bytes outside the schema are not signed, so a relay could use them to pad the receiver's log. */
     private static final Parser<Slice> SLICE_PARSER = DiscardUnknownFieldsParser.wrap(Slice.parser());
@@ -85,6 +89,14 @@ final class Subscription {
             throw new VerificationException("a slice is larger than " + MAX_SLICE_BYTES + " bytes");
         }
         partialSlice = fragment.getLast() ? ByteString.EMPTY : bytes;
-        return fragment.getLast() ? Protobufs.parse(SLICE_PARSER, bytes, "a slice") : null;
+        return fragment.getLast() ? parseSlice(bytes) : null;
+    }
+
+    private static Slice parseSlice(ByteString bytes) throws VerificationException {
+        Slice slice = Protobufs.parse(SLICE_PARSER, bytes, "a slice");
+        if (Slices.getEndSequence(slice) - slice.getFirstSequence() > MAX_SLICE_MESSAGE_COUNT) {
+            throw new VerificationException("a slice has more than " + MAX_SLICE_MESSAGE_COUNT + " messages");
+        }
+        return slice;
     }
 }
