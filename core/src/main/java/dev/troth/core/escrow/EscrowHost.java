@@ -122,7 +122,6 @@ public final class EscrowHost {
             ResourceActor resource = found.get(index);
             Participation round = requestedRounds.get(index);
             if (resource != null && round != null) {
-
                 resource.prefetchWindow(round.getWindow(), prefetcher);
             }
         }
