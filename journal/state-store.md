@@ -60,3 +60,14 @@ all CPU, against 2.6% for flush and compaction before (at a higher rate, so not 
 never rewritten a row. Real round rows are rewritten in consecutive checkpoints, and a memtable absorbs that, while
 ingestion leaves it to compaction and makes more sorted runs for each lookup to probe. The second test models this, and
 the memtable is back. Ingestion would write fewer bytes, so it may win where the disk is the limit and the CPU is not.
+
+## A longer checkpoint interval: tried and not kept
+
+Rounds are rewritten at each checkpoint that they live through, so I expected 6 s to halve the cost of 2 s. In
+`tools/executor-benchmark`, encoding and writing rows fell from 3.8 to 2.9 µs a pledge, although the longer interval wrote 12 s
+of traffic into the 8 s that were measured. Collection pauses rose from 1.2 to 1.7 µs, and the unrelated stages were 12 to 23%
+faster in that run too. In a cluster at 14,000 pledges/s, the checkpoint thread used 12.6 µs a pledge with 2 s and 12.8 µs with 6 s,
+RocksDB's threads 2.3 and 1.3 µs, and the p99 was 267 and 391 ms. These are single runs on a busy machine. They showed no gain
+that would pay for a restart that replays three times as much, so the interval stays.
+
+Capture still runs in one block. It now copies arrays for each changed round, and took about 8 ms at 30,000 pledges/s.

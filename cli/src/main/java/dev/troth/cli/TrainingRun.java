@@ -73,6 +73,7 @@ final class TrainingRun {
     private static void setJvmOptions(Cluster cluster, String option) {
         cluster.setLaunchSettings(LaunchSettings.newBuilder()
                 .setHeap("512m")
+                .addJvmOptions("-XX:-AlwaysPreTouch")
                 .addJvmOptions(option)
                 .build());
     }

@@ -12,7 +12,8 @@ public final class LaunchOptions {
     @Option(
             names = "--heap",
             paramLabel = "SIZE",
-            description = "Each replica's maximum heap, such as 2g. Default: a share of half the memory.")
+            description =
+                    "Each replica's heap, such as 2g, allocated at start. Default: grow to a share of half the memory.")
     @Nullable
     String heap;
 

@@ -29,8 +29,11 @@ final class NodeCommandLine {
 
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_HEAP_MIB = 8192;
-    /** Below this, the initial heap and the young generation of replica.options are too large a share. */
-    private static final long SMALL_HEAP_MIB = 3072;
+    /** Below this, the initial heap of replica.options is more than a quarter of the heap. */
+    private static final long SMALL_HEAP_MIB = 4096;
+
+    /** Below this, the young generation of replica.options is more than a quarter of the initial heap. */
+    private static final long SMALL_INITIAL_HEAP_MIB = 384;
 
     private static final int MIN_PROCESSOR_COUNT = 2;
     /** Replicas are rarely all busy at once, so each sizes its thread pools for more than its share of the cores. */
@@ -50,14 +53,9 @@ final class NodeCommandLine {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(readOptions("common.options"));
         command.addAll(readOptions("replica.options"));
-        long heapMib = settings.getHeap().isEmpty() ? computeHeapMib(colocatedCount) : parseMib(settings.getHeap());
-        if (heapMib < SMALL_HEAP_MIB) {
-            command.addAll(List.of("-Xms" + heapMib / 4 + "m", "-Xmn" + heapMib / 16 + "m"));
-        }
-        command.addAll(List.of(
-                "-XX:ParallelGCThreads=" + Math.min(coreCount, PROCESSOR_OVERCOMMIT * processorCount),
-                "-XX:ActiveProcessorCount=" + processorCount,
-                "-Xmx" + heapMib + "m"));
+        command.add("-XX:ParallelGCThreads=" + Math.min(coreCount, PROCESSOR_OVERCOMMIT * processorCount));
+        command.add("-XX:ActiveProcessorCount=" + processorCount);
+        command.addAll(listHeapOptions(settings.getHeap(), computeHeapMib(colocatedCount)));
         for (String property : INHERITED_PROPERTIES) {
             String value = System.getProperty(property);
             if (value != null) {
@@ -92,6 +90,25 @@ final class NodeCommandLine {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         return Math.clamp((memoryBytes >> 20) / 2 / colocatedCount, MIN_HEAP_MIB, MAX_HEAP_MIB);
+    }
+
+    /**
+     * Adapts the sizes in replica.options. The initial heap is touched at start, so it never exceeds {@code shareMib}.
+     *
+     * @param heap the size that the user stated, or empty
+     * @param shareMib this replica's share of the host's memory
+     */
+    static List<String> listHeapOptions(String heap, long shareMib) {
+        long heapMib = heap.isEmpty() ? shareMib : parseMib(heap);
+        List<String> options = new ArrayList<>(List.of("-Xmx" + heapMib + "m"));
+        long initialMib = heap.isEmpty() ? heapMib / 4 : Math.min(heapMib, shareMib);
+        if (!heap.isEmpty() || heapMib < SMALL_HEAP_MIB) {
+            options.add("-Xms" + initialMib + "m");
+        }
+        if (initialMib < SMALL_INITIAL_HEAP_MIB) {
+            options.add("-Xmn" + initialMib / 4 + "m");
+        }
+        return options;
     }
 
     /** {@code size} is a number followed by m or g, in either case. */

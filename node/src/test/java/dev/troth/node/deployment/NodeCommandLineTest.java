@@ -13,13 +13,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NodeCommandLineTest {
     @Test
-    void scalesTheInitialSizesToASmallHeapAndLetsTheUserOverrideThem() throws IOException {
-        assertThat(createCommand("1G"))
-                .containsSubsequence("-Xms1g", "-Xms256m", "-Xmn64m", "-Xmx1024m", "-Xms700m")
+    void putsTheUsersOptionsAfterTheBuiltInOnes() throws IOException {
+        assertThat(createCommand("256m"))
+                .containsSubsequence("-Xms1g", "-Xmx256m", "-Xms256m", "-Xms700m")
                 .noneMatch(argument -> argument.startsWith("#"));
-        assertThat(createCommand("4096m"))
-                .filteredOn(argument -> argument.startsWith("-Xms"))
-                .containsExactly("-Xms1g", "-Xms700m");
+    }
+
+    @Test
+    void startsWithAStatedHeapUpToTheReplicasShareOfMemory() {
+        assertThat(NodeCommandLine.listHeapOptions("4G", 5_000)).containsExactly("-Xmx4096m", "-Xms4096m");
+        assertThat(NodeCommandLine.listHeapOptions("4g", 256)).containsExactly("-Xmx4096m", "-Xms256m", "-Xmn64m");
+    }
+
+    @Test
+    void startsWithAtMostAQuarterOfADefaultHeap() {
+        assertThat(NodeCommandLine.listHeapOptions("", 8_192)).containsExactly("-Xmx8192m");
+        assertThat(NodeCommandLine.listHeapOptions("", 256)).containsExactly("-Xmx256m", "-Xms64m", "-Xmn16m");
     }
 
     @Test

@@ -1,0 +1,59 @@
+# Starting replicas and commands
+
+## Problem
+
+A restart under traffic took up to 5.75 s against a target of 5 s, and `troth audit export` plus `troth audit verify` took
+6 s against 1 s, for about 0.2 s of work ([recovery-time.md](recovery-time.md)). Profiles showed class loading, interpretation,
+reflection and the extraction of native libraries. All figures here are from a machine with a load average of 20 to 90.
+
+## Commands
+
+Seconds, with CPU seconds in brackets. Runs in different rows had different loads and bundles, so compare the CPU.
+
+| Step | Export | Verify |
+| --- | --- | --- |
+| Before | 4.9 (9.1) | 3.0 (5.2) |
+| An ahead-of-time cache | 2.7 (6.3) | 1.8 (4.8) |
+| Also C1 only, the serial collector and huge pages | 2.1 (3.5) | 1.2 (2.8) |
+| Also describing only the subcommand that runs; from here on 4 cores | 2.1 to 2.4 (2.6 to 3.0) | 1.3 to 1.4 (2.0 to 2.1) |
+| Also unpacked native libraries, and an unsigned crypto provider that loads in the background | 1.4 to 1.6 (2.0 to 2.3) | 0.8 to 0.9 (1.5 to 1.7) |
+| Also no profile replay and no relocation of the cache | 1.4 to 1.5 (1.8 to 2.0) | 0.7 to 0.8 (1.2 to 1.4) |
+
+- The JVM leaves the classes of a signed jar out of the cache, and hashes the provider's 9.6 MB library as it is extracted.
+  With its self-tests, the provider was 38% of a verification's CPU. The build now repacks it without the signature.
+- An export spent 330 ms between its last output and its exit. The JVM waits for threads in native code, and gRPC's shared
+  event loop was in `epoll_wait`. The client has since got its own event loop, which it closes. The table predates that.
+- picocli is compiled for Java 5, and the cache refuses such classes. Loading it and its reflection are now 40% of a
+  verification's main thread. The cache does not help `troth --help` for that reason.
+- Raising the compile thresholds fivefold saved a sixth of the CPU and no time.
+
+**The target of 1 s for both commands is missed on this machine**, where a JVM that only maps the cache took 0.25 s.
+
+## Replicas
+
+`troth bench recovery`, in seconds to the first write. One organization of 3 replicas shared 4 cores, with 50,000 open
+rounds and about 320,000 pledges of history.
+
+| Scenario | With the cache | Without | Load |
+| --- | --- | --- | --- |
+| One replica, idle | 2.5, 2.4, 2.6 | 4.4, 3.3, 3.9 | 35-40 |
+| The whole organization, idle | 4.4, 4.7, 4.7 | | 37-40 |
+| One replica at 3,000 pledges/s | 13.1, 10.6, 5.2 | | 86 |
+| The same again, alternating | 15.1, 10.0, 3.2 | 15.0, 7.1, 4.1 | 85-90 |
+
+Under traffic, the 4 cores were saturated by the other replicas and the load generator, and the time went into catching up.
+Those rows show no gain from the cache, and do not show that the target is met.
+
+I expected the cache's method profiles to shorten the warm-up a lot. In one pair of runs at 14,000 pledges/s, the three
+replicas used 87 s of CPU before the measurement with the cache and 100 s without. C2 used 31 s and 27 s of that, and then 47
+and 70 µs a pledge. So compilation starts earlier, and is not avoided: JDK 25 caches no compiled code.
+
+## Keeping the cache correct
+
+A cache that outlives its jars could run old rules. Its name is therefore a hash of the contents of Troth's jars, the size
+and timestamp of every jar, the JDK's release and the option files. The timestamps are there because the JVM refuses a cache
+noisily after a copy that changed them. A long-running launcher stops passing the cache on once a jar has changed.
+
+Recording takes 50 to 70 s on the busy machine. Only an explicit `troth build` does it, so the build before each command and
+the tests are no slower. The release archive cannot ship a cache, which is valid for one build of the JDK only. Under systemd
+a second unit records it in the background, because a step before the start would delay a replica after every JDK update.
