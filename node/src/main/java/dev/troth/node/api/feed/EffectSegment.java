@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The effects of one checkpoint interval, in memory, with their index by resource. Not thread-safe. */
+/** The effects of one checkpoint interval, in memory, with their index by resource. The feed's lock
+ * guards a growing segment; a closed one is thread-safe. */
 final class EffectSegment {
     /** A growable list of ascending offsets into the segment. */
     private static final class Offsets {
@@ -28,6 +29,13 @@ final class EffectSegment {
     private final List<EffectChunk> fullChunks = new ArrayList<>();
     private final EffectChunk.Writer lastChunk = new EffectChunk.Writer();
     private final Map<String, Offsets> offsetsByResource = new LinkedHashMap<>();
+
+    /**
+     * Of the last effects. Indexing each effect as it arrives misses the cache several times on the publish thread, so it
+     * waits for a reader or the checkpoint.
+     */
+    private final List<String> unindexedResourceIds = new ArrayList<>();
+
     private int effectCount;
     private long checkpointHeight = Long.MAX_VALUE;
 
@@ -49,9 +57,8 @@ final class EffectSegment {
     }
 
     void add(IssuedEffect effect) {
-        offsetsByResource
-                .computeIfAbsent(effect.resourceId(), _ -> new Offsets())
-                .add(effectCount++);
+        unindexedResourceIds.add(effect.resourceId());
+        effectCount++;
         lastChunk.add(effect);
         if (effectCount % EffectChunk.MAX_EFFECT_COUNT == 0) {
             fullChunks.add(lastChunk.toChunk(getEndSequence() - 1));
@@ -59,7 +66,7 @@ final class EffectSegment {
         }
     }
 
-    /** After this call the segment is immutable. */
+    /** No effect may be added after this call. */
     void close(long height) {
         checkpointHeight = height;
     }
@@ -72,7 +79,7 @@ final class EffectSegment {
 
     /** Offers the resource's sequence numbers from {@code start} on, until {@code selection} declines one. */
     void select(String resourceId, long start, SequenceSelection selection) {
-        Offsets offsets = offsetsByResource.get(resourceId);
+        Offsets offsets = updateIndex().get(resourceId);
         if (offsets == null || start >= getEndSequence()) {
             return;
         }
@@ -90,10 +97,19 @@ final class EffectSegment {
         if (effectCount > 0) {
             output.accept(EffectRows.encodeCount(getEndSequence()));
         }
-        offsetsByResource.forEach((resourceId, offsets) -> output.accept(EffectRows.encodeIndex(
+        updateIndex().forEach((resourceId, offsets) -> output.accept(EffectRows.encodeIndex(
                 resourceId,
                 Arrays.stream(offsets.values, 0, offsets.size)
                         .mapToLong(offset -> firstSequence + offset)
                         .toArray())));
+    }
+
+    private synchronized Map<String, Offsets> updateIndex() {
+        int offset = effectCount - unindexedResourceIds.size();
+        for (String resourceId : unindexedResourceIds) {
+            offsetsByResource.computeIfAbsent(resourceId, _ -> new Offsets()).add(offset++);
+        }
+        unindexedResourceIds.clear();
+        return offsetsByResource;
     }
 }
