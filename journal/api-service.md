@@ -42,6 +42,24 @@ with its own rows, loaded before the replica starts.
 A cached table makes revocation only as fresh as the replica. A read therefore checks the token again after it has caught
 up, and the state machine refuses the commands of a revoked token. Neither adds a round trip.
 
+That left three requests that read no state: status, metrics and `declare-disk-intact`. A restarted replica served them to a
+token whose revocation it had missed, and the last of them can lose data. The options were reasoned about, and only the
+chosen ones built:
+
+| Request | Option | Verdict |
+| --- | --- | --- |
+| Status, metrics | Serve a redacted form | A list of safe fields to keep up, and a revoked token still gets 200 |
+| | **503 until the replica has caught up** | The error already carried the wait reason, which is all that recovery needs |
+| Declaration | Accept only the configured admin token | That token is the likeliest to have been revoked |
+| | Ask the reachable replicas for the token | They are a minority, or there would be no wait |
+| | **Also require a signature by the replica's own key** | Only someone on the host can know that its disk is intact. No new secret |
+
+Looking for more of the kind found `AddOrganization`. It takes effect before the fold, which therefore cannot refuse it, and
+a test showed a lagging replica forwarding it for a revoked token. It now checks the token after a linearizable read.
+
+A running replica that is cut off still serves status, metrics and stale reads to a token that was revoked meanwhile.
+Monitoring must work without a quorum, and that replica holds no state newer than the revocation.
+
 ## Effect feed
 
 A cursor is the count of effects that the organization has issued, so it is the same on every replica. For the index:
@@ -53,7 +71,8 @@ A cursor is the count of effects that the organization has issued, so it is the 
 | An index of block heights | 1,000 | Decompresses a block for each effect |
 | Chunks of 32, and one index row per resource and checkpoint (chosen) | 3,001, counted by the test | One scan, and a chunk for each effect |
 
-At low rates each resource has one effect in a checkpoint, and the index is a row for each effect after all.
+At low rates each resource has one effect in a checkpoint, and the index is a row for each effect after all. Chunks now hold 64
+effects in a shorter form ([api-cost.md](api-cost.md)).
 
 ## Measured
 
@@ -70,8 +89,8 @@ CPU is from `/proc/PID/task/*/schedstat` over 5 s of the run, summed over the 6 
 
 Single cold runs at 2,000 pledges a second, which include opening the rounds and reading them back, gave 621 µs of event
 loop time a pledge over unary gRPC and 1,057 µs over HTTP/JSON. The HTTP run did not keep up: its median acknowledgement
-took 1.9 s. I did not find out how much of that is JIT warm-up, TLS handshakes or the load generator. It needs a quiet
-machine.
+took 1.9 s. I did not find out how much of that is JIT warm-up, TLS handshakes or the load generator. [api-cost.md](api-cost.md#http-at-2000-pledges-a-second)
+has the answer.
 
 Four planted bugs each failed a test: no second token check after a read, no reachability check, token rows not stored,
 and no terminator after the resource id in an index key. With Prometheus scraping one organization and its peer killed,

@@ -55,7 +55,8 @@ capacity that it did not have.
 | An expiry time on each attempt | Rests on the client's clock, and a put could not return before its abandoned attempts had expired |
 | **A version on the resource, and `if_version`** | Chosen: one integer of state. The SDK pays one read for each put. |
 
-With it, the same sequence ended at 10 kW in 5 of 5 runs. An HTTP client that retries without `if_version` is still exposed.
+With it, the same sequence ended at 10 kW in 5 of 5 runs. [abandoned-puts.md](abandoned-puts.md) covers the clients that send no
+`if_version`.
 
 A related rule: once an attempt has an unknown result, a later refusal that binds no name (401, 403, 404) says nothing about
 that attempt. The SDK reports it as retryable, not as a refusal.
