@@ -45,6 +45,7 @@ final class TrainingRun {
             setJvmOptions(cluster, "-XX:TieredStopAtLevel=1");
             cluster.start();
             runBenchmark(cluster, "--grid", "--rate=200", "--seconds=1");
+            runBenchmark(cluster, "--interface=http", "--rate=200", "--seconds=1");
             runBenchmark(cluster, "--rate=2000", "--seconds=4");
 
             // A JVM writes its cache when it exits, which takes longer than Cluster.stop waits.
