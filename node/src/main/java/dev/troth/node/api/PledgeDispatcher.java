@@ -80,15 +80,18 @@ final class PledgeDispatcher {
         this.roundWaiters = roundWaiters;
     }
 
-    /** Any thread. Each call of {@code group}, which is not empty, has one submission and gets exactly one result. */
+    /**
+     * Any thread. Each call of {@code group}, which is not empty, has one submission and gets exactly one result. The
+     * calling thread validates and submits them, so the executor does not wake until there is a result.
+     */
     void dispatch(Group group, List<Submission> submissions) {
-        executor.execute(() -> {
-            group.startNanos = environment.getMonotonicNanos();
+        group.startNanos = environment.getMonotonicNanos();
+        // It runs ahead of the group's first result, which comes before the timeout.
+        completions.add(() -> {
             unexpiredGroups.add(group);
             scheduleExpiry();
-            admit(submissions);
-            flush();
         });
+        admit(submissions);
     }
 
     /** Call it before signalling the block's events, because it registers the calls that wait for them. */
@@ -108,17 +111,21 @@ final class PledgeDispatcher {
     private void admit(List<Submission> submissions) {
         List<Submission> admitted = new ArrayList<>(submissions.size());
         List<Submission> unreachable = new ArrayList<>();
+        Map<PledgeCall, ApiError> invalid = new LinkedHashMap<>();
         Map<String, Boolean> unreachableByHome = new HashMap<>();
         for (Submission submission : submissions) {
             ApiError error = Validation.validateCommand(submission.command(), replica.getOrganizationId());
             if (error != null) {
-                fail(submission.call(), error);
+                invalid.put(submission.call(), error);
             } else if (submission.command().hasSubmitPledge()
                     && unreachableByHome.computeIfAbsent(getHomeId(submission), this::isUnreachable)) {
                 unreachable.add(submission);
             } else {
                 admitted.add(submission);
             }
+        }
+        if (!invalid.isEmpty()) {
+            enqueueCompletion(() -> invalid.forEach(this::fail));
         }
         submit(admitted);
         if (!unreachable.isEmpty()) {

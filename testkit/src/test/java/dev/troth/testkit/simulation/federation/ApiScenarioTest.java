@@ -193,14 +193,8 @@ class ApiScenarioTest extends TwoOrganizationScenario {
 
     @Test
     void replicaThatMissedARevocationGrantsNothing() {
-        String secret = createToken("leaver");
         SimulatedReplica lagging = findFollower();
-        Caller caller = call(lagging, service -> service.authenticate(secret));
-        simulation.getNetwork().isolate(List.of(lagging.getMachine()));
-        call(
-                participant.findLeader(),
-                service -> service.revokeToken(
-                        ADMIN, RevokeTokenRequest.newBuilder().setName("leaver").build()));
+        Caller caller = revokeWhileIsolated(lagging);
 
         var read = send(lagging, service -> service.listRounds(caller, ListRoundsRequest.getDefaultInstance()));
         var command = send(
@@ -220,14 +214,8 @@ class ApiScenarioTest extends TwoOrganizationScenario {
 
     @Test
     void replicaThatMissedARevocationAddsNoOrganization() {
-        String secret = createToken("leaver");
         SimulatedReplica lagging = findFollower();
-        Caller caller = call(lagging, service -> service.authenticate(secret));
-        simulation.getNetwork().isolate(List.of(lagging.getMachine()));
-        call(
-                participant.findLeader(),
-                service -> service.revokeToken(
-                        ADMIN, RevokeTokenRequest.newBuilder().setName("leaver").build()));
+        Caller caller = revokeWhileIsolated(lagging);
 
         var organization = home.getDescription().toBuilder().setId("org-3").build();
         var addition = send(lagging, service -> service.addOrganization(caller, organization));
@@ -370,6 +358,16 @@ class ApiScenarioTest extends TwoOrganizationScenario {
                 .isInstanceOfSatisfying(
                         ApiException.class,
                         e -> assertThat(e.getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE));
+    }
+
+    /** Returns the holder of a token whose revocation {@code replica} has missed, and leaves it isolated. */
+    private Caller revokeWhileIsolated(SimulatedReplica replica) {
+        String secret = createToken("leaver");
+        Caller caller = call(replica, service -> service.authenticate(secret));
+        simulation.getNetwork().isolate(List.of(replica.getMachine()));
+        var revocation = RevokeTokenRequest.newBuilder().setName("leaver").build();
+        call(participant.findLeader(), service -> service.revokeToken(ADMIN, revocation));
+        return caller;
     }
 
     private String createToken(String name) {
