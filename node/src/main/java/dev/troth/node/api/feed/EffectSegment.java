@@ -97,11 +97,12 @@ final class EffectSegment {
         if (effectCount > 0) {
             output.accept(EffectRows.encodeCount(getEndSequence()));
         }
-        updateIndex().forEach((resourceId, offsets) -> output.accept(EffectRows.encodeIndex(
-                resourceId,
-                Arrays.stream(offsets.values, 0, offsets.size)
-                        .mapToLong(offset -> firstSequence + offset)
-                        .toArray())));
+        updateIndex()
+                .forEach((resourceId, offsets) -> output.accept(EffectRows.encodeIndex(
+                        resourceId,
+                        Arrays.stream(offsets.values, 0, offsets.size)
+                                .mapToLong(offset -> firstSequence + offset)
+                                .toArray())));
     }
 
     private synchronized Map<String, Offsets> updateIndex() {
