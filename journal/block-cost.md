@@ -17,17 +17,19 @@ At 60,000 pledges/s in 10 ms blocks, µs:
 
 | Build | Prepare | Fold | Encode | Seal | Archive | Archived bytes |
 | --- | --- | --- | --- | --- | --- | --- |
-| 08483e7, the start; three runs | 5.1, 5.9, 6.2 | 13.8, 16.7, 18.0 | 9.3, 11.3, 10.6 | 2.6, 3.1, 2.5 | 5.1, 5.5, 4.3 | 458 |
+| 08483e7, the start; two runs | 5.1, 5.9 | 13.8, 16.7 | 9.3, 11.3 | 2.6, 3.1 | 5.1, 5.5 | 458 |
 | 8b88886, event runs; two runs | 4.4, 3.8 | 22.2, 19.6 | 0.1 | 2.7, 2.4 | 2.9, 2.6 | 257 |
 | a43724c, shared records | 3.9 | 19.4 | 0.1 | 2.2 | 2.5 | 257 |
 | 1982e71, arity 4, and the participant's pages | 3.6 | 13.1 | 0.1 | 1.9 | 2.3 | 228 |
-| 1285db0 | 3.3 | 10.6 | | 1.6 | 2.0 | 227 |
+| 08483e7, alternating with the next row | 5.1, 4.3, 4.6 | 13.9, 12.7, 13.0 | 9.3, 8.3, 8.3 | 2.6, 2.3, 2.4 | 4.1, 3.9, 3.8 | 458 |
+| **727e875** | 3.4, 3.3, 4.0 | 10.8, 11.2, 11.8 | | 2.0, 1.9, 1.9 | 2.2, 2.2, 2.1 | 228 |
 
 In the second row the escrow actor still built its events as objects, now on the fold thread. That row also has packed
 batches and packed names, which account for its gain in prepare.
 
-The stages other than the fold went from 22 to 26 µs to 7 µs, and from 10.1 KB of allocation to 2.5 KB. Some of that work
-moved: writing events and messages is now about 18% of the fold. **Prepare and seal gained less than a factor of 2.**
+In the last two rows, the stages other than the fold went from 19 to 21 µs to 7.4 to 7.9 µs, and from 10 KB of allocation to
+2.5 KB. **The aim was a factor of 3 to 5, and this is 2.6.** Nearly all of it is the encode stage and the archive; prepare and
+seal gained about a quarter. Some work moved: writing events and messages is now about 18% of the fold.
 
 ## Events
 
@@ -113,7 +115,7 @@ events a pledge, so the ratio holds for pledges too.
 | The same, with the parallel collector | 245,000, 242,000 |
 
 These runs were short of cores: the compilers took 45% of the CPU before inlining was limited. They do not compare with the
-340,000 that 32 cores gave. With enough cores the fold is the limit, and its 10.6 µs allow 480,000 events/s.
+340,000 that 32 cores gave. With enough cores the fold is the limit, and its 11 µs a pledge on this busy machine allow about 460,000 events/s.
 
 A replay now verifies peers' signatures on its shared threads, ahead of the serial prepare stage. That matters for small
 blocks, by the 40% above, and was not timed.

@@ -4,7 +4,6 @@ import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
 
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.PackedBytes;
-import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.StreamControl;
@@ -94,16 +93,11 @@ public final class Streams {
         addMessage(receiver, roundId, message);
     }
 
-    /** Sends an urgent message without building it. A message to this organization is parsed again. */
-    public void send(String receiver, String roundId, WireBody message) {
-        send(
-                receiver,
-                roundId,
-                message,
-                () -> Protobufs.parseTrusted(StreamMessage.parser(), output.toByteString(), "own message"));
-    }
-
-    /** As above, but for a message to this organization, {@code factory} builds the equal object, which is cheaper. */
+    /**
+     * Sends an urgent message without building it.
+     *
+     * @param factory builds the same message, and is called only if the receiver is this organization
+     */
     public void send(String receiver, String roundId, WireBody message, Supplier<StreamMessage> factory) {
         output.clear();
         message.writeFields(output);

@@ -113,7 +113,7 @@ final class EscrowMessages {
                 .setApplied(applied)
                 .build();
         if (urgent) {
-            streams.send(round.getHomeId(), round.getId(), fields -> fields.writeFields(message));
+            streams.send(round.getHomeId(), round.getId(), fields -> fields.writeFields(message), () -> message);
         } else {
             streams.send(round.getHomeId(), round.getId(), message);
         }

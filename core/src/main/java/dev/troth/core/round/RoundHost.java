@@ -25,7 +25,6 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Event;
 import dev.troth.proto.Offer;
-import dev.troth.proto.OfferAnswered;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeAnswer;
@@ -280,16 +279,7 @@ public final class RoundHost {
         rounds.markChanged(round);
         Acceptance acceptance = new Acceptance(round, inbound, index, log.getTimeMillis());
         log.append(round, Event.KindCase.ROUND, acceptance::writeEvent);
-        if (inbound.sender().equals(organizationId)) {
-            // This organization needs the answer as an object, and building one is cheaper than parsing it.
-            OfferAnswered answered = OfferAnswered.newBuilder()
-                    .setOffer(offer)
-                    .setNumber(index + 1)
-                    .build();
-            createMessages(round).sendAnswer(organizationId, answered, log.getTimeMillis());
-        } else {
-            streams.send(inbound.sender(), inbound.roundId(), acceptance::writeAnswer);
-        }
+        streams.send(inbound.sender(), inbound.roundId(), acceptance::writeAnswer, acceptance::buildAnswer);
     }
 
     private RoundMessages createMessages(RoundActor round) {

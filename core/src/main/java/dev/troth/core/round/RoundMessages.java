@@ -106,7 +106,7 @@ final class RoundMessages {
         }
     }
 
-    void sendAnswer(String receiver, OfferAnswered answered, long timeMillis) {
+    private void sendAnswer(String receiver, OfferAnswered answered, long timeMillis) {
         PledgeAnswer.Builder answer = PledgeAnswer.newBuilder()
                 .setName(answered.getOffer().getName())
                 .setTerms(answered.getOffer().getTerms())
