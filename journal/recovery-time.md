@@ -38,7 +38,7 @@ Each option below alternated with its baseline, on an idle replica with open rou
 The cache (70 MB) came from one replica started with `-XX:AOTCacheOutput=FILE` and stopped with SIGTERM, and was used with
 `-XX:AOTCache=FILE -XX:AOTMode=on`. It needs a training run for each build, and JDK 25.0.3 silently runs a cache's old classes
 after the jars change, which in a replica could mean old rules. A default needs the build to create the cache and name it
-after a hash of the jars. That is the next step, followed by parsing the checkpoint's rows in parallel.
+after a hash of the jars. [start-up.md](start-up.md) describes how it now does.
 
 ## Backlog
 

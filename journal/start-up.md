@@ -18,16 +18,18 @@ Seconds, with CPU seconds in brackets. Runs in different rows had different load
 | Also describing only the subcommand that runs; from here on 4 cores | 2.1 to 2.4 (2.6 to 3.0) | 1.3 to 1.4 (2.0 to 2.1) |
 | Also unpacked native libraries, and an unsigned crypto provider that loads in the background | 1.4 to 1.6 (2.0 to 2.3) | 0.8 to 0.9 (1.5 to 1.7) |
 | Also no profile replay and no relocation of the cache | 1.4 to 1.5 (1.8 to 2.0) | 0.7 to 0.8 (1.2 to 1.4) |
+| Also a client that closes its event loop; a round of 335 events, load 43 | 0.95, 1.03, 0.83 (1.4 to 1.7) | 0.54, 0.52, 0.60 (1.0 to 1.2) |
 
 - The JVM leaves the classes of a signed jar out of the cache, and hashes the provider's 9.6 MB library as it is extracted.
   With its self-tests, the provider was 38% of a verification's CPU. The build now repacks it without the signature.
 - An export spent 330 ms between its last output and its exit. The JVM waits for threads in native code, and gRPC's shared
-  event loop was in `epoll_wait`. The client has since got its own event loop, which it closes. The table predates that.
+  event loop was in `epoll_wait`.
 - picocli is compiled for Java 5, and the cache refuses such classes. Loading it and its reflection are now 40% of a
   verification's main thread. The cache does not help `troth --help` for that reason.
-- Raising the compile thresholds fivefold saved a sixth of the CPU and no time.
+- Raising the compile thresholds fivefold saved about a sixth of a verification's CPU, none of an export's, and no time.
 
 **The target of 1 s for both commands is missed on this machine**, where a JVM that only maps the cache took 0.25 s.
+Next would be to initialize TLS while picocli works.
 
 ## Replicas
 

@@ -70,4 +70,5 @@ faster in that run too. In a cluster at 14,000 pledges/s, the checkpoint thread 
 RocksDB's threads 2.3 and 1.3 µs, and the p99 was 267 and 391 ms. These are single runs on a busy machine. They showed no gain
 that would pay for a restart that replays three times as much, so the interval stays.
 
-Capture still runs in one block. It now copies arrays for each changed round, and took about 8 ms at 30,000 pledges/s.
+Capture still runs in one block. It now copies arrays for each changed round, and a profile's sample count puts it at about
+8 ms at 30,000 pledges/s.
