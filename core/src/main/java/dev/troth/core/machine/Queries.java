@@ -69,8 +69,9 @@ final class Queries implements StateQueries {
     }
 
     @Override
-    public long getOldestHoldDeadlineMillis() {
+    public long getOldestHoldDeadlineMillis(long beforeMillis) {
         return machine.getActors().participations.getUndecided().stream()
+                .takeWhile(round -> round.getDeadlineMillis() < beforeMillis)
                 .filter(Participation::hasLivePledge)
                 .mapToLong(Participation::getDeadlineMillis)
                 .findFirst()

@@ -27,6 +27,9 @@ public interface StateQueries {
     @Nullable
     PledgeView getPledge(String name);
 
-    /** Returns the earliest deadline of an undecided round that has a live pledge here, or {@link Long#MAX_VALUE}. */
-    long getOldestHoldDeadlineMillis();
+    /**
+     * Returns the earliest deadline of an undecided round that has a live pledge here, or {@link Long#MAX_VALUE}. It
+     * visits only the rounds whose deadline precedes {@code beforeMillis}.
+     */
+    long getOldestHoldDeadlineMillis(long beforeMillis);
 }

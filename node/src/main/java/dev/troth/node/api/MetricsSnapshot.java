@@ -30,7 +30,7 @@ public record MetricsSnapshot(
                     .orElse(Long.MAX_VALUE);
             return new Overdue(
                     Math.max(0, nowMillis - roundDeadlineMillis),
-                    Math.max(0, nowMillis - queries.getOldestHoldDeadlineMillis()));
+                    Math.max(0, nowMillis - queries.getOldestHoldDeadlineMillis(nowMillis)));
         }
     }
 }
