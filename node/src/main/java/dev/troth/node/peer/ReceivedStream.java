@@ -44,7 +44,9 @@ final class ReceivedStream {
     private final RouteSelector routes;
     private InboundStream cursor;
     private long roundTripMillis;
-    private long minRoundTripMillis = -1;
+    /** The lesser of the last two measurements, which one pause does not raise. */
+    private long sustainedRoundTripMillis;
+
     private long clockSkewMillis;
     /** The bytes of accepted slices, decaying with a time constant of one second. */
     private long bytesPerSecond;
@@ -69,7 +71,8 @@ final class ReceivedStream {
 
     /** Returns whether the stream is distant enough to gain from a second route, and light enough to afford one. */
     boolean needsStandby() {
-        return minRoundTripMillis >= MIN_STANDBY_ROUND_TRIP_MILLIS && bytesPerSecond <= MAX_STANDBY_BYTES_PER_SECOND;
+        return sustainedRoundTripMillis >= MIN_STANDBY_ROUND_TRIP_MILLIS
+                && bytesPerSecond <= MAX_STANDBY_BYTES_PER_SECOND;
     }
 
     void onTick(long elapsedMillis) {
@@ -150,10 +153,10 @@ final class ReceivedStream {
         // The first answer may have waited for a TLS handshake.
         if (subscription.heartbeatCount++ > 0 && heartbeat.hasRequestNanos()) {
             Environment environment = context.getEnvironment();
+            long previousMillis = roundTripMillis;
             roundTripMillis = Math.max(
                     0, TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - heartbeat.getRequestNanos()));
-            minRoundTripMillis =
-                    minRoundTripMillis < 0 ? roundTripMillis : Math.min(minRoundTripMillis, roundTripMillis);
+            sustainedRoundTripMillis = Math.min(previousMillis, roundTripMillis);
             clockSkewMillis = heartbeat.getWallMillis() + roundTripMillis / 2 - environment.getWallMillis();
         }
         // Each request is answered by a heartbeat, so only the periodic ones may cause another. The earlier cursor

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** Scripted organizations on one simulated network with a round trip of 40 ms. Times are virtual. */
 final class ScriptedFederation {
@@ -23,15 +22,10 @@ final class ScriptedFederation {
     final List<ScriptedGroup> groups = new ArrayList<>();
     final Federation definition;
 
-    ScriptedFederation(long seed, int organizationCount) {
-        this(seed, organizationCount, _ -> {});
-    }
-
     /** Returns once every stream has a route. */
-    ScriptedFederation(long seed, int organizationCount, Consumer<SimulatedNetwork> configureNetwork) {
+    ScriptedFederation(long seed, int organizationCount) {
         simulation = new Simulation(seed);
         network = simulation.getNetwork();
-        configureNetwork.accept(network);
         Federation.Builder builder = Federation.newBuilder().setId("test");
         for (int index = 0; index < organizationCount; index++) {
             groups.add(new ScriptedGroup(simulation, "org-" + index));

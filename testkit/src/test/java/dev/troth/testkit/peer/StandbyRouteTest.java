@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,10 +12,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StandbyRouteTest {
     private static final long ONE_WAY_MILLIS = 60;
 
-    private final ScriptedFederation federation = new ScriptedFederation(
-            1, 4, network -> network.setLatency(Duration.ofMillis(1), Duration.ofMillis(ONE_WAY_MILLIS)));
+    private final ScriptedFederation federation = new ScriptedFederation(1, 4);
     private final ScriptedGroup sender = federation.groups.get(0);
     private final ScriptedGroup receiver = federation.groups.get(1);
+
+    @BeforeEach
+    void lengthenLinks() {
+        federation.runForMillis(3_000);
+        federation.network.setLatency(Duration.ofMillis(1), Duration.ofMillis(ONE_WAY_MILLIS));
+        federation.runForMillis(2_000);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
