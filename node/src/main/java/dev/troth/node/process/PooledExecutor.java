@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PooledExecutor implements SerialExecutor {
     /** A longer task gains little from saving a wake-up, and should run in parallel with the other executors. */
-    private static final long MAX_SHORT_TASK_NANOS = Duration.ofMillis(1).toNanos();
+    private static final long MAX_SHORT_TASK_NANOS = 500_000;
 
     private static final int SMOOTHING_TASK_COUNT = 8;
 

@@ -30,7 +30,7 @@ final class WorkerPool implements AutoCloseable {
     /** An executor is deferred only behind less predicted work than this. */
     private static final long MAX_DEFERRED_WORK_NANOS = 250_000;
 
-    private static final long OVERDUE_NANOS = Duration.ofMillis(1).toNanos();
+    private static final long OVERDUE_NANOS = 2 * MAX_DEFERRED_WORK_NANOS;
     private static final Duration SWEEP_INTERVAL = Duration.ofMillis(100);
 
     private final Consumer<Throwable> failureHandler;

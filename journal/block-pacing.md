@@ -1,0 +1,86 @@
+# When to propose a block
+
+**Problem.** A block has a fixed cost of 1.5 to 3 ms of CPU on each replica ([block-latency.md](block-latency.md)), and an
+acknowledgement waits for three blocks. The first pacer waited `max(5 ms, min(40 ms, latency / 2))`. At a low rate the 5 ms
+were pure delay, and at a high rate nothing but a growing latency made blocks larger.
+
+## The rule
+
+The interval is the longest of `min_block_interval` (now none by default) and two terms.
+
+- **Load**: 6 ms times the rate of command and message bytes, as a fraction of 2 MiB/s.
+- **Latency**: half the median of the last 9 times from proposal to certificate, up to 40 ms, and up to 6 ms divided by the load.
+
+At most 4 blocks are uncertified, rising to 8 with the load. A full block is followed by the next at once.
+
+## Measurements
+
+One build switched between the rules every 3 or 4 s within one run, so all rules met the same JVMs and about the same noise.
+The replicas and the load generator shared 6 cores of a machine whose other cores were overloaded (load average 45 to 110).
+**Only large differences count.** Each cell lists the intervals of the run. CPU leaves out the JIT compilers. The adaptive rule
+was an earlier one, with 10 ms at 4 MiB/s of all block bytes.
+
+Two organizations, 278 pledges/s:
+
+| Rule | Blocks/s | CPU a pledge, ms | Ack p50, ms | p99 |
+| --- | --- | --- | --- | --- |
+| No latency term | 213, 234 | 9.4, 9.2 | 13.8, 14.5 | 48, 39 |
+| **Adaptive** | 195, 205, 197 | 10.0, 9.4, 8.6 | 15.6, 14.8, 12.8 | 46, 44, 44 |
+| The whole latency, not half | 163, 179, 172 | 9.2, 8.9, 8.0 | 12.7, 15.7, 12.5 | 41, 49, 56 |
+| Fixed 5 ms | 151, 155 | 9.2, 8.2 | 14.3, 15.5 | 49, 50 |
+
+I expected a clear gain from dropping the 5 ms, and this run shows none: a block took about 4 ms here, mostly waiting for a
+core. The gain needs blocks that are much faster than the old minimum.
+
+One organization, 20,000 pledges/s:
+
+| Rule | Blocks/s | CPU a pledge, µs | Ack p50, ms | p99 |
+| --- | --- | --- | --- | --- |
+| Fixed 2 ms | 184, 142 | 172, 195 | 38, 33 | 223, 176 |
+| Latency term only, up to 40 ms | 103, 175 | 201, 168 | 31, 23 | 139, 114 |
+| Adaptive | 94, 163 | 174, 173 | 32, 27 | 167, 189 |
+| Fixed 5 ms | 136, 150 | 191, 173 | 27, 31 | 132, 162 |
+| Fixed 20 ms | 48, 47 | 140, 147 | 35, 29 | 192, 84 |
+
+When CPU is short, 20 ms blocks save a sixth of it at the same latency. So I lowered full load to 2 MiB/s, and stopped counting
+certificates, which would have slowed the lightly loaded members of a wide federation. When CPU is not short, the opposite
+holds: on an idle 32-core machine, 10 ms blocks gave a median of 40 ms at 63,000/s with half of the cores idle. The interval at
+full load became 6 ms for that reason; I did not measure the two side by side there.
+
+Eight organizations on the same 6 cores, C1 only, 600 pledges/s, which saturates them:
+
+| Rule | Blocks/s | Ack p50, ms | p99 |
+| --- | --- | --- | --- |
+| Adaptive | 19, 25 | 667, 382 | 1,180, 718 |
+| The whole latency | 18, 22 | 599, 401 | 1,015, 820 |
+| The whole latency, up to 100 ms | 22, 29 | 510, 389 | 1,145, 826 |
+| Fixed 5 ms | 29, 36 | 533, 376 | 1,068, 878 |
+| Fixed 40 ms | 20, 20 | 515, 347 | 851, 749 |
+
+No rule collapses, and none is clearly better: at saturation the limit on uncertified blocks sets the block rate, not the interval.
+
+With a leader killed every 10 s, at 278/s, one run each of 20 s. The election decides the tail under both rules:
+
+| Rule | Ack p50 / p99 / maximum, ms | Deadline-to-effect p99 |
+| --- | --- | --- |
+| Adaptive | 25 / 504 / 705 | 629 |
+| At least 10 ms | 30 / 513 / 636 | 563 |
+
+A kill at a high rate was not compared.
+
+## Why adaptive
+
+No fixed interval was better at both ends, and the adaptive one needs no setting. A fixed minimum remains as
+`min_block_interval`. The price is paid at low rates: more blocks a pledge, so more CPU and more stored bytes.
+
+## Reasoning, not measured
+
+- **The latency term must stop growing under load.** If a block's latency is `F + c * interval`, where `c` is the sum of the
+  stages' utilizations, then `interval = latency / 2` diverges at `c = 2`. Four half-busy stages are enough.
+- **A median, not a mean.** One collection delays all 4 uncertified blocks, and a mean would slow the next ten.
+- **A third of the latency gains nothing on a network.** MicroRaft has one append in flight for each follower, which takes about
+  half of a block's latency. A block that is cut earlier waits in Raft instead.
+- **The budgets suffice.** 150,000 inputs a second of 100 bytes are 90 KB in 6 ms, against 256 KiB each for commands and slices.
+  Eight full blocks in flight carry 40 MB/s of each at a latency of 50 ms.
+- **Forwarding is paced too.** A frame costs about as much as tens of commands, so a follower waits up to 2 ms between
+  forwards, in proportion to its load. A command is serialized once, and everything after that is per batch.
