@@ -1,5 +1,6 @@
 package dev.troth.node.process;
 
+import dev.troth.node.runtime.CancellableTask;
 import dev.troth.node.runtime.SerialExecutor;
 import java.time.Duration;
 import java.util.Queue;
@@ -40,10 +41,10 @@ final class PooledExecutor implements SerialExecutor {
 
     @Override
     public ScheduledTask schedule(Duration delay, Runnable task) {
-        Timer timer = new Timer(task);
+        var timer = new CancellableTask(task);
         Future<?> submission = pool.schedule(delay, () -> execute(timer));
         return () -> {
-            timer.task = null;
+            timer.cancel();
             submission.cancel(false);
         };
     }
@@ -67,21 +68,5 @@ final class PooledExecutor implements SerialExecutor {
         long previousNanos = meanTaskNanos;
         meanTaskNanos = previousNanos + (sampleNanos - previousNanos) / SMOOTHING_TASK_COUNT;
         return taskCount.decrementAndGet() > 0;
-    }
-
-    /** A task that can still be cancelled after its delay has ended, while it waits in the queue. */
-    private static final class Timer implements Runnable {
-        private @Nullable Runnable task;
-
-        Timer(Runnable task) {
-            this.task = task;
-        }
-
-        @Override
-        public void run() {
-            if (task != null) {
-                task.run();
-            }
-        }
     }
 }

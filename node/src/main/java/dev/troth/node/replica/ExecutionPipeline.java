@@ -14,8 +14,9 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * Moves committed blocks through the prepare, fold and seal stages to the certifier. Under load the stages overlap, each on its own thread. A block occupies the pipeline until it is archived, and the pipeline pulls the next one only when it has room,
- * so a slow replica falls behind on disk and not in memory.
+ * Moves committed blocks through the prepare, fold and seal stages to the certifier. Under load the stages overlap, each
+ * on its own thread. A block occupies the pipeline until it is archived, and the pipeline pulls the next one only when it
+ * has room, so a slow replica falls behind on disk and not in memory.
  */
 final class ExecutionPipeline {
     /** Above the leader's limit on uncertified blocks, so that only a replica that is behind ever reaches it. */

@@ -1,5 +1,6 @@
 package dev.troth.testkit.simulation;
 
+import dev.troth.node.runtime.CancellableTask;
 import dev.troth.node.runtime.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,9 +40,9 @@ final class SimulatedExecutor implements SerialExecutor {
 
     @Override
     public ScheduledTask schedule(Duration delay, Runnable task) {
-        var timer = new Timer(task);
+        var timer = new CancellableTask(task);
         simulation.schedule(delay, () -> {
-            if (timer.task != null) {
+            if (!timer.isCancelled()) {
                 execute(timer);
             }
         });
@@ -86,25 +87,5 @@ final class SimulatedExecutor implements SerialExecutor {
     private long drawSchedulingDelayNanos() {
         int rank = random.nextInt(1_000);
         return random.nextLong(rank == 0 ? 20_000_000 : rank < 30 ? 2_000_000 : 100_000);
-    }
-
-    private static final class Timer implements ScheduledTask, Runnable {
-        private @Nullable Runnable task;
-
-        Timer(Runnable task) {
-            this.task = task;
-        }
-
-        @Override
-        public void run() {
-            if (task != null) {
-                task.run();
-            }
-        }
-
-        @Override
-        public void cancel() {
-            task = null;
-        }
     }
 }
