@@ -22,6 +22,7 @@ class WorkerPoolTest {
     private final SerialExecutor second = pool.createExecutor("second");
 
     @AfterEach
+    @Timeout(10)
     void closePool() {
         pool.close();
     }
