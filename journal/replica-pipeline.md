@@ -18,6 +18,8 @@ The cost is that a rule that two stages need must be derivable by both from the 
 is the one case: prepare must trust the new keys, but runs ahead of the fold that would check the command. That command
 is therefore authorized at admission, and both stages apply the same trivial rule.
 
+The stages no longer have one fixed thread each; see [block-latency.md](block-latency.md).
+
 ## Idempotency without a read on the fold thread
 
 A pledge name is an idempotency key at any age, so each new pledge needs a lookup in a store that lags the fold. Prepare
