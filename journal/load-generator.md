@@ -40,8 +40,8 @@ separate `valid` field, which requires 99.9% of timely pledges to be acknowledge
 The first guesses, the SDK's failover and its probes, were wrong. In the seven hangs that were traced, the whole message
 arrived and the trailers did not. It happens on a young connection, while gRPC's auto-tuning still resizes the window.
 Vert.x 5.2.3 tracks a stream's writability by toggling a flag, so one lost notification would stall the stream for good;
-that is a reading of its source, not a trace. The SDK now uses a fixed window. **The server is unchanged**, so another
-gRPC client that tunes its window can still meet this. Vert.x's other HTTP/2 implementation was tried once, on cold
+that is a reading of its source, not a trace. The SDK now uses a fixed window. The server was fixed later
+([http2-writability.md](http2-writability.md)). Vert.x's other HTTP/2 implementation was tried once, on cold
 servers: 8 calls timed out in mid-message with either kind of window, which settles nothing.
 
 ## First results

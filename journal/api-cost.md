@@ -1,0 +1,108 @@
+# What a pledge and a read cost in the API
+
+## Problem
+
+The budget for a streamed pledge is 4 µs in the server's API and 5 µs in the SDK. The API's threads and the effect feed took
+about a tenth of the replicas' CPU, and the load generator, on the same machine, 25 to 65 µs a pledge. **Both budgets are
+missed at 10,000 to 15,000 pledges a second on a stream.** The SDK meets its own at 60,000.
+
+Unless stated, figures are from 4 cores of a 32-core machine at load averages of 30 to 90, which inflates them.
+
+## Messages cost more than pledges
+
+In the first profile, the SDK spent about a tenth of its time on protobuf, and most of the rest on wake-ups, TLS records and
+system calls. It sent a batch every millisecond, and another whenever results arrived.
+
+A stream's batch interval now grows with its rate, to 4 ms, and results skip gRPC's executor. The SDK's threads, against a
+scripted server that answers every 10 ms with receipts of 530 bytes, alternating:
+
+| µs a pledge | 15,000/s | 60,000/s |
+| --- | --- | --- |
+| Before | 12.6, 15.1, 14.2 | 4.4, 5.2, 5.0 |
+| After | 9.1, 10.5, 10.1 | 3.6, 3.7, 3.4 |
+
+I had expected a factor of 3. The two columns imply 1.5 µs for a pledge and over 300 µs for a message on that machine, so
+the interval is the only large lever left. I kept 4 ms: 8 ms would add 2 ms to the mean acknowledgement, and so make another
+0.1% of a two-second stampede late. Running the stream on the client's event loop would save a wake-up for each message,
+but a callback that blocks would then stop the whole client. Neither was built.
+
+Checking a receipt takes 1.8 µs more, beside the signatures that a batch shares. It was left alone.
+
+## The server
+
+| Change | Removes |
+| --- | --- |
+| The feed appends about 40 bytes to a chunk that is also the stored row | An `Effect` and two strings for each effect on every replica, alive until the checkpoint |
+| The feed indexes by resource on a read or at the checkpoint | Cache misses on the publish thread |
+| Results are serialized as they are produced, into the array that is sent | About eight objects for each result, read from another core, and two copies |
+| A waiting call keeps its pledge's name and not its request | About half of what is alive while the home answers |
+| The receiving thread validates and submits | A wake-up for each batch or unary call |
+| Flushes wait for the end of the event loop's tasks | Two of a gRPC response's three system calls; flushing was 8 of the API's 19% of a unary run |
+
+Most were not timed alone, because the noise exceeds them. One organization, one stream at 10,000/s, 10 ms blocks; µs a
+pledge in profile samples under `node.api` or Vert.x, over three replicas. The first version was overloaded in these runs,
+which enlarged its batches and favors it.
+
+| Version, alternating | API and feed | The feed alone | SDK |
+| --- | --- | --- | --- |
+| First (`d65143e`) | 14.6, 18.1, 16.4; later 28.9, 17.7, 17.5 | 3.0, 2.6, 2.7; 0.8, 3.8, 2.9 | 14.6, 16.5, 19.0; 12.8, 15.0, 16.6 |
+| All changes but the submitting thread | 15.8, 12.7, 12.2; later 16.7, 14.6 | 2.1, 1.2, 1.2; 1.7, 1.5 | 16.8, 14.6, 14.9; 20.3, 14.8 |
+| All changes | 14.0, 15.1, 13.6 | 1.5, 1.7, 1.2 | 13.3, 14.3, 14.0 |
+
+That is a gain of about a fifth, where I aimed at a factor of 3. The memory that the feed no longer retains shows up in the
+collector, which this table does not count.
+
+What remains is flat. Two ideas were dropped on estimates. Sending the tree nodes that receipts share only once would save
+about 0.5 µs on each side, and change the public result format. Skipping validation in the API would put invalid commands
+into the log.
+
+## HTTP at 2,000 pledges a second
+
+The run that did not keep up ([api-service.md](api-service.md)) was cold, on a busy machine. HTTP has the longest code path:
+routing, two reflective JSON conversions, and the same again in the load generator. Closed-loop on one cluster:
+
+| After | Pledges/s | Replicas, µs a pledge | Generator, µs |
+| --- | --- | --- | --- |
+| 0 to 6 s | 483 | 4,866 | 3,124 |
+| 6 to 9 s | 2,174 | 1,201 | 611 |
+| 20 to 30 s (another run) | 5,516 | 472 | 158 |
+
+So 2,000 a second need up to 16 cores in the first seconds, and little more than one once compiled. Warm, HTTP costs a fifth
+more than unary gRPC, and its profile shows no lock or queue. The start-up cache is now trained on HTTP too. The first 6 s
+then gave 984, 1,091 and 889 a second, but those runs also had the other changes, and the earlier one had no cache at all.
+
+## The other paths
+
+`troth bench paths`, two organizations of three replicas and the generator on the 4 cores, three runs. Reads are medians in ms.
+
+| Pledges | Stream | Unary gRPC | HTTP |
+| --- | --- | --- | --- |
+| Highest rate a second | 12,493, 19,747, 15,196 | 4,203, 10,045, 6,355 | 2,673, 3,850, 3,287 |
+| p50 at 556/s, with the cores saturated | 137, 103, 103 | 81, 41, 48 | 69, 59, 49 |
+
+| Pledges in the round | 300 | 3,000 | 100,000 |
+| --- | --- | --- | --- |
+| Open round, all pages | 7.3, 12.3, 6.1 | 12, 20, 8 | 408, 400, 269 |
+| The same, stale | 3.5, 6.0, 3.7 | 9, 13, 9 | 295, 241, 312 |
+| Its first page over HTTP | 10, 11, 6 | 21, 25, 15 | 116, 110, 134 |
+| One pledge | 1.1, 2.9, 1.3 | 0.7, 0.9, 0.6 | 2.0, 1.1, 0.7 |
+| The resource that has them all | 2.0, 4.2, 2.0 | 2.3, 3.1, 1.6 | 15, 12, 13 |
+| Deadline to the feed's first effect | 93, 78, 54 | 110, 138, 110 | 728, 756, 534 |
+| All of its effects | 3.8, 2.4, 1.2 | 8, 10, 7 | 133, 167, 98 |
+| Its bundle over HTTP | 11, 13, 5 | 44, 34, 16 | 595, 689, 762 |
+
+Listing 50,000 rounds took 320, 297 and 199 ms, and 500,000 took 3,554 ms in one run; a page takes 5 to 8 ms at either size.
+The Python client read a pledge in 9.8, 10.8 and 4.7 ms, most of it the handshake that is its failure detector
+([python-client.md](python-client.md)).
+
+The gaps that grew with size were fixed first:
+
+| Gap | Before, one run | Fix |
+| --- | --- | --- |
+| Each page of an open round ran the solver, which is quadratic | 1,311 ms for 100,000 pledges | Only the first page has `holding_kw`, and the solver has left the feed's executor |
+| A metrics scrape visited every open round on the fold thread | 231 ms at 500,000 rounds | The scan stops at the present. Not timed again |
+| Each read by an agent visited every resource on the fold thread | Found by reading | An index by agent |
+| Reading 100,000 effects | 508 ms | The larger chunks above |
+
+One attempt failed: halving the JSON printer's reflective calls left a pledge at 2 µs (1,954 ns before, 2,106 after), and
+was dropped. Still open: a page of 10,000 pledges is built on the fold thread, and delays the next block by that long.
