@@ -31,7 +31,7 @@ final class IndexRun implements AutoCloseable {
     private final Arena arena = Arena.ofShared();
     private final MemorySegment pages;
 
-    /** A page is verified on first use, so opening takes constant time. A race only verifies a page twice. */
+    /** A lookup verifies a page on first use, so opening takes constant time. A race only verifies a page twice. */
     private final boolean[] verifiedPages;
 
     private IndexRun(RunFile file, long seed) throws IOException {
@@ -126,14 +126,13 @@ final class IndexRun implements AutoCloseable {
 
     private long readSlot(long slot) throws IOException {
         long pageIndex = slot / SLOTS_PER_PAGE;
-        verifyPage(pageIndex);
+        if (pageIndex >= verifiedPages.length || !verifiedPages[(int) pageIndex]) {
+            verifyPage(pageIndex);
+        }
         return pages.getAtIndex(SLOT, slot + pageIndex);
     }
 
     private void verifyPage(long pageIndex) throws IOException {
-        if (pageIndex < verifiedPages.length && verifiedPages[(int) pageIndex]) {
-            return;
-        }
         if (!isPageValid(pageIndex)) {
             Files.deleteIfExists(file.getPath());
             throw new IOException("page=" + pageIndex + " of " + file.getPath()
@@ -179,6 +178,7 @@ final class IndexRun implements AutoCloseable {
         }
 
         private void readPage() throws IOException {
+            // The page may have been evicted since a lookup verified it, and the merge gives it a new checksum.
             verifyPage(nextPageIndex);
             MemorySegment.copy(pages, SLOT, nextPageIndex++ * PAGE_BYTES, pageEntries, 0, SLOTS_PER_PAGE);
             long packMask = file.getPackMask();

@@ -1,5 +1,6 @@
 package dev.troth.node.store;
 
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,11 +56,7 @@ class PackedKeysTest {
             for (int index = 0; index < 81; index++) {
                 writeKeys(store, index, index + 1);
             }
-            long deadlineNanos = System.nanoTime() + 30_000_000_000L;
-            while (RunFile.listFiles(directory).size() > 4 && System.nanoTime() < deadlineNanos) {
-                Thread.sleep(10);
-            }
-            assertThat(RunFile.listFiles(directory)).hasSizeLessThanOrEqualTo(4);
+            waitUntil(() -> RunFile.listFiles(directory).size() <= 4);
         }
     }
 
@@ -93,6 +91,36 @@ class PackedKeysTest {
                     .hasMessageContainingAll("page=1 ", "is corrupt");
         }
         assertReopensWithKeys();
+    }
+
+    @Test
+    void neverMergesAPageThatWasDamagedAfterItsLastLookup() throws Exception {
+        Path file = createDurableRun(directory);
+        try (var store = new RocksStateStore(directory);
+                var channel = FileChannel.open(file, READ, WRITE)) {
+            assertHoldsKeys(store, DURABLE_COUNT);
+            // Flips one bit of the fingerprint in each occupied slot.
+            byte[] page = new byte[RunFile.PAGE_BYTES];
+            channel.read(ByteBuffer.wrap(page), RunFile.PAGE_BYTES);
+            for (int offset = 0; offset < page.length; offset += Long.BYTES) {
+                if (page[offset + 4] != 0) {
+                    page[offset + 3] ^= 1;
+                }
+            }
+            channel.write(ByteBuffer.wrap(page), RunFile.PAGE_BYTES);
+
+            writeKeys(store, 2 * DURABLE_COUNT, 3 * DURABLE_COUNT);
+            waitUntil(() -> !Files.exists(file));
+        }
+        assertReopensWithKeys();
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        long deadlineNanos = System.nanoTime() + 30_000_000_000L;
+        while (!condition.call()) {
+            assertThat(System.nanoTime() - deadlineNanos).as("nanoseconds past the timeout").isNegative();
+            Thread.sleep(10);
+        }
     }
 
     private void assertReopensWithKeys() {
