@@ -20,6 +20,11 @@ class NodeCommandLineTest {
     }
 
     @Test
+    void loadsNoMachineCodeFromACacheThatAnotherProcessorMayHaveRecorded() throws IOException {
+        assertThat(createCommand("256m")).containsSubsequence("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching");
+    }
+
+    @Test
     void startsWithAStatedHeapUpToTheReplicasShareOfMemory() {
         assertThat(NodeCommandLine.listHeapOptions("4G", 5_000)).containsExactly("-Xmx4096m", "-Xms4096m");
         assertThat(NodeCommandLine.listHeapOptions("4g", 256)).containsExactly("-Xmx4096m", "-Xms256m", "-Xmn64m");
