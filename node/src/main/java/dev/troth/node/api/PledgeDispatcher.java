@@ -53,8 +53,8 @@ final class PledgeDispatcher {
     private final WaitRegistry roundWaiters;
 
     /**
-     * A command's result must be handled before its block, which can hold the answer. The executor's queue does not
-     * give that order: a future that completes before its callback is attached would enqueue behind the block.
+     * Work for the executor, in order. A command's result is added before its block, which can hold the answer, reaches
+     * {@link #onCertified}. Unlike the executor's own queue, this one takes work without waking a thread.
      */
     private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
 
@@ -173,11 +173,10 @@ final class PledgeDispatcher {
             }
             List<Submission> submitted = submissions.subList(start, start + commands.size());
             Caller caller = submitted.getFirst().call().group.caller;
-            continueWith(
-                    replica.submit(caller, commands),
-                    submitted,
-                    Submission::call,
-                    results -> onResults(submitted, results));
+            // The callback comes first, because this thread can be descheduled until later blocks have been handled.
+            CompletableFuture<List<CommandResult>> result = new CompletableFuture<>();
+            continueWith(result, submitted, Submission::call, results -> onResults(submitted, results));
+            replica.submit(caller, commands, result);
             start += commands.size();
         }
     }

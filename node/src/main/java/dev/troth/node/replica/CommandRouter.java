@@ -68,13 +68,14 @@ final class CommandRouter {
         final long number;
         final ByteString batch;
         final long deadlineNanos;
-        final CompletableFuture<List<CommandResult>> result = new CompletableFuture<>();
+        final CompletableFuture<List<CommandResult>> result;
         long forwardedTerm = NOT_FORWARDED;
 
-        Request(long number, ByteString batch, long deadlineNanos) {
+        Request(long number, ByteString batch, long deadlineNanos, CompletableFuture<List<CommandResult>> result) {
             this.number = number;
             this.batch = batch;
             this.deadlineNanos = deadlineNanos;
+            this.result = result;
         }
     }
 
@@ -97,7 +98,7 @@ final class CommandRouter {
         this.meter = new LoadMeter(FULL_LOAD_BYTES_PER_SECOND, nextForwardNanos);
     }
 
-    CompletableFuture<List<CommandResult>> submit(Caller caller, List<Command> commands) {
+    void submit(Caller caller, List<Command> commands, CompletableFuture<List<CommandResult>> result) {
         long number = nextRequestNumber.getAndIncrement();
         ByteString batch = CommandBatch.newBuilder()
                 .setOrigin(origin)
@@ -106,7 +107,11 @@ final class CommandRouter {
                 .addAllCommands(commands)
                 .build()
                 .toByteString();
-        return addRequest(number, batch);
+        if (!tryAddRequest(number, batch, result)) {
+            result.completeExceptionally(ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_OVERLOADED,
+                    "this replica has reached its limit of " + MAX_PENDING_BYTES + " bytes of commands in progress"));
+        }
     }
 
     synchronized void onLeaderChanged(long newTerm, @Nullable String newLeaderId) {
@@ -145,14 +150,13 @@ final class CommandRouter {
         }
     }
 
-    private synchronized CompletableFuture<List<CommandResult>> addRequest(long number, ByteString batch) {
+    private synchronized boolean tryAddRequest(
+            long number, ByteString batch, CompletableFuture<List<CommandResult>> result) {
         if (pendingBytes >= MAX_PENDING_BYTES) {
-            return CompletableFuture.failedFuture(ApiErrors.createException(
-                    ErrorCode.ERROR_CODE_OVERLOADED,
-                    "this replica has reached its limit of " + MAX_PENDING_BYTES + " bytes of commands in progress"));
+            return false;
         }
         long nowNanos = nanoClock.getAsLong();
-        Request request = new Request(number, batch, nowNanos + TIMEOUT.toNanos());
+        Request request = new Request(number, batch, nowNanos + TIMEOUT.toNanos(), result);
         pendingBytes += batch.size();
         requests.put(number, request);
         unforwardedRequests.add(request);
@@ -163,7 +167,7 @@ final class CommandRouter {
             forwardScheduled = true;
             executor.schedule(Duration.ofNanos(delayNanos), this::forwardAfterDelay);
         }
-        return request.result;
+        return true;
     }
 
     private synchronized void advanceCertifiedTerm(long blockTerm) {

@@ -11,7 +11,7 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.ApiErrors;
-import java.util.concurrent.CompletableFuture;
+import dev.troth.protocol.ApiException;
 
 /**
  * Tracks whether a replica may answer, and explains why not. A replica cannot tell that its disk is old, so after every
@@ -72,10 +72,10 @@ final class Readiness {
         return publishedHeight >= Math.max(requiredHeight, log.getStatus().committedHeight() - MAX_LAG_BLOCKS);
     }
 
-    <T> CompletableFuture<T> createRefusal() {
-        return CompletableFuture.failedFuture(ApiErrors.createException(
+    ApiException createRefusal() {
+        return ApiErrors.createException(
                 ErrorCode.ERROR_CODE_UNAVAILABLE,
-                "replica " + config.replicaId() + " is not ready: " + getWaitReason(log.getStatus())));
+                "replica " + config.replicaId() + " is not ready: " + getWaitReason(log.getStatus()));
     }
 
     ReplicaStatus.Builder describe() {

@@ -186,14 +186,18 @@ public final class Replica implements ReplicaService {
     }
 
     @Override
-    public CompletableFuture<List<CommandResult>> submit(Caller caller, List<Command> commands) {
-        return readiness.isCaughtUp() ? router.submit(caller, commands) : readiness.createRefusal();
+    public void submit(Caller caller, List<Command> commands, CompletableFuture<List<CommandResult>> result) {
+        if (readiness.isCaughtUp()) {
+            router.submit(caller, commands, result);
+        } else {
+            result.completeExceptionally(readiness.createRefusal());
+        }
     }
 
     @Override
     public <T> CompletableFuture<T> read(boolean stale, Function<StateQueries, T> query) {
         if (!readiness.isCaughtUp()) {
-            return readiness.createRefusal();
+            return CompletableFuture.failedFuture(readiness.createRefusal());
         }
         record Observation<T>(T result, long height) {}
         // The fold runs ahead of certification, so the result is held until the state that it observed is certified.
@@ -237,12 +241,12 @@ public final class Replica implements ReplicaService {
                 .setAction("declare-disk-intact")
                 .setReason(reason)
                 .build();
-        return router.submit(
-                        caller,
-                        List.of(Command.newBuilder()
-                                .setRecordOperatorAction(action)
-                                .build()))
-                .thenAccept(_ -> {});
+        CompletableFuture<List<CommandResult>> result = new CompletableFuture<>();
+        router.submit(
+                caller,
+                List.of(Command.newBuilder().setRecordOperatorAction(action).build()),
+                result);
+        return result.thenAccept(_ -> {});
     }
 
     @Override

@@ -19,10 +19,17 @@ public interface ReplicaService {
     String getOrganizationId();
 
     /**
-     * Executes validated commands at most once. The future completes when their block is certified, before the listeners
-     * see that block.
+     * Executes validated commands at most once. {@code result} completes when their block is certified, which can be
+     * before this call returns. The callbacks that it has at this call run before the listeners see that block.
      */
-    CompletableFuture<List<CommandResult>> submit(Caller caller, List<Command> commands);
+    void submit(Caller caller, List<Command> commands, CompletableFuture<List<CommandResult>> result);
+
+    /** For a caller that needs no order between its callbacks and the listeners. */
+    default CompletableFuture<List<CommandResult>> submit(Caller caller, List<Command> commands) {
+        CompletableFuture<List<CommandResult>> result = new CompletableFuture<>();
+        submit(caller, commands, result);
+        return result;
+    }
 
     /**
      * Runs {@code query} on the fold thread. The future completes after the listeners have seen the last block that the

@@ -21,7 +21,8 @@ class NodeCommandLineTest {
 
     @Test
     void loadsNoMachineCodeFromACacheThatAnotherProcessorMayHaveRecorded() throws IOException {
-        assertThat(createCommand("256m")).containsSubsequence("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching");
+        assertThat(createCommand("256m"))
+                .containsSubsequence("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching");
     }
 
     @Test

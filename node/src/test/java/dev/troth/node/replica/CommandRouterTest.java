@@ -2,6 +2,7 @@ package dev.troth.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.view.CommandResult;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -86,7 +87,9 @@ class CommandRouterTest {
         List<CompletableFuture<?>> results = new ArrayList<>();
         for (int index = 0; index < commandCount; index++) {
             nowNanos += 100_000;
-            results.add(router.submit(Caller.getDefaultInstance(), List.of(command)));
+            CompletableFuture<List<CommandResult>> result = new CompletableFuture<>();
+            router.submit(Caller.getDefaultInstance(), List.of(command), result);
+            results.add(result);
         }
         return results;
     }

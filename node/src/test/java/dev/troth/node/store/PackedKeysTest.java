@@ -118,7 +118,9 @@ class PackedKeysTest {
     private static void waitUntil(Callable<Boolean> condition) throws Exception {
         long deadlineNanos = System.nanoTime() + 30_000_000_000L;
         while (!condition.call()) {
-            assertThat(System.nanoTime() - deadlineNanos).as("nanoseconds past the timeout").isNegative();
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as("nanoseconds past the timeout")
+                    .isNegative();
             Thread.sleep(10);
         }
     }
