@@ -63,7 +63,7 @@ class ArgumentParsingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2027-03-28T02:30, skipped", "2027-10-31T02:30, repeated", "25:00, 25", "tomorrow, RFC 3339"})
+    @CsvSource({"2027-03-28T02:30, skipped", "2027-10-31T02:30, repeated", "25:00, 25", "tomorrow, must be a time"})
     void refusesLocalTimeWithoutOneMeaning(String text, String cause) {
         assertThatThrownBy(() -> IN_PARIS.resolveMillis("--deadline", text))
                 .hasMessageContainingAll("--deadline", cause);
