@@ -16,6 +16,8 @@ load, and a latency figure is honest only if a stall cannot hide in the driver.
   certification, and would need synchronized clocks among all organizations.
 - **Deadlines are absolute**, so the start must be chosen before the rounds are opened. The driver estimates the time
   from the rate of its earlier set-up requests, opens rounds in the order of their first pledge, and reports any overrun.
+- **A soak needs a steady state.** With every round opened beforehand, memory would fall throughout, and with windows a day
+  ahead, commitments would accumulate. So a round opens at most 2 minutes early, and `--delivery-delay` lets windows end.
 
 ## What failed
 

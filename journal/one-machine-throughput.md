@@ -1,7 +1,8 @@
 # Throughput on one machine
 
 **Problem.** The [first version](first-version.md) used 0.43 ms of CPU a pledge and collapsed below 60,000 pledges/s. The
-target is 180,000/s at about 0.06 ms. It is still far off; this entry says where the time goes, and what to try next.
+target is 180,000/s at about 0.06 ms. This entry follows the bottleneck through two passes. The first tuned the design and
+reached 45,000/s. The second replaced the state's layout, the event format and the threading.
 
 ## Measuring
 
@@ -11,7 +12,7 @@ target is 180,000/s at about 0.06 ms. It is still far off; this entry says where
 - The idle machines were of two processor generations, and some runs waited for the host's CPUs for up to 8% of their CPU
   time. Most comparisons below are one run each, so only large differences count.
 
-## Where the CPU goes
+## First pass: where the CPU went
 
 Shares of all replicas' CPU. The first column is a busy machine; the second is an idle one, overloaded.
 
@@ -32,7 +33,7 @@ to the machine's total CPU, where the profile is flat. At 556/s a block costs ea
 items are system calls and thread wake-ups. I had estimated 11 µs for the fold and 1 to 2 ms for a whole block; the
 estimates left out cache and TLB misses, which dominate when 12 JVMs share a virtual machine.
 
-## Changes, each by itself
+### Changes, each by itself
 
 | Change | Evidence | Verdict |
 | --- | --- | --- |
@@ -54,13 +55,66 @@ I expected ZGC to win on latency. It collapsed. It has no compressed references 
 bound by memory, which is my untested explanation. The parallel collector was level with G1 at 45,000/s (p99 135 and
 131 ms), and its full collections would stop a leader for seconds, so G1 stays.
 
+## Second pass
+
+The profile was flat, so every stage was rewritten at once. Each has its own entry, with what its changes gained by themselves:
+[pledge-layout.md](pledge-layout.md), [home-pledge-cost.md](home-pledge-cost.md), [block-cost.md](block-cost.md),
+[name-index.md](name-index.md), [block-latency.md](block-latency.md), [slice-verification.md](slice-verification.md) and
+[api-cost.md](api-cost.md). Each aimed at a factor of 3 to 5, and gained 1.2 to 2.6.
+
+To follow the whole, `--final-rate` raises the rate within one run. Each row is one run on an idle 32-vCPU machine (AMD family
+25). The rows from 3a1f089 on stopped before the history check. "Limit" is the rate at which pledges began to miss their deadlines.
+
+| Build | What was new | Limit, pledges/s | Ack p99 near 100,000/s, ms | CPU a pledge near the limit, µs |
+| --- | --- | --- | --- | --- |
+| 8b88886 | The home's arrays, event runs, packed names, the worker pool | 55,000 | 5,314 | 403 |
+| 9867851 | The participant's pages, the start-up cache, a paced SDK stream | 80,000 | 3,737 | 219 |
+| 3a1f089 | Merkle trees of arity 4 | 90,000 | 906 | 225 |
+| The same | A 4 GB heap, touched at start | 110,000 | 383 | 172 |
+| The same | And a young generation fixed at 100 MB; the generator on the parallel collector | Above 119,000 | 101 | 146 |
+| 14da3ba | No encode stage, Raft on the event loop, a packed effect feed; 10 ms blocks | 165,000 | 103 | 127 |
+| The same | Promotion at the first collection, and no refinement threads | 185,000 | 107 | 109 |
+| 4fb6287 | 10 ms blocks | Above 166,000 | 95 | 109 |
+| The same | 6 ms blocks | Above 169,000 | 68 | 114 |
+
+**The largest single gain was not in our code.** After the layout work, collections still paused for 40 to 200 ms, with little to
+copy. `memmove` and `memset` were 15% of the profile, and I first read that as copying. It was the first write to new heap
+pages, which on these virtual machines faults in the host too ([jvm-options.md](jvm-options.md)). The same effect explains an
+older puzzle: the first run on a fresh machine was poor for PostgreSQL as well, and its waits for the host's CPUs fell from 80 to
+400 s in the first runs to under 10 s in later ones. That also confounds the table, because each experiment's baseline ran
+first. The final measurements touch the machine's memory once, before either system runs.
+
+It also undoes a conclusion of the first pass. ZGC may have collapsed because it roams a large heap, not for its references.
+With a touched heap, generational Shenandoah matched G1 (p99 121 against 101 ms at 96,000/s, 158 against 146 µs) with pauses of
+1 ms, and the parallel collector gave 109 ms and 141 µs. Shenandoah was much worse on 2-core machines, so G1 stays.
+
+**Block interval.** I had ranked longer blocks first, to save CPU. By the end CPU was no longer the limit: 20 of 32 cores were busy at
+170,000/s. Going from 10 to 6 ms cost 1 to 7% more CPU, and took the median from 54-56 to 38-39 ms and the p99 at 128,000/s from 123 to 87.
+
+**The generator** cost 25 to 65 µs a pledge, mostly in wake-ups for tiny batches and in ZGC's heap growth. With the SDK's paced
+batches, `--batch-interval-ms 2` and G1 it costs 10 to 12.
+
+**The baseline again.** With 2 connections a stage it carried 80,000/s at a p99 of 141 ms, where 1 connection collapsed at 70,000.
+It collapsed at 90,000 and 100,000/s in three configurations, and at stampedes of 200,000 and 250,000 in three more. The final comparison
+uses 2 connections.
+
+## What limits it now
+
+Shares of all replicas' CPU at about 130,000/s, at 14da3ba:
+
+| Fold | Collector | Checkpoint and RocksDB | JIT compilers | Network and Raft | Prepare | API | Seal | Publish and archive |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 28% | 13% | 13% | 9% | 11% | 8% | 6% | 5% | 5% |
+
+The rate is limited by the busiest organization's fold thread, which sees half of the traffic and also stops for every
+collection. The p99 is limited by those collections: about 12 ms, five times a second, on each of the replicas on a pledge's path.
+
 ## What to try next, by expected gain
 
-1. **Fewer blocks.** 45,000/s with 10 ms blocks cost 0.35 ms a pledge, and 35,000/s with 5 ms blocks 0.5 ms. The pacer
-   should lengthen the interval with the input rate, and shorten it below 5 ms when the rate is low.
-2. **Checkpoints.** The p99 rises and falls with about their 2 s period. Capture runs in one block, and a pledge is rewritten
-   about 2.5 times. Try a longer interval, and rows that hold only what changed.
-3. **Fewer events.** Each costs a build, a serialization, a hash, a Merkle leaf and 32 stored bytes on three replicas.
-4. **One block fewer per acknowledgement**, by answering from the home's certificate. It needs care: a read after that
-   answer must not show the pledge as pending.
-5. **Verify each slice once per organization, or in batches,** for 60 organizations, and an ahead-of-time cache for start-up.
+1. **Fold in parallel.** Rounds and resources are independent within a block if their messages are exchanged in phases. It is
+   the only way to double the limit, and needs a deterministic merge of events and streams.
+2. **Promote less.** Each collection promotes about 1.1 KB a pledge, mostly blocks in flight, recent batches and checkpoint rows. Reused
+   buffers would shorten the pauses that set the p99.
+3. **Read offers and answers in place,** with no protobuf objects: 9% of the executor's profile.
+4. **Checkpoint only what changed.** A changed page is rewritten whole, and capture runs in one block.
+5. **Let followers infer the commit,** for the latency at low rates. [block-latency.md](block-latency.md) says what that breaks.
