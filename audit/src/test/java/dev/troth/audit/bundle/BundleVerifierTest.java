@@ -157,7 +157,8 @@ class BundleVerifierTest {
     }
 
     @Test
-    void rejectsReorderedEventsAndBlocks() {
+    void rejectsReorderedRunsAndBlocks() {
+        assertThat(bundle.getBlocksList()).anyMatch(block -> block.getRunsCount() > 1);
         for (int blockIndex = 0; blockIndex < bundle.getBlocksCount(); blockIndex++) {
             BundleBlock block = bundle.getBlocks(blockIndex);
             for (int index = 1; index < block.getRunsCount(); index++) {
@@ -169,6 +170,26 @@ class BundleVerifierTest {
         }
         assertRejected(
                 bundle.toBuilder().setBlocks(0, bundle.getBlocks(1)).setBlocks(1, bundle.getBlocks(0)), "out of order");
+    }
+
+    @Test
+    void rejectsReorderedEventsWithinARun() {
+        int swapCount = 0;
+        for (int blockIndex = 0; blockIndex < bundle.getBlocksCount(); blockIndex++) {
+            for (int runIndex = 0; runIndex < bundle.getBlocks(blockIndex).getRunsCount(); runIndex++) {
+                EventRun run = parseRun(bundle.getBlocks(blockIndex).getRuns(runIndex));
+                for (int index = 1; index < run.getRoundCount(); index++, swapCount++) {
+                    EventRun swapped = run.toBuilder()
+                            .setRound(index - 1, run.getRound(index))
+                            .setRound(index, run.getRound(index - 1))
+                            .build();
+                    AuditBundle.Builder altered = bundle.toBuilder();
+                    altered.getBlocksBuilder(blockIndex).getRunsBuilder(runIndex).setRun(swapped.toByteString());
+                    assertRejected(altered, "events_root");
+                }
+            }
+        }
+        assertThat(swapCount).isPositive();
     }
 
     @Test

@@ -14,6 +14,7 @@ import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
+import dev.troth.proto.EventRuns;
 import dev.troth.proto.Federation;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,8 +65,10 @@ class ArchiveReplayTest {
     }
 
     @Test
-    void rejectsAnArchivedEventThatTheBlockDoesNotProduce() {
-        blocks.set(2, blocks.get(2).toBuilder().clearEvents().build());
+    void rejectsAnArchivedEventThatTheBlockDoesNotProduce() throws Exception {
+        EventRuns.Builder events = EventRuns.parseFrom(blocks.get(2).getEvents()).toBuilder();
+        events.getRunsBuilder(0).setFirstSequence(events.getRuns(0).getFirstSequence() + 1);
+        blocks.set(2, blocks.get(2).toBuilder().setEvents(events.build().toByteString()).build());
         assertRejected("differs from the archived block at height 3 in: events");
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
+import dev.troth.core.store.RowSource;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.PledgeView;
@@ -49,6 +50,7 @@ final class TestOrganization {
     private final StateMachine machine = StateMachine.load(store);
     private final MemoryStateStore restartedStore = new MemoryStateStore();
     private StateMachine restarted = StateMachine.load(restartedStore);
+    private List<RowSource> unstoredSources = List.of();
     private List<EncodedRow> unstoredRows = List.of();
     private long checkpointHeight;
     private long storedHeight;
@@ -85,9 +87,14 @@ final class TestOrganization {
                 .as("block %d of %s after a restart", height, id)
                 .isEqualTo(describeOutput(output));
         if (checkpoint) {
-            unstoredRows = encodeRows(output);
+            // A replica encodes a capture on another thread, while the fold executes later blocks.
+            assertThat(describeRows(encodeRows(unstoredSources)))
+                    .as("rows captured at block %d of %s, encoded after block %d", checkpointHeight, id, height)
+                    .isEqualTo(describeRows(unstoredRows));
+            unstoredSources = output.changedState();
+            unstoredRows = encodeRows(unstoredSources);
             checkpointHeight = height;
-            List<EncodedRow> restartedRows = encodeRows(restartedOutput);
+            List<EncodedRow> restartedRows = encodeRows(restartedOutput.changedState());
             assertThat(describeRows(restartedRows))
                     .as("rows at block %d of %s", height, id)
                     .isEqualTo(describeRows(unstoredRows));
@@ -176,9 +183,9 @@ final class TestOrganization {
         return List.of(pledge.toProto(), Optional.ofNullable(pledge.getAnswerLocation()));
     }
 
-    private static List<EncodedRow> encodeRows(BlockOutput output) {
+    private static List<EncodedRow> encodeRows(List<RowSource> sources) {
         List<EncodedRow> rows = new ArrayList<>();
-        output.changedState().forEach(source -> source.encodeRows(rows::add));
+        sources.forEach(source -> source.encodeRows(rows::add));
         rows.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
         assertThat(rows.stream()
                         .map(row -> ByteBuffer.wrap(row.key()))

@@ -33,7 +33,7 @@ final class BlockContext {
         return header.getTimeMillis();
     }
 
-    /** Returns whether this block delivered a ReleaseLocks or Activate message that names {@code pledge}. */
+    /** Returns whether this block delivered a ReleaseLocks, Precommit or Activate message that names {@code pledge}. */
     boolean delivers(StreamMessage.KindCase kind, LocalPledge pledge) throws InvalidProtocolBufferException {
         if (!parsed) {
             parsed = true;
@@ -63,9 +63,12 @@ final class BlockContext {
                 // It instructs nothing. Its InvalidMessage event is a violation unless the sender is a faulty one.
                 continue;
             }
-            List<Integer> numbers = message.hasActivate()
-                    ? message.getActivate().getNumbersList()
-                    : message.getReleaseLocks().getNumbersList();
+            List<Integer> numbers = switch (message.getKindCase()) {
+case RELEASE_LOCKS -> message.getReleaseLocks().getNumbersList();
+case PRECOMMIT -> message.getPrecommit().getNumbersList();
+case ACTIVATE -> message.getActivate().getNumbersList();
+default -> List.of();
+};
             for (int number : numbers) {
                 instructions.add(new Instruction(
                         Identifiers.join(sender, message.getRoundName()), message.getKindCase(), number));

@@ -65,7 +65,7 @@ final class EscrowModel {
                 pledge.refusalCode = event.getRefused().getRefusal().getCode();
             }
             case RESOURCE_PUT_REFUSED, WITHDRAW_REQUESTED, KIND_NOT_SET -> {}
-            default -> applyToExistingPledge(event, block);
+            default -> applyToExistingPledge(resourceId, event, block);
         }
     }
 
@@ -79,12 +79,21 @@ final class EscrowModel {
                 && effect.getWindow().equals(pledge.window);
     }
 
-    private void applyToExistingPledge(EscrowEvent event, BlockContext block) throws InvalidProtocolBufferException {
+    private void applyToExistingPledge(String resourceId, EscrowEvent event, BlockContext block) throws InvalidProtocolBufferException {
         String name = event.getPledgeName();
         LocalPledge pledge = pledgesByName.get(name);
         if (pledge == null) {
             violations.add(EFFECTS_MATCH_OUTCOME, "%s for unrecorded pledge %s", event.getKindCase(), getId(name));
             return;
+        }
+        if (!resourceId.equals(pledge.resource.id)) {
+            violations.add(
+                    EFFECTS_MATCH_OUTCOME,
+                    "%s for pledge %s of %s is in the log of %s",
+                    event.getKindCase(),
+                    getId(name),
+                    pledge.resource.id,
+                    resourceId);
         }
         switch (event.getKindCase()) {
             case ANSWERED -> applyAnswered(name, pledge, event.getAnswered());
@@ -176,6 +185,9 @@ final class EscrowModel {
             violations.add(CORRECT_ANSWERS, "the lock of %s cannot become %s", getId(name), state);
         }
         if (state == LockState.LOCK_STATE_PRECOMMITTED) {
+            if (!block.delivers(StreamMessage.KindCase.PRECOMMIT, pledge)) {
+                violations.add(CORRECT_ANSWERS, "the lock of %s was precommitted without its home's message", getId(name));
+            }
             // Its claim now justifies TAKEN votes, so applyResolved requires that all of it is committed.
             pledge.precommitted = true;
             pledge.setLocked(false);

@@ -264,12 +264,20 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void catchesAPrecommitThatTheHomeDidNotSend() {
+        insertPrecommit();
+        assertViolation(Check.CORRECT_ANSWERS, "east:first was precommitted without its home's message");
+    }
+
+    @Test
+    void catchesAnEffectInTheLogOfAnotherResource() {
+        run.editEvent("east", matchEscrow("first", EscrowEvent::hasEffectIssued), event -> event.setActorId("east:other"));
+        assertViolation(Check.EFFECTS_MATCH_OUTCOME, "is in the log of east:other");
+    }
+
+    @Test
     void catchesAPrecommittedLockThatIsNotCommitted() {
-        run.replaceEvent("east", matchLock("first", LockState.LOCK_STATE_LOCKED), locked -> {
-            Event.Builder precommitted = locked.toBuilder();
-            precommitted.getEscrowBuilder().getLockChangedBuilder().setState(LockState.LOCK_STATE_PRECOMMITTED);
-            return List.of(locked, precommitted.build());
-        });
+        insertPrecommit();
         run.editEvent(
                 "east",
                 matchEscrow("first", EscrowEvent::hasResolved),
@@ -375,6 +383,14 @@ class HistoryCheckerTest {
     void catchesARoundThatNeverSettles() {
         run.replaceEvent("home", event -> event.getRound().hasSettled(), _ -> List.of());
         assertViolation(Check.LIVENESS, "is not settled");
+    }
+
+    private void insertPrecommit() {
+        run.replaceEvent("east", matchLock("first", LockState.LOCK_STATE_LOCKED), locked -> {
+            Event.Builder precommitted = locked.toBuilder();
+            precommitted.getEscrowBuilder().getLockChangedBuilder().setState(LockState.LOCK_STATE_PRECOMMITTED);
+            return List.of(locked, precommitted.build());
+        });
     }
 
     private void assertViolation(Check check, String detail) {
