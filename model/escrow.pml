@@ -84,7 +84,7 @@ inline withdrawPledge(pledge) {
     sendMessage(toHome[STREAM(roundOf[pledge], ownerOf[pledge])], WITHDRAW, pledge, 0, 0)
 }
 
-/* EscrowHost.requestLockPass. */
+/* LockScheduler.requestPass. */
 inline requestLockPass(organization) {
     for (other : 0 .. PLEDGE_COUNT - 1) {
         if
@@ -164,7 +164,7 @@ inline receiveAtEscrow(round, organization) {
     requestLockPass(organization)
 }
 
-/* LockPass.findBlockedRival: sets rival to the first blocked round that competes with `pledge`, or to NONE. */
+/* LockPass.isFree and recallLocks: sets rival to the first blocked round that competes with `pledge`, or to NONE. */
 inline findBlockedRival(pledge) {
     rival = NONE;
     for (other : 0 .. ROUND_COUNT - 1) {
@@ -172,7 +172,7 @@ inline findBlockedRival(pledge) {
     }
 }
 
-/* LockPass.tryAnswer, for a waiter or a subscriber. */
+/* LockPass.isTaken and isFree, for a waiter or a subscriber. */
 inline tryAnswer(pledge) {
     set = pledgesOfRound[roundOf[pledge]];
     for (other : 0 .. PLEDGE_COUNT - 1) {

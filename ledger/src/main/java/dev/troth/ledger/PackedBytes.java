@@ -1,10 +1,7 @@
 package dev.troth.ledger;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
-import java.io.IOException;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -113,17 +110,6 @@ public final class PackedBytes extends AbstractList<ByteString> implements Rando
         public void add(byte[] source, int sourceOffset, int length) {
             int offset = allocate(length);
             System.arraycopy(source, sourceOffset, array, offset, length);
-        }
-
-        /** Serializes {@code message} in place. */
-        public void add(MessageLite message) {
-            int length = message.getSerializedSize();
-            int offset = allocate(length);
-            try {
-                message.writeTo(CodedOutputStream.newInstance(array, offset, length));
-            } catch (IOException e) {
-                throw new InvariantViolation("a message does not fit its computed size=" + length, e);
-            }
         }
 
         public PackedBytes build() {

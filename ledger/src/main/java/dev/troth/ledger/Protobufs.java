@@ -2,10 +2,13 @@ package dev.troth.ledger;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.io.IOException;
 
-/** Parses stored bytes without copying them: the result's {@code bytes} fields keep the whole input reachable. */
+/** Parses and serializes without a copy. The {@code bytes} fields of a parsed message keep the whole input reachable. */
 public final class Protobufs {
     private Protobufs() {}
 
@@ -28,6 +31,16 @@ public final class Protobufs {
             return parse(parser, bytes, description);
         } catch (VerificationException e) {
             throw new InvariantViolation("trusted " + e.getMessage(), e);
+        }
+    }
+
+    /** Requires {@code message.getSerializedSize()} bytes in {@code output} from {@code offset}. */
+    public static void serializeInto(MessageLite message, byte[] output, int offset) {
+        int length = message.getSerializedSize();
+        try {
+            message.writeTo(CodedOutputStream.newInstance(output, offset, length));
+        } catch (IOException e) {
+            throw new InvariantViolation("a message is longer than its serializedSize=" + length, e);
         }
     }
 }

@@ -73,7 +73,6 @@ public final class ArchiveReplay {
     // The latest task of each stage. Each task depends on its predecessor, which makes the stage serial.
     private CompletableFuture<?> lastPrepare = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> lastExecute = lastPrepare;
-
     private CompletableFuture<?> lastSeal = lastPrepare;
     private CompletableFuture<?> lastStore = lastPrepare;
 
@@ -145,7 +144,6 @@ public final class ArchiveReplay {
         var sealed = executed.thenCombineAsync(lastSeal, (block, _) -> executor.seal(block), threads.seal());
         lastPrepare = prepared;
         lastExecute = executed;
-
         lastSeal = sealed;
         return sealed.thenCombineAsync(archived, this::checkBlock, threads.shared());
     }

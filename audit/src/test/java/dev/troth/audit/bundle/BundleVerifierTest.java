@@ -184,7 +184,9 @@ class BundleVerifierTest {
                             .setRound(index, run.getRound(index - 1))
                             .build();
                     AuditBundle.Builder altered = bundle.toBuilder();
-                    altered.getBlocksBuilder(blockIndex).getRunsBuilder(runIndex).setRun(swapped.toByteString());
+                    altered.getBlocksBuilder(blockIndex)
+                            .getRunsBuilder(runIndex)
+                            .setRun(swapped.toByteString());
                     assertRejected(altered, "events_root");
                 }
             }

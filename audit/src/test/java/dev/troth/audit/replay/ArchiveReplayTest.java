@@ -68,7 +68,11 @@ class ArchiveReplayTest {
     void rejectsAnArchivedEventThatTheBlockDoesNotProduce() throws Exception {
         EventRuns.Builder events = EventRuns.parseFrom(blocks.get(2).getEvents()).toBuilder();
         events.getRunsBuilder(0).setFirstSequence(events.getRuns(0).getFirstSequence() + 1);
-        blocks.set(2, blocks.get(2).toBuilder().setEvents(events.build().toByteString()).build());
+        blocks.set(
+                2,
+                blocks.get(2).toBuilder()
+                        .setEvents(events.build().toByteString())
+                        .build());
         assertRejected("differs from the archived block at height 3 in: events");
     }
 

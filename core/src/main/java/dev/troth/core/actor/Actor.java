@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * An entity whose state is the fold of its own numbered event log. Code that decides reads an actor and
- * returns events; only a subclass's {@code applyEvent} changes it.
+ * An entity whose state is the fold of its own numbered event log. Code that decides reads an actor and returns events;
+ * only a subclass's {@code applyEvent} changes it.
  */
 public abstract class Actor {
     private final String id;

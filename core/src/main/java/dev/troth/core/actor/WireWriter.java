@@ -4,8 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
-import dev.troth.ledger.InvariantViolation;
-import java.io.IOException;
+import dev.troth.ledger.Protobufs;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -38,11 +37,6 @@ public final class WireWriter {
         if (value != 0) {
             writePresentLong(field, value);
         }
-    }
-
-    /** Writes a {@code sint64} field, unless it is 0. */
-    public void writeSignedLong(int field, long value) {
-        writeLong(field, CodedOutputStream.encodeZigZag64(value));
     }
 
     /** Writes an integer field even if it is 0, as a member of a oneof and an optional field require. */
@@ -82,11 +76,7 @@ public final class WireWriter {
     public void writeFields(MessageLite message) {
         int length = message.getSerializedSize();
         reserve(length);
-        try {
-            message.writeTo(CodedOutputStream.newInstance(buffer, size, length));
-        } catch (IOException e) {
-            throw new InvariantViolation("a message is longer than its serializedSize=" + length, e);
-        }
+        Protobufs.serializeInto(message, buffer, size);
         size += length;
     }
 
@@ -107,11 +97,6 @@ public final class WireWriter {
             size += extraSize;
         }
         putVarint(mark - 1, length);
-    }
-
-    public void writeRawVarint(long value) {
-        reserve(MAX_VARINT_SIZE);
-        size = putVarint(size, value);
     }
 
     public void writeRawBytes(byte[] source, int offset, int length) {
@@ -139,6 +124,11 @@ public final class WireWriter {
         if (buffer.length > MAX_RETAINED_CAPACITY) {
             buffer = new byte[INITIAL_CAPACITY];
         }
+    }
+
+    private void writeRawVarint(long value) {
+        reserve(MAX_VARINT_SIZE);
+        size = putVarint(size, value);
     }
 
     private void writeTag(int field, int wireType) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic function from an organization's blocks to their headers, in three stages: {@link #prepare}, {@link
- * #execute} and {@link #seal}. Call each stage serially and in height order. The stages share no
- * mutable state, so each may run on its own thread, ahead of the next.
+ * #execute} and {@link #seal}. Call each stage serially and in height order. The stages share no mutable state, so
+ * each may run on its own thread, ahead of the next.
  */
 public final class BlockExecutor {
     /** Changes whenever the same blocks could give other events, messages or state digests. */

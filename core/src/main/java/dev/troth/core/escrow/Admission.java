@@ -60,9 +60,8 @@ final class Admission {
         if (limitKw <= 0 || !holdings.hasClaims()) {
             return limitKw;
         }
-        // Without energy budgets, kW in different windows are comparable, and a claim that fits beside the pledge in
-        // this
-        // window fits beside it wherever the two overlap.
+        // Without energy budgets, kW in different windows are comparable, and a claim that fits beside the pledge
+        // in this window fits beside it wherever the two overlap.
         long unreservedKw = capacity.hasEnergyBudget() ? 0 : capacity.getUnreservedKw(window);
         SharedClaims claims = holdings.getClaims();
         Iterator<WindowClaims> competing =

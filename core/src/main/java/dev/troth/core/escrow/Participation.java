@@ -189,7 +189,7 @@ public final class Participation extends Actor {
         return homeId;
     }
 
-    public String getName() {
+    String getName() {
         // Not a field: the id is usually in the processor's cache, and a second string would not be.
         return getId().substring(homeId.length() + 1);
     }
@@ -198,7 +198,7 @@ public final class Participation extends Actor {
         return terms;
     }
 
-    public Window getWindow() {
+    Window getWindow() {
         return window;
     }
 
@@ -211,7 +211,7 @@ public final class Participation extends Actor {
     }
 
     /** Returns whether the home has shown, by a Prepare or an Outcome, that it accepts no more changes. */
-    public boolean isClosed() {
+    boolean isClosed() {
         return closing || outcome != null;
     }
 
@@ -233,21 +233,21 @@ public final class Participation extends Actor {
         return new OwnPledge(this, index, getPage(Objects.checkIndex(index, offeredCount)));
     }
 
-    public int getOfferedCount() {
+    int getOfferedCount() {
         return offeredCount;
     }
 
     /** The home answers offers in order, so this is also the index of the pledge that its next answer concerns. */
-    public int getAnsweredCount() {
+    int getAnsweredCount() {
         return answeredCount;
     }
 
-    public int getAcceptedCount() {
+    int getAcceptedCount() {
         return acceptedCount;
     }
 
     /** Returns the highest number that the home gave to a pledge of this organization, or 0. */
-    public int getLastNumber() {
+    int getLastNumber() {
         return lastNumber;
     }
 

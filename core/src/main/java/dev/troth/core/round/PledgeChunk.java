@@ -3,17 +3,14 @@ package dev.troth.core.round;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.core.actor.WireWriter;
 import dev.troth.core.state.Prefetcher;
-import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.Protobufs;
 import dev.troth.proto.AcceptedPledgeChunk;
 import dev.troth.proto.AcceptedPledgeState;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
-import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -105,11 +102,7 @@ final class PledgeChunk {
         if (offerBytes + offerSize > offers.length) {
             offers = Arrays.copyOf(offers, Math.max(2 * offers.length, offerBytes + offerSize));
         }
-        try {
-            offer.writeTo(CodedOutputStream.newInstance(offers, offerBytes, offerSize));
-        } catch (IOException e) {
-            throw new InvariantViolation("an offer exceeds its serialized size=" + offerSize, e);
-        }
+        Protobufs.serializeInto(offer, offers, offerBytes);
         addEntry(ownerIndex, offer, offerSize, roundProduct);
     }
 

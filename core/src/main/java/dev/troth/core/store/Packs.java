@@ -1,9 +1,8 @@
 package dev.troth.core.store;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import dev.troth.ledger.InvariantViolation;
-import java.io.IOException;
+import dev.troth.ledger.Protobufs;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -42,15 +41,10 @@ public final class Packs {
         if (key.length > MAX_KEY_LENGTH) {
             throw new InvariantViolation("a packed key has length=" + key.length + ", above " + MAX_KEY_LENGTH);
         }
-        int valueLength = value.getSerializedSize();
         pack[offset] = (byte) key.length;
         System.arraycopy(key, 0, pack, offset + 1, key.length);
-        INT_VIEW.set(pack, offset + 1 + key.length, valueLength);
-        try {
-            value.writeTo(CodedOutputStream.newInstance(pack, offset + OVERHEAD_BYTES + key.length, valueLength));
-        } catch (IOException e) {
-            throw new InvariantViolation("a packed value exceeds its computed length=" + valueLength, e);
-        }
+        INT_VIEW.set(pack, offset + 1 + key.length, value.getSerializedSize());
+        Protobufs.serializeInto(value, pack, offset + OVERHEAD_BYTES + key.length);
     }
 
     /** Returns the offset of the next entry, which is the length of the pack after the last one. */

@@ -17,12 +17,12 @@ class WireWriterTest {
             @ForAll @StringLength(max = 200) String name,
             @ForAll @IntRange(max = 20_000) int resourceLength,
             @ForAll long kw,
-            @ForAll long price) {
+            @ForAll long minKw) {
         PledgeTerms terms = PledgeTerms.newBuilder()
                 .setResource("r".repeat(resourceLength))
                 .setKw(kw)
                 .setCondition(Condition.newBuilder().setTotalAtLeastKw(0))
-                .setPricePerMwh(price)
+                .setMinKw(minKw)
                 .build();
         StreamMessage expected = StreamMessage.newBuilder()
                 .setOffer(Offer.newBuilder().setName(name).setTerms(terms).setZone(name))
@@ -35,7 +35,7 @@ class WireWriterTest {
         output.writeString(PledgeTerms.RESOURCE_FIELD_NUMBER, terms.getResource());
         output.writeLong(PledgeTerms.KW_FIELD_NUMBER, kw);
         output.writeMessage(PledgeTerms.CONDITION_FIELD_NUMBER, terms.getCondition());
-        output.writeSignedLong(PledgeTerms.PRICE_PER_MWH_FIELD_NUMBER, price);
+        output.writeLong(PledgeTerms.MIN_KW_FIELD_NUMBER, minKw);
         output.endMessage(termsMark);
         output.writeFields(Offer.newBuilder().setZone(name).build());
         output.endMessage(offerMark);

@@ -64,11 +64,11 @@ final class BlockContext {
                 continue;
             }
             List<Integer> numbers = switch (message.getKindCase()) {
-case RELEASE_LOCKS -> message.getReleaseLocks().getNumbersList();
-case PRECOMMIT -> message.getPrecommit().getNumbersList();
-case ACTIVATE -> message.getActivate().getNumbersList();
-default -> List.of();
-};
+                case RELEASE_LOCKS -> message.getReleaseLocks().getNumbersList();
+                case PRECOMMIT -> message.getPrecommit().getNumbersList();
+                case ACTIVATE -> message.getActivate().getNumbersList();
+                default -> List.of();
+            };
             for (int number : numbers) {
                 instructions.add(new Instruction(
                         Identifiers.join(sender, message.getRoundName()), message.getKindCase(), number));

@@ -79,7 +79,8 @@ final class EscrowModel {
                 && effect.getWindow().equals(pledge.window);
     }
 
-    private void applyToExistingPledge(String resourceId, EscrowEvent event, BlockContext block) throws InvalidProtocolBufferException {
+    private void applyToExistingPledge(String resourceId, EscrowEvent event, BlockContext block)
+            throws InvalidProtocolBufferException {
         String name = event.getPledgeName();
         LocalPledge pledge = pledgesByName.get(name);
         if (pledge == null) {
@@ -186,7 +187,8 @@ final class EscrowModel {
         }
         if (state == LockState.LOCK_STATE_PRECOMMITTED) {
             if (!block.delivers(StreamMessage.KindCase.PRECOMMIT, pledge)) {
-                violations.add(CORRECT_ANSWERS, "the lock of %s was precommitted without its home's message", getId(name));
+                violations.add(
+                        CORRECT_ANSWERS, "the lock of %s was precommitted without its home's message", getId(name));
             }
             // Its claim now justifies TAKEN votes, so applyResolved requires that all of it is committed.
             pledge.precommitted = true;

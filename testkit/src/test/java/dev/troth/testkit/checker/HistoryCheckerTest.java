@@ -271,7 +271,8 @@ class HistoryCheckerTest {
 
     @Test
     void catchesAnEffectInTheLogOfAnotherResource() {
-        run.editEvent("east", matchEscrow("first", EscrowEvent::hasEffectIssued), event -> event.setActorId("east:other"));
+        run.editEvent(
+                "east", matchEscrow("first", EscrowEvent::hasEffectIssued), event -> event.setActorId("east:other"));
         assertViolation(Check.EFFECTS_MATCH_OUTCOME, "is in the log of east:other");
     }
 
