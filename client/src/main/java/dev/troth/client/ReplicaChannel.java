@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The connection to one replica, with the calls that are open on it. */
 final class ReplicaChannel {
+    private static final int MAX_PORT = 65_535;
     private static final int MAX_RESPONSE_BYTES = 256 << 20;
     /** Fixed, because auto-tuning sends a ping whenever data arrives. It holds the largest page. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
@@ -32,12 +33,9 @@ final class ReplicaChannel {
     private final CallOptions watchedCallOptions = CallOptions.DEFAULT.withStreamTracerFactory(new ProgressTracers());
     private volatile long lastProgressNanos = System.nanoTime();
 
-    ReplicaChannel(String url, SslContext sslContext, EventLoop eventLoop) {
-        URI uri = url.startsWith("https://") ? URI.create(url) : null;
-        if (uri == null || uri.getHost() == null || uri.getPort() < 0) {
-            throw new IllegalArgumentException("url=" + url + " must have the form https://host:port");
-        }
-        this.url = url;
+    /** {@code uri} is a result of {@link #parseUrl}. */
+    ReplicaChannel(URI uri, SslContext sslContext, EventLoop eventLoop) {
+        this.url = uri.toString();
         this.channel = NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort())
                 .sslContext(sslContext)
                 .eventLoopGroup(eventLoop)
@@ -47,6 +45,14 @@ final class ReplicaChannel {
                 .disableRetry()
                 .disableServiceConfigLookUp()
                 .build();
+    }
+
+    static URI parseUrl(String url) {
+        URI uri = url.startsWith("https://") ? URI.create(url) : null;
+        if (uri == null || uri.getHost() == null || uri.getPort() < 0 || uri.getPort() > MAX_PORT) {
+            throw new IllegalArgumentException("url=" + url + " must have the form https://host:port");
+        }
+        return uri;
     }
 
     String getUrl() {

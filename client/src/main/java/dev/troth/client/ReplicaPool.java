@@ -11,6 +11,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,7 @@ final class ReplicaPool implements AutoCloseable {
     private final Future<?> periodicCheck;
     private volatile boolean closed;
 
-    ReplicaPool(List<String> urls, SslContext sslContext, String token, Duration failoverTimeout) {
+    ReplicaPool(List<URI> urls, SslContext sslContext, String token, Duration failoverTimeout) {
         this.channels = urls.stream()
                 .map(url -> new ReplicaChannel(url, sslContext, eventLoop))
                 .toList();

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,9 @@ public final class TrothClientBuilder {
         if (urls.isEmpty() || caCertificate == null) {
             throw new IllegalStateException("a client needs at least one URL and a CA certificate");
         }
-        var pool = new ReplicaPool(urls, createSslContext(caCertificate), requireValidToken(token), failoverTimeout);
+        // Every argument is validated before the pool opens its selector.
+        List<URI> parsedUrls = urls.stream().map(ReplicaChannel::parseUrl).toList();
+        var pool = new ReplicaPool(parsedUrls, createSslContext(caCertificate), requireValidToken(token), failoverTimeout);
         return new TrothClient(pool, token, timeout, federation == null ? null : new ReceiptChecker(federation));
     }
 

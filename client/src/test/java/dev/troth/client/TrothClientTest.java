@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
@@ -20,6 +21,7 @@ import dev.troth.protocol.ApiException;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +63,20 @@ class TrothClientTest {
         client.close();
         first.kill();
         second.kill();
+    }
+
+    @Test
+    void leaksNoFileDescriptorWhenItRefusesAUrl() {
+        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        long initialCount = system.getOpenFileDescriptorCount();
+
+        for (int index = 0; index < 50; index++) {
+            for (String url : List.of("127.0.0.1:1", "https://127.0.0.1:65536")) {
+                assertThatThrownBy(newBuilder().setUrls(List.of(url))::build).hasMessageContaining("https://host:port");
+            }
+        }
+
+        assertThat(system.getOpenFileDescriptorCount()).isLessThan(initialCount + 50);
     }
 
     @Test
