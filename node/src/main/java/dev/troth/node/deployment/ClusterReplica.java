@@ -1,5 +1,7 @@
 package dev.troth.node.deployment;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.troth.proto.LaunchSettings;
 import dev.troth.proto.Member;
 import dev.troth.protocol.Identifiers;
@@ -114,21 +116,21 @@ public final class ClusterReplica {
                     .redirectOutput(
                             ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
                     .start();
-            child = process;
-            ConfigFiles.writePublic(getPidFile(), process.pid() + "\n");
+            recordProcess(process);
         } catch (IOException e) {
             throw new DeploymentException("cannot start " + this, e);
         }
     }
 
-    /**
-     * Waits until the process has released its ports and its lock on the data directory. Its command line disappears
-     * before that, and it stays a zombie afterwards until it is reaped, so the test is that no other thread is left.
-     */
+    void recordProcess(Process process) {
+        child = process;
+        ConfigFiles.writePublic(getPidFile(), process.pid() + "\n");
+    }
+
+    /** Waits until the process has released its ports and its lock on the data directory. */
     private static boolean awaitExit(ProcessHandle process, Duration timeout) {
         long startNanos = System.nanoTime();
-        File threads = new File("/proc/" + process.pid() + "/task");
-        while (process.isAlive() && !(process.info().commandLine().isEmpty() && countEntries(threads) <= 1)) {
+        while (process.isAlive() && !isZombie(process)) {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 return false;
             }
@@ -137,9 +139,17 @@ public final class ClusterReplica {
         return true;
     }
 
-    private static int countEntries(File directory) {
-        String[] entries = directory.list();
-        return entries == null ? 0 : entries.length;
+    /**
+     * The last thread frees the memory before it closes the files, so an empty command line is not enough. The main thread
+     * can be a zombie while others still run.
+     */
+    private static boolean isZombie(ProcessHandle process) {
+        try {
+            return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"), ISO_8859_1)
+                    .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+        } catch (IOException alreadyReaped) {
+            return false;
+        }
     }
 
     String readLogTail(int lineCount) {
