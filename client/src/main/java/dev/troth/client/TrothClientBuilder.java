@@ -8,9 +8,9 @@ import io.netty.handler.ssl.SslContext;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +79,8 @@ public final class TrothClientBuilder {
         }
         // Every argument is validated before the pool opens its selector.
         List<URI> parsedUrls = urls.stream().map(ReplicaChannel::parseUrl).toList();
-        var pool = new ReplicaPool(parsedUrls, createSslContext(caCertificate), requireValidToken(token), failoverTimeout);
+        var pool =
+                new ReplicaPool(parsedUrls, createSslContext(caCertificate), requireValidToken(token), failoverTimeout);
         return new TrothClient(pool, token, timeout, federation == null ? null : new ReceiptChecker(federation));
     }
 

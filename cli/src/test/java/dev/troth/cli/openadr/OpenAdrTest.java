@@ -301,7 +301,6 @@ class OpenAdrTest {
         assertThat(errors.toString()).contains(expectedMessage);
     }
 
-    /** Replaces a running server, as a restart does. */
     @Test
     void refusesAKeyThatIsNotTheCertificates() throws Exception {
         Path config = writeConfig(describeVen("idle", ""));
@@ -310,6 +309,7 @@ class OpenAdrTest {
         assertThatThrownBy(() -> VtnServer.start(config, admin)).hasMessageContaining("vtn.key is not the key of");
     }
 
+    /** Replaces a running server, as a restart does. */
     private void startServer(String resourceName, String moreFields) throws Exception {
         stopServer();
         createVen();

@@ -103,6 +103,22 @@ class BlockArchiveTest {
     }
 
     @Test
+    void dropsEveryBlockOfATornRecordAndAcceptsThemInOtherRecords() throws IOException {
+        appendThrough(5);
+        long intactSize = Files.size(getLogFile(5));
+        try (BlockArchive archive = openArchive()) {
+            archive.appendAll(BLOCKS.subList(5, 8));
+        }
+        byte[] complete = Files.readAllBytes(getLogFile(5));
+        for (int size = (int) intactSize; size < complete.length; size += 31) {
+            Files.write(getLogFile(5), Arrays.copyOf(complete, size));
+            assertThat(listCorruptHeights(5)).isEmpty();
+            appendThrough(8);
+            assertThat(listCorruptHeights(8)).isEmpty();
+        }
+    }
+
+    @Test
     void endsAtATornUnsyncedBlockEvenIfLaterOnesReachedTheDisk() throws IOException {
         appendThrough(1);
         long position = Files.size(getLogFile(1));
@@ -219,6 +235,9 @@ class BlockArchiveTest {
                                                 outgoing.toBuilder()
                                                         .setBatch(outgoing.getBatch().toBuilder()
                                                                 .clearSaltSeed())),
+                        "no messages",
+                                block.toBuilder()
+                                        .setOutgoing(0, outgoing.toBuilder().clearBatch()),
                         "streams_root", block.toBuilder().clearOutgoing())
                 .forEach((field, altered) -> assertThatThrownBy(
                                 () -> ArchivedBlocks.verifyContent(altered.build(), header))

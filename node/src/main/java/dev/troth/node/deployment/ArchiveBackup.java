@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ArchiveBackup implements AutoCloseable {
     private static final String MANIFEST_FILE = "backup.json";
-    /** The name that a replica's data directory uses, so that tools read either directory alike. */
-    private static final String ARCHIVE_DIRECTORY = "archive";
 
     private final FileChannel lock;
     private final BlockArchive archive;
@@ -45,7 +43,7 @@ public final class ArchiveBackup implements AutoCloseable {
         this.manifest = manifest;
         this.keys = KeyHistory.verify(federation, manifest.getOrganizationId(), manifest.getKeyHistoryList());
         this.lock = ProcessEnvironment.lockDirectory(directory.toAbsolutePath());
-        this.archive = BlockArchive.open(new LocalDisk(directory.resolve(ARCHIVE_DIRECTORY)));
+        this.archive = BlockArchive.open(new LocalDisk(directory.resolve(BlockArchive.DIRECTORY_NAME)));
         this.lastHeaderHash = archive.getHeight() == 0
                 ? Hashes.ZERO
                 : Hashes.hashHeader(
@@ -78,7 +76,8 @@ public final class ArchiveBackup implements AutoCloseable {
                 .build();
         BackupManifest.Builder manifest = readManifest(directory, federation, config.getOrganizationId());
         ConfigFiles.createEmptyDirectory(replica.getDataDirectory());
-        try (var source = BlockArchive.openReadOnly(LocalDisk.openReadOnly(directory.resolve(ARCHIVE_DIRECTORY)));
+        try (var source = BlockArchive.openReadOnly(
+                        LocalDisk.openReadOnly(directory.resolve(BlockArchive.DIRECTORY_NAME)));
                 var target = new ArchiveBackup(replica.getDataDirectory(), null, manifest, federation)) {
             while (target.getHeight() < source.getHeight()) {
                 target.append(source.read(target.getHeight() + 1));

@@ -28,7 +28,9 @@ class ClusterReplicaTest {
 
     @BeforeEach
     void createReplica() {
-        replica = Cluster.create(directory, new ClusterSpec(1, List.of(3))).getReplicas().getFirst();
+        replica = Cluster.create(directory, new ClusterSpec(1, List.of(3)))
+                .getReplicas()
+                .getFirst();
     }
 
     @AfterEach

@@ -81,6 +81,42 @@ class PackedKeysTest {
     }
 
     @Test
+    void opensAfterACrashThatLeftAMergedFileBesideItsInput() throws Exception {
+        Path input = createDurableRun(directory);
+        byte[] inputBytes = Files.readAllBytes(input);
+        try (var store = new RocksStateStore(directory)) {
+            writeKeys(store, DURABLE_COUNT, 2 * DURABLE_COUNT);
+            waitUntil(() -> RunFile.listFiles(directory).size() == 1);
+        }
+        Files.write(input, inputBytes);
+
+        try (var store = new RocksStateStore(directory)) {
+            assertHoldsKeys(store, 2 * DURABLE_COUNT);
+        }
+        assertThat(input).doesNotExist();
+    }
+
+    @Test
+    void discardsAFileThatIsAheadOfARolledBackDatabase(@TempDir Path snapshot) throws Exception {
+        createDurableRun(directory);
+        try (var files = Files.newDirectoryStream(directory)) {
+            for (Path file : files) {
+                Files.copy(file, snapshot.resolve(file.getFileName()));
+            }
+        }
+        try (var store = new RocksStateStore(directory)) {
+            writeKeys(store, DURABLE_COUNT, 2 * DURABLE_COUNT);
+            waitUntil(() -> RunFile.listFiles(directory).size() == 1);
+        }
+        Path laterFile = RunFile.listFiles(directory).getFirst().getPath();
+        Files.copy(laterFile, snapshot.resolve(laterFile.getFileName()));
+
+        try (var store = new RocksStateStore(snapshot)) {
+            assertHoldsKeys(store, DURABLE_COUNT);
+        }
+    }
+
+    @Test
     void failsOnZeroedPageInsteadOfReportingKeysAbsent() throws IOException {
         try (var channel = FileChannel.open(createDurableRun(directory), WRITE)) {
             channel.write(ByteBuffer.allocate(RunFile.PAGE_BYTES), RunFile.PAGE_BYTES);
