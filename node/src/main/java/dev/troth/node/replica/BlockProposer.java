@@ -35,7 +35,6 @@ final class BlockProposer {
 
     private static final long MAX_SLICE_BYTES = 256 << 10;
     private static final int SALT_SEED_BYTES = 16;
-    private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
     private static final Duration MAX_SLEEP = Duration.ofMillis(100);
     private static final Duration HANDOVER_DELAY = Duration.ofSeconds(1);
 
@@ -45,6 +44,7 @@ final class BlockProposer {
     private final ReplicatedLog log;
     private final GroupClock clock;
     private final PeerStreams peers;
+    private final CheckpointWriter checkpoints;
     private final CommandQueue commands = new CommandQueue();
     private volatile Certified certified;
     /** The archive's height at start. The pipeline may not have executed that far when this replica is elected. */
@@ -70,9 +70,9 @@ final class BlockProposer {
         final long term;
         final long inheritedHeight;
         final BlockPacer pacer;
+        final CheckpointPacer checkpointPacer = new CheckpointPacer();
         long proposedHeight;
         long proposedTimeMillis;
-        long nextCheckpointNanos;
         long nextHandoverNanos;
         boolean receiving;
 
@@ -81,7 +81,6 @@ final class BlockProposer {
             this.inheritedHeight = inheritedHeight;
             this.pacer = pacer;
             this.proposedHeight = inheritedHeight;
-            this.nextCheckpointNanos = nowNanos;
             this.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
         }
     }
@@ -93,6 +92,7 @@ final class BlockProposer {
             ReplicatedLog log,
             GroupClock clock,
             PeerStreams peers,
+            CheckpointWriter checkpoints,
             BlockExecutor loadedState,
             long initialArchiveHeight) {
         this.initialArchiveHeight = initialArchiveHeight;
@@ -102,6 +102,7 @@ final class BlockProposer {
         this.log = log;
         this.clock = clock;
         this.peers = peers;
+        this.checkpoints = checkpoints;
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
         this.sealed = new Sealed(loadedState.getLoadedHeight(), loadedState.getLoadedNextTimerMillis());
     }
@@ -239,8 +240,8 @@ final class BlockProposer {
                 .setLeaderTerm(current.term)
                 .setRulesVersion(BlockExecutor.RULES_VERSION)
                 .setSaltSeed(ByteString.copyFrom(saltSeed));
-        if (nowNanos - current.nextCheckpointNanos >= 0) {
-            current.nextCheckpointNanos = nowNanos + CHECKPOINT_INTERVAL.toNanos();
+        if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())) {
+            current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
             block.setCheckpoint(true);
         }
         List<ByteString> batches = List.of();

@@ -110,7 +110,7 @@ public final class Replica implements ReplicaService {
         BlockSigner signer = new BlockSigner(config);
         certifier = new Certifier(stages.publish(), links, signer, executor.getLoadedHeight(), this::publishBlock);
         proposer = new BlockProposer(
-                environment, stages.propose(), config, log, clock, peers, executor, archive.getHeight());
+                environment, stages.propose(), config, log, clock, peers, checkpoints, executor, archive.getHeight());
         pipeline = new ExecutionPipeline(
                 stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, proposer::onSealed);
         router = new CommandRouter(

@@ -1,0 +1,31 @@
+package dev.troth.node.replica;
+
+import java.time.Duration;
+
+/**
+ * Decides which of a leader's blocks are checkpoints, for one term. A checkpoint block's header needs the previous
+ * checkpoint's digest, so proposing one while that is still being written stalls the seal stage of every replica. The
+ * measurements are in journal/recovery-time.md.
+ */
+final class CheckpointPacer {
+    private static final long MIN_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** Bounds the changes in memory. Beyond it, {@link CheckpointWriter#isBehind} makes execution wait for the store. */
+    private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(6).toNanos();
+
+    /** 0 until the term's first block, which is always a checkpoint. */
+    private long lastHeight;
+
+    private long lastNanos;
+
+    /** @param storedHeight the last checkpoint in this replica's store */
+    boolean isDue(long nowNanos, long storedHeight) {
+        long intervalNanos = storedHeight >= lastHeight ? MIN_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
+        return lastHeight == 0 || nowNanos - lastNanos >= intervalNanos;
+    }
+
+    void onProposed(long nowNanos, long height) {
+        lastHeight = height;
+        lastNanos = nowNanos;
+    }
+}
