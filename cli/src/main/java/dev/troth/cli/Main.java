@@ -42,6 +42,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -90,12 +91,18 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        Preloader preloader = new Preloader(List.of(args));
         // Describing every subcommand by reflection takes a third of a short command's time.
         List<Class<?>> named = SUBCOMMANDS.stream()
                 .filter(type -> args.length > 0
                         && type.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
-        System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(args));
+        CommandLine commandLine = createCommandLine(named.isEmpty() ? SUBCOMMANDS : named)
+                .setExecutionStrategy(parsed -> {
+                    preloader.awaitCompletion();
+                    return new RunLast().execute(parsed);
+                });
+        System.exit(commandLine.execute(args));
     }
 
     public static CommandLine createCommandLine() {

@@ -3,7 +3,6 @@ package dev.troth.cli.audit;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Text;
 import dev.troth.ledger.VerificationException;
-import dev.troth.ledger.key.Certificates;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -19,7 +18,6 @@ abstract class VerifyingCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
-        Thread.ofPlatform().daemon().start(Certificates::initializeProvider);
         try {
             execute();
             return ExitStatus.SUCCESS;
