@@ -50,7 +50,31 @@ measured; it adds a restart and a cold JVM.
 | a132431 | 3.96 | 6.03 | 27 |
 | 7f4b34a | 3.17, 5.14, 3.19 | 3.24, 5.48, 3.30 | 32, 33, 25 |
 
-One run of three missed by 0.14 s. It was not profiled.
+One run of three missed by 0.14 s. On an idle VM with 8 cores for both organizations, fc39b51 took 8.2, 5.5 and 5.5 s.
+
+A profile gave the receiver's three replicas 27 s of CPU, which is 3.4 s on 8 cores: 21% in the checkpoint thread (8% in its
+sort), 17% in the fold, 17% in the compilers and 10% in the collector. The GC log also showed 2.2 s without a collection between
+the drain and its acknowledgement. My explanation, from the code: a checkpoint block's header needs the previous checkpoint's
+digest, which is computed behind the write of the one before, so the seal stage waits once a checkpoint takes over 2 s.
+
+A replica cannot skip or merge checkpoints, because the log marks them and each digest chains to the previous one. The leader
+chooses the blocks, however, so `CheckpointPacer` extends the interval from 2 s to at most 6 s in two cases. Each run below used
+a new cluster with `--heap 2g` on 8 cores that other work also used. The builds of a series alternated.
+
+| Series | Checkpoints are postponed | Drained, s | Acknowledged, s |
+| --- | --- | --- | --- |
+| Load 33-84 | Never | 7.57, 6.01, 5.30 | 7.97, 7.52, 5.31 |
+| | Until the previous one is stored (b644c27) | 5.90, 5.33, 4.82 | 7.55, 5.88, 5.81 |
+| Load 78-115 | Never | 5.81, 5.71, 5.40 | 5.84, 7.70, 5.83 |
+| | Until the previous one is stored | 5.86, 4.84, 5.11, 7.35, 4.33 | 5.88, 5.42, 5.81, 8.12, 5.33 |
+| | Also while blocks are mostly full of messages (1c19b4e) | 4.98, 4.33, 6.67, 6.99, 4.55 | 5.61, 5.26, 7.79, 7.40, 5.70 |
+
+- The first rule was faster in five of six pairs, by a median of 0.6 s.
+- The second was faster in three of five pairs, so **its gain is not shown**. It stays on reasoning: it avoids storing rounds as
+  live just before they end. It also only moves the last checkpoint's work to after the drain, and a restart in that time
+  re-executes up to 6 s of blocks. 100 simulation seeds gave the same trace with and without it, so only a unit test covers it.
+- **The target was missed in two of the last row's five runs.** That build was not measured on an idle machine.
+- A faster sort was not tried. The keys share their first 8 bytes, so a cached prefix would not help.
 
 ## An empty disk
 
@@ -93,7 +117,7 @@ The round had 262 pledges, the closest to 300 in a sample of 801, and its bundle
 | `curl` of `GET /v1/rounds/ROUND/bundle` | 0.62, 0.34, 0.39 |
 
 **The two commands miss the target of 1 s.** The server exports the same bundle in about 0.4 s, so the rest is probably the
-start of two cold JVMs. That was not profiled, and nothing was tried.
+start of two cold JVMs. [start-up.md](start-up.md) has the profiles, and the changes that followed.
 
 ## Gridlock
 

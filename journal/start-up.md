@@ -24,12 +24,41 @@ Seconds, with CPU seconds in brackets. Runs in different rows had different load
   With its self-tests, the provider was 38% of a verification's CPU. The build now repacks it without the signature.
 - An export spent 330 ms between its last output and its exit. The JVM waits for threads in native code, and gRPC's shared
   event loop was in `epoll_wait`.
-- picocli is compiled for Java 5, and the cache refuses such classes. Loading it and its reflection are now 40% of a
-  verification's main thread. The cache does not help `troth --help` for that reason.
+- picocli is compiled for Java 5, and the cache refuses such classes. Loading it and its reflection were 40% of a
+  verification's main thread at this point.
 - Raising the compile thresholds fivefold saved about a sixth of a verification's CPU, none of an export's, and no time.
 
-**The target of 1 s for both commands is missed on this machine**, where a JVM that only maps the cache took 0.25 s.
-Next would be to initialize TLS while picocli works.
+A JVM that only maps the cache took 0.25 s on this machine.
+
+### Static initializers
+
+A wall-clock profile of an export (322 events, 375 certificates) then showed, in ms: picocli 230, TLS set-up 150, protobuf's
+descriptors and JSON 100, the request 270 and the verification 140. Of the request, the server needed 55. The JDK's table for
+P-256 took 96, and reading its CA store, which the client does not use, 47. The script took 50, and hashing the sources 20 more.
+
+| Step, on 12 cores at load 70 | Export, s | Verify, s |
+| --- | --- | --- |
+| Before | 1.60, 1.49, 1.18, 1.46 | 0.87, 0.86, 0.78, 0.79 |
+| picocli recompiled from its sources, so that the cache takes its 172 classes | 1.19, 1.20, 1.27, 1.28 | 0.61, 0.64, 0.67, 0.84 |
+| Also `Preloader`, which initializes protobuf, the signature library, TLS and P-256 in parallel | 0.93, 0.86, 0.90, 1.08 | 0.64, 0.55, 0.67, 0.70 |
+
+The main thread waits for the preloader before the command runs. That gives up some overlap, but two threads never initialize
+Netty or the logging library at once.
+
+Export plus verification in seconds, alternating, on 12 cores at load 76 to 86:
+
+| Layout | Before | After |
+| --- | --- | --- |
+| Checkout | 1.89, 1.67, 1.78 | 1.27, 1.23, 1.20 |
+| Release archive; "before" is the same files, copied | 1.67, 1.90, 1.82 | 1.27, 1.33, 1.20 |
+
+**The target of 1 s is still missed on this busy machine.** An idle one was not measured.
+
+- Moving picocli to the front of the class path, `-XX:-UsePerfData`, `-Xmn128m`, small pages and a smaller fork-join pool gained
+  no time beyond the noise. Two compiler threads saved about 0.3 s of CPU a command, and no clear time.
+- Replacing the script's `sed` with a pattern match saves a process for each candidate JDK, which was too little to measure.
+- About 70 ms remain in opening every jar, because protobuf looks for an Android class that no jar has. A shorter class path
+  for these commands was not tried.
 
 ## Replicas
 
