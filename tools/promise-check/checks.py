@@ -3,16 +3,17 @@
 from collections import Counter
 from dataclasses import replace
 
-from client import parse_time
+from client import get_error_code, parse_time
 from history import PLEDGE_OPERATIONS, ROUND_OPERATIONS, group_by
+from identifiers import get_organization_id
 from oracle import Member, get_total_kw, solve_conditions
-from receipts import decode_protobuf
-from workload import get_organization_id, is_decided
+from wire import decode_outcome_summary, decode_pledge_terms, decode_protobuf
+from workload import is_decided
 
 # How far a home's block time may be from the recording host's clock. A replica further off is an outlier.
 CLOCK_TOLERANCE_SECONDS = 1
 SUMMARY_FIELDS = ("status", "committed_kw", "abort_reason", "shortfall_kw", "decided_at")
-TERMS_FIELDS = ("resource", "kw", "escrow", "condition", "replaces")
+TERMS_FIELDS = ("resource", "kw", "escrow", "condition", "replaces", "min_kw", "price_per_mwh")
 ACKNOWLEDGED_STATUSES = ("ACCEPTED", "WITHDRAWN")
 
 
@@ -29,9 +30,24 @@ def compute_overlap_seconds(first_window, second_window):
     return max(0, min(first_end, second_end) - max(first_start, second_start))
 
 
-def get_error_code(entry):
-    response = entry["response"]
-    return response.get("refusal", response).get("code")
+def get_terms(pledge):
+    """Returns the terms of a request or a response, in canonical form."""
+    terms = {field: pledge[field] for field in TERMS_FIELDS if pledge.get(field)}
+    return {field: value for field, value in terms.items() if (field, value) != ("min_kw", pledge["kw"])}
+
+
+def get_summary(view):
+    """Returns a decided round's OutcomeSummary."""
+    summary = {field: view[field] for field in SUMMARY_FIELDS if view.get(field) and field != "decided_at"}
+    return {**summary, "decided_at_millis": round(1000 * parse_time(view["decided_at"]))}
+
+
+def get_grace_seconds(history, outcome):
+    return float(history.round_terms[outcome["id"]].get("grace", "PT3S")[2:-1])
+
+
+def get_waited_seconds(history, outcome):
+    return round(parse_time(outcome["decided_at"]) - history.get_deadline(outcome["id"]), 3)
 
 
 def check_one_outcome(history):
@@ -135,10 +151,8 @@ def check_acknowledged_is_counted(history):
     """Promise 5: an acknowledged pledge or withdrawal is in the outcome, and only the deadline makes one late."""
     for entry in history.get_successes(*PLEDGE_OPERATIONS):
         view, listed = entry["response"], history.listed_pledges.get(entry["pledge"], {})
-        if view["status"] in ACKNOWLEDGED_STATUSES and select_fields(view, TERMS_FIELDS) != select_fields(
-            listed, TERMS_FIELDS
-        ):
-            yield f"{entry['pledge']} was acknowledged as {select_fields(view, TERMS_FIELDS)}, listed as {listed}"
+        if view["status"] in ACKNOWLEDGED_STATUSES and get_terms(view) != get_terms(listed):
+            yield f"{entry['pledge']} was acknowledged as {get_terms(view)}, listed as {listed}"
         if view["status"] == "WITHDRAWN" and listed.get("disposition") != "WITHDRAWN":
             yield f"{entry['pledge']} was withdrawn, but has disposition={listed.get('disposition')}"
     for entry in history.get_entries("submit_pledge", "withdraw_pledge"):
@@ -173,8 +187,8 @@ def check_exactly_once(history):
         if len({pledge["id"] for pledge in outcome["pledges"]}) != outcome["pledge_count"]:
             yield f"{round_id} has pledge_count={outcome['pledge_count']}, which is not its number of distinct pledges"
     for pledge_id, entries in history.submissions.items():
-        listed = select_fields(history.listed_pledges.get(pledge_id, {}), TERMS_FIELDS)
-        matches = [each for each in entries if select_fields(each["request"], TERMS_FIELDS) == listed]
+        listed = get_terms(history.listed_pledges.get(pledge_id, {}))
+        matches = [each for each in entries if get_terms(each["request"]) == listed]
         if pledge_id in history.listed_pledges and not any(each["status"] not in (400, 403, 404) for each in matches):
             yield f"{pledge_id} is in the outcome as {listed}, which no admitted request sent"
         for entry in entries:
@@ -204,18 +218,17 @@ def describe_certified_message(message):
             fields[1].decode(),
             answer[1].decode(),
             3 in answer,
-            decode_protobuf(answer[2])[2] if 3 in answer else None,
+            decode_pledge_terms(answer[2]) if 3 in answer else None,
         )
-    summary = decode_protobuf(decode_protobuf(fields[7])[1])
-    return fields[1].decode(), {3: "FINALIZED", 4: "ABORTED"}[summary[1]], summary.get(2, 0), summary[5]
+    return fields[1].decode(), decode_outcome_summary(decode_protobuf(fields[7])[1])
 
 
 def describe_response(entry):
     view, round_name = entry["response"], entry["round"].split(":")[1]
     if "pledge" in entry:
         is_accepted = view["status"] in ACKNOWLEDGED_STATUSES
-        return round_name, entry["pledge"].split(":")[1], is_accepted, view["kw"] if is_accepted else None
-    return round_name, view["status"], view["committed_kw"], round(1000 * parse_time(view["decided_at"]))
+        return round_name, entry["pledge"].split(":")[1], is_accepted, get_terms(view) if is_accepted else None
+    return round_name, get_summary(view)
 
 
 def check_verifiable(history):
@@ -313,8 +326,7 @@ def check_right_answers(history):
         ):
             yield f"{pledge_id} is CAPACITY_TAKEN, but its capacity was free"
         outcome = history.outcomes[pledge["round_id"]]
-        grace_seconds = float(history.round_terms[outcome["id"]].get("grace", "PT3S")[2:-1])
-        waited_seconds = round(parse_time(outcome["decided_at"]) - history.get_deadline(outcome["id"]), 3)
+        grace_seconds, waited_seconds = get_grace_seconds(history, outcome), get_waited_seconds(history, outcome)
         if disposition == "UNCONFIRMED" and waited_seconds < grace_seconds:
             yield f"{pledge_id} is UNCONFIRMED after {waited_seconds} s of a grace of {grace_seconds} s"
 
@@ -339,7 +351,13 @@ def check_liveness(history):
     for entry in history.get_entries("unexpected_exit"):
         yield f"{entry['replica']} exited with {entry['exit_status']} at {entry['time']:.3f}"
     for entry in history.get_entries(
-        *PLEDGE_OPERATIONS, *ROUND_OPERATIONS, "follow_feed", "read_feed", "read_resource"
+        *PLEDGE_OPERATIONS,
+        *ROUND_OPERATIONS,
+        "follow_feed",
+        "read_feed",
+        "read_resource",
+        "write_resource",
+        "revoke_token",
     ):
         # An outage can delay an open_round past its own deadline.
         is_late_opening = entry["operation"] == "open_round" and entry["status"] == 400

@@ -1,14 +1,16 @@
 """An HTTP/JSON client that records every attempt."""
 
+import contextlib
 import http.client
 import json
 import random
+import select
 import ssl
 import threading
 import time
+from collections import deque
 from dataclasses import dataclass
-from datetime import datetime, timezone
-from pathlib import Path
+from datetime import UTC, datetime
 from urllib.parse import urlsplit
 
 REQUEST_TIMEOUT_SECONDS = 8
@@ -17,11 +19,21 @@ UNKNOWN_RESULT_STATUSES = {NO_RESPONSE, 202, 429, 500, 503}
 
 
 def format_time(epoch_seconds):
-    return datetime.fromtimestamp(epoch_seconds, timezone.utc).isoformat(timespec="milliseconds")
+    return datetime.fromtimestamp(epoch_seconds, UTC).isoformat(timespec="milliseconds")
 
 
 def parse_time(text):
     return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
+
+
+def get_error_code(entry):
+    response = entry["response"]
+    return response.get("refusal", response).get("code")
+
+
+def is_name_bound(entry):
+    """Whether the response shows that the name belongs to this request for good."""
+    return entry["status"] in (200, 409) and get_error_code(entry) != "ID_CONFLICT"
 
 
 @dataclass
@@ -34,7 +46,7 @@ class Organization:
 class Cluster:
     """The addresses and credentials in a cluster directory."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, max_idle_connections_per_replica=8):
         self.federation_file = directory / "federation.json"
         self.tls_context = ssl.create_default_context(cafile=directory / "ca.pem")
         manifest = json.loads((directory / "cluster.json").read_text())
@@ -44,21 +56,52 @@ class Cluster:
             )
             for entry in manifest["organizations"]
         }
+        # A handshake costs this process several times as much CPU as a request, so connections are reused.
+        self._idle_connections = {
+            url: deque(maxlen=max_idle_connections_per_replica)
+            for organization in self.organizations.values()
+            for url in organization.replica_urls.values()
+        }
 
-    def send_request(self, url, token, method, path, body=None, timeout_seconds=REQUEST_TIMEOUT_SECONDS):
-        """Returns (status, response bytes). The status is NO_RESPONSE after a timeout or a connection error."""
+    def take_connection(self, url, timeout_seconds=REQUEST_TIMEOUT_SECONDS):
+        """Returns a connection that has completed its handshake, or None."""
+        with contextlib.suppress(IndexError):
+            while True:
+                connection = self._idle_connections[url].pop()
+                # An idle connection is readable only if the replica has closed it.
+                poller = select.poll()
+                poller.register(connection.sock, select.POLLIN)
+                if not poller.poll(0):
+                    return connection
+                connection.close()
         connection = http.client.HTTPSConnection(
             urlsplit(url).netloc, timeout=timeout_seconds, context=self.tls_context
         )
+        with contextlib.suppress(OSError):
+            connection.connect()
+            return connection
+        connection.close()
+        return None
+
+    def send_request(
+        self, url, token, method, path, body=None, timeout_seconds=REQUEST_TIMEOUT_SECONDS, connection=None
+    ):
+        """Returns (status, response bytes). The status is NO_RESPONSE after a timeout or a connection error."""
+        connection = connection or self.take_connection(url, timeout_seconds)
+        if not connection:
+            return NO_RESPONSE, b"{}"
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         try:
+            connection.sock.settimeout(timeout_seconds)
             connection.request(method, path, None if body is None else json.dumps(body), headers)
             response = connection.getresponse()
-            return response.status, response.read()
+            content = response.read()
         except (OSError, http.client.HTTPException):
-            return NO_RESPONSE, b"{}"
-        finally:
             connection.close()
+            return NO_RESPONSE, b"{}"
+        if not response.will_close:
+            self._idle_connections[url].append(connection)
+        return response.status, content
 
 
 class Recorder:
@@ -80,14 +123,26 @@ class RecordingClient:
         self.recorder = recorder
         self.retry_timeout_seconds = retry_timeout_seconds
 
-    def call_once(self, operation, organization_id, method, path, body=None, token=None, replica_id=None, **labels):
+    def call_once(
+        self,
+        operation,
+        organization_id,
+        method,
+        path,
+        body=None,
+        token=None,
+        replica_id=None,
+        timeout_seconds=REQUEST_TIMEOUT_SECONDS,
+        connection=None,
+        parse_content=json.loads,
+        **labels,
+    ):
         """Sends one request, by default to a random replica, and returns its entry. `labels` are added to the entry."""
         organization = self.cluster.organizations[organization_id]
         replica_id = replica_id or random.choice(list(organization.replica_urls))
+        url, token = organization.replica_urls[replica_id], token or organization.admin_token
         sent_at = time.time()
-        status, content = self.cluster.send_request(
-            organization.replica_urls[replica_id], token or organization.admin_token, method, path, body
-        )
+        status, content = self.cluster.send_request(url, token, method, path, body, timeout_seconds, connection)
         entry = {
             "operation": operation,
             "organization": organization_id,
@@ -96,7 +151,7 @@ class RecordingClient:
             "received_at": time.time(),
             "request": body,
             "status": status,
-            "response": json.loads(content),
+            "response": parse_content(content) if status == 200 else json.loads(content),
             **labels,
         }
         self.recorder.append_entry(entry)

@@ -1,12 +1,18 @@
 """After the faults have ended: reads everything back, and runs the audit commands."""
 
+import json
 import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from urllib.parse import quote
 
-from workload import get_organization_id, get_pledge_path
+from identifiers import get_organization_id, get_pledge_path
+from probes import repeat_name
+from wire import encode_base64
+
+REPEATED_NAMES_PER_REPLICA = 200
 
 
 def run_in_parallel(function, items, thread_count=32):
@@ -48,14 +54,54 @@ def read_final_state(workload):
                 client.call, "read_feed", organization_id, cursor, replica_id=replica_id
             )
 
+    def read_filtered_feed(resource_id):
+        organization_id = get_organization_id(resource_id)
+        previous_cursor, cursor = None, ""
+        while cursor != previous_cursor:
+            previous_cursor = cursor
+            path = f"/v1/effects?resource={resource_id}&limit=50" + (f"&after={cursor}" if cursor else "")
+            page = client.call("filter_feed", organization_id, "GET", path, resource=resource_id)["response"]
+            cursor = page.get("next_cursor", cursor)
+
+    def parse_round_page(content):
+        """Drops the rounds of other clients, such as a benchmark."""
+        page = json.loads(content)
+        return {**page, "rounds": [each for each in page["rounds"] if each["id"] in workload.audiences]}
+
+    def list_rounds(replica):
+        organization_id, replica_id = replica
+        rounds, cursor = [], None
+        while cursor != "":
+            path = "/v1/rounds?decided=true" + (f"&after={quote(cursor)}" if cursor else "")
+            arguments = ("read_round_page", organization_id, "GET", path)
+            page = client.call(*arguments, replica_id=replica_id, parse_content=parse_round_page)["response"]
+            rounds, cursor = rounds + page.get("rounds", []), page.get("next_cursor", "")
+        client.recorder.append_entry(
+            {"operation": "list_rounds", "organization": organization_id, "replica": replica_id, "rounds": rounds}
+        )
+
+    def repeat_name_at(replica):
+        organization_id, replica_id = replica
+        repeat_name(workload, client.call, organization_id, replica_id=replica_id)
+
+    def export_round(round_id):
+        arguments = ("export_round", get_organization_id(round_id), "GET", f"/v1/rounds/{round_id}/bundle")
+        client.call(*arguments, parse_content=lambda content: {"bundle": encode_base64(content)}, round=round_id)
+
     round_ids = list(workload.audiences)
     settled_flags = run_in_parallel(wait_until_settled, round_ids)
+    settled_round_ids = [round_id for round_id, is_settled in zip(round_ids, settled_flags, strict=True) if is_settled]
+    organizations = client.cluster.organizations.values()
+    replicas = [(each.id, replica_id) for each in organizations for replica_id in each.replica_urls]
     run_in_parallel(read_round, round_ids)
     run_in_parallel(read_pledge, list(workload.pledge_rounds))
     run_in_parallel(read_resource, workload.resource_ids)
-    organizations = client.cluster.organizations.values()
-    run_in_parallel(read_feed, [(each.id, replica_id) for each in organizations for replica_id in each.replica_urls])
-    return [round_id for round_id, is_settled in zip(round_ids, settled_flags, strict=True) if is_settled]
+    run_in_parallel(read_feed, replicas)
+    run_in_parallel(read_filtered_feed, workload.resource_ids)
+    run_in_parallel(list_rounds, replicas)
+    run_in_parallel(repeat_name_at, replicas * REPEATED_NAMES_PER_REPLICA)
+    run_in_parallel(export_round, settled_round_ids)
+    return settled_round_ids
 
 
 def run_audits(cluster, recorder, troth, output_directory, round_ids):

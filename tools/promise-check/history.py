@@ -2,14 +2,18 @@
 
 import functools
 import json
+from base64 import b64decode
 from collections import defaultdict
 
+from bundles import verify_bundle
 from client import parse_time
+from identifiers import get_organization_id
 from receipts import InvalidReceipt
-from workload import get_organization_id, is_decided
+from workload import is_decided
 
 PLEDGE_OPERATIONS = ("submit_pledge", "withdraw_pledge", "read_pledge")
 ROUND_OPERATIONS = ("open_round", "cancel_round", "read_round")
+PROOF_ERRORS = (InvalidReceipt, LookupError, ValueError)
 
 
 def group_by(items, get_key):
@@ -69,11 +73,23 @@ class History:
         def verify_entry(entry):
             try:
                 return entry, self.receipt_verifier.verify_receipt(entry["response"]["receipt"])
-            except (InvalidReceipt, LookupError) as error:
+            except PROOF_ERRORS as error:
                 return entry, error
 
         entries = self.get_successes(*PLEDGE_OPERATIONS, *ROUND_OPERATIONS)
         return [verify_entry(entry) for entry in entries if "receipt" in entry["response"]]
+
+    @functools.cached_property
+    def bundles(self):
+        """The proven events or the exception, by round id."""
+
+        def verify_entry(entry):
+            try:
+                return verify_bundle(self.receipt_verifier, entry["round"], b64decode(entry["response"]["bundle"]))
+            except PROOF_ERRORS as error:
+                return error
+
+        return {entry["round"]: verify_entry(entry) for entry in self.get_successes("export_round")}
 
     def get_certified_messages(self):
         return [(entry, result) for entry, result in self.receipts if not isinstance(result, Exception)]

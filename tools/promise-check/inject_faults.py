@@ -26,13 +26,17 @@ DISK_FAILURE_EXIT_STATUS = 70
 class FaultInjector:
     def __init__(self, options):
         self.options = options
-        self.cluster = Cluster(options.dir)
+        # A connection that a power loss has broken would make a ready replica look unavailable.
+        self.cluster = Cluster(options.dir, max_idle_connections_per_replica=0)
         organization_id, self.replica_id = options.replica.split(":")
         self.organization = self.cluster.organizations[organization_id]
         self.replica_directory = options.dir / organization_id / self.replica_id
         self.data_directory = self.replica_directory / "data"
         self.snapshot_directory = self.replica_directory / "data.snapshot"
         self.filler_file = self.replica_directory / "filler"
+        self.log_file = options.output / "node.log"
+        self.damaged_indexes_file = options.output / "damaged-indexes.txt"
+        self.damaged_indexes_file.touch()
         self.recorder = Recorder(options.output / "faults.jsonl")
         self.process = None
 
@@ -85,7 +89,7 @@ class FaultInjector:
         )
 
     def start_replica(self):
-        with open(self.options.output / "node.log", "ab") as log_file:
+        with open(self.log_file, "ab") as log_file:
             command = [self.options.troth, "node", "--config", self.replica_directory / "node.json"]
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
 
@@ -99,9 +103,17 @@ class FaultInjector:
                 exit_status = self.process.wait(min(remaining_seconds, 1))
                 # SIGKILL comes from outside, such as a simulated power loss.
                 if exit_status != -signal.SIGKILL:
-                    self.record_event("unexpected_exit", exit_status=exit_status)
+                    is_expected = exit_status == DISK_FAILURE_EXIT_STATUS and self.has_logged_damaged_index()
+                    self.record_event(
+                        "corrupt_index_exit" if is_expected else "unexpected_exit", exit_status=exit_status
+                    )
                 time.sleep(1)
                 self.start_replica()
+
+    def has_logged_damaged_index(self):
+        """A replica halts when it reads a damaged page of the name index, and its last log line names the file."""
+        last_line = self.log_file.read_text(errors="replace").splitlines()[-1]
+        return any(f"{name} is corrupt" in last_line for name in self.damaged_indexes_file.read_text().split())
 
     def set_clock(self, error_seconds):
         time.clock_settime(time.CLOCK_REALTIME, self.get_true_time() + error_seconds)
@@ -157,15 +169,18 @@ class FaultInjector:
         self.start_replica()
 
     def inject_corrupt_disk(self, duration_seconds):
-        """Overwrites bytes of the newest Raft and archive segments, and cuts the end off one of them."""
+        """Overwrites bytes of the newest Raft and archive segments and of the name index, and truncates a segment."""
         if not self.is_group_ready():
             return self.inject_pause(duration_seconds)
         self.record_event("fault", kind="corrupt_disk")
         self.kill_replica()
         segments = [max((self.data_directory / name).glob("*.log")) for name in ("raft", "archive")]
-        for segment in segments:
-            with open(segment, "r+b") as file:
-                file.seek(random.randint(0, segment.stat().st_size))
+        indexes = list(self.data_directory.rglob("packs-*"))
+        with open(self.damaged_indexes_file, "a") as file:
+            file.writelines(f"{path.name}\n" for path in indexes)
+        for path in segments + indexes:
+            with open(path, "r+b") as file:
+                file.seek(random.randint(0, path.stat().st_size))
                 file.write(random.randbytes(random.choice([1, 4096])))
         truncated_segment = random.choice(segments)
         os.truncate(truncated_segment, max(0, truncated_segment.stat().st_size - random.randrange(100_000)))

@@ -1,6 +1,6 @@
 """The clearing rules of docs/conditions.md, written naively."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 
 @dataclass(frozen=True)
@@ -14,6 +14,16 @@ class Member:
     # 0 for a pledge of another product than the round's.
     counted_kw: int
     condition: dict
+
+
+@dataclass(frozen=True)
+class Bid:
+    """A pledge, as a cap sees it."""
+
+    id: str
+    kw: int
+    min_kw: int
+    price: int
 
 
 def get_total_kw(members):
@@ -43,3 +53,26 @@ def solve_conditions(members):
     """Returns the largest subset of `members`, a dict by pledge id, in which every condition holds."""
     remaining = {key: each for key, each in members.items() if evaluate_condition(each.condition, members)}
     return members if len(remaining) == len(members) else solve_conditions(remaining)
+
+
+def select_by_merit(members, bids, target_kw, cap_kw):
+    """Runs the first pass over `bids`, which are in order of acceptance, and returns the called kW by pledge id.
+
+    Returns None if that pass ends above `cap_kw`, or if lowering a pledge makes a condition false.
+    """
+    # The sort is stable, so among equal prices the later pledge is visited first.
+    for bid in sorted(bids, key=lambda each: each.price)[::-1]:
+        excess_kw = get_total_kw(members) - cap_kw
+        if excess_kw <= 0 or bid.id not in members or not members[bid.id].counted_kw:
+            continue
+        if bid.kw - bid.min_kw < excess_kw:
+            remaining = solve_conditions({key: each for key, each in members.items() if key != bid.id})
+            if get_total_kw(remaining) >= target_kw:
+                members = remaining
+                continue
+        members = {**members, bid.id: replace(members[bid.id], counted_kw=max(bid.min_kw, bid.kw - excess_kw))}
+        if solve_conditions(members) != members:
+            return None
+    if get_total_kw(members) > cap_kw:
+        return None
+    return {bid.id: members[bid.id].counted_kw or bid.kw for bid in bids if bid.id in members}

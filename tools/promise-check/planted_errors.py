@@ -3,18 +3,24 @@
 import copy
 from base64 import b64decode, b64encode
 
+import api_checks
 import checks
+from bundles import get_precommitted_numbers
+from client import get_error_code
 from history import History
-from workload import get_organization_id
+from identifiers import get_organization_id
 
 PLANTED_ERRORS = []
 
 
-def plant_error(expected_check, is_candidate):
-    """Registers a function that alters the last entry that satisfies `is_candidate`."""
+def plant_error(expected_check, is_candidate, is_round_suitable=None):
+    """Registers a function that alters the last entry that satisfies `is_candidate`.
+
+    `is_round_suitable(history, outcome)` restricts it to the rounds in which the alteration is a detectable error.
+    """
 
     def register(alter_entry):
-        PLANTED_ERRORS.append((alter_entry, expected_check, is_candidate))
+        PLANTED_ERRORS.append((alter_entry, expected_check, is_candidate, is_round_suitable))
         return alter_entry
 
     return register
@@ -54,8 +60,18 @@ def is_final_commitment(entry):
     )
 
 
+def has_precommit(history, outcome):
+    events = history.bundles.get(outcome["id"])
+    return isinstance(events, list) and get_precommitted_numbers(events)
+
+
 def has_effects(operation):
     return lambda entry: entry["operation"] == operation and entry["response"].get("effects")
+
+
+def has_result(operation, result):
+    """`result` is an error code or an HTTP status."""
+    return lambda entry: entry["operation"] == operation and result in (entry["status"], get_error_code(entry))
 
 
 @plant_error(checks.check_one_outcome, is_finalized_elsewhere)
@@ -116,9 +132,7 @@ def ignore_withdrawal(entry):
     find_pledge(entry, "WITHDRAWN")["disposition"] = "COMMITTED"
 
 
-@plant_error(
-    checks.check_acknowledged_is_counted, lambda entry: entry["operation"] == "open_round" and entry["status"] == 200
-)
+@plant_error(checks.check_acknowledged_is_counted, has_result("open_round", 200), lambda _, outcome: outcome["pledges"])
 def accept_late_pledges(entry):
     entry["request"]["deadline"] = "2020-01-01T00:00:00Z"
 
@@ -165,6 +179,23 @@ def alter_certified_message(entry):
     proof["message"] = b64encode(b64decode(proof["message"]).replace(b"round", b"bound")).decode()
 
 
+@plant_error(checks.check_verifiable, is_acknowledgement)
+def repeat_signer(entry):
+    signatures = entry["response"]["receipt"]["batch"]["certificate"]["signatures"]
+    signatures.insert(0, {**signatures[0], "signature": signatures[1]["signature"]})
+
+
+@plant_error(checks.check_verifiable, is_acknowledgement)
+def alter_merkle_path(entry):
+    proof = entry["response"]["receipt"]["message"]["proof"]
+    proof["path"] = b64encode(bytes(32) + b64decode(proof.get("path", ""))[32:]).decode()
+
+
+@plant_error(checks.check_verifiable, lambda entry: is_acknowledgement(entry) and "condition" in entry["response"])
+def certify_another_condition(entry):
+    del entry["response"]["condition"]
+
+
 @plant_error(checks.check_verifiable, is_finalized_at_home)
 def contradict_receipt(entry):
     entry["response"]["committed_kw"] += 1
@@ -200,16 +231,130 @@ def leak_hold(entry):
     entry["response"]["holders"] = [{"kw": 1, "escrow": "FIRM"}]
 
 
-def run_planted_errors(entries, receipt_verifier):
-    """Yields each planted error's name, its check, and whether that check reports a violation that is new."""
-    history = History(entries, receipt_verifier)
-    known_violations = {violation for check in checks.CHECKS for violation in check(history)}
-    for alter_entry, expected_check, is_candidate in PLANTED_ERRORS:
-        index = next(
-            index for index in reversed(range(len(entries))) if is_candidate({"response": {}, **entries[index]})
-        )
-        altered_entries = list(entries)
-        altered_entries[index] = copy.deepcopy(entries[index])
-        alter_entry(altered_entries[index])
-        violations = expected_check(History(altered_entries, receipt_verifier))
+@plant_error(api_checks.check_names, has_result("repeat_pledge", 200))
+def forget_accepted_name(entry):
+    entry.update(status=409, response={"code": "ROUND_DECIDED"})
+
+
+@plant_error(api_checks.check_names, has_result("repeat_pledge", "INSUFFICIENT_CAPACITY"))
+def forget_refused_name(entry):
+    entry["response"] = {"code": "DEADLINE_PASSED"}
+
+
+@plant_error(api_checks.check_names, has_result("repeat_pledge", "ID_CONFLICT"))
+def bind_pledge_name_twice(entry):
+    entry.update(status=200, response={"status": "ACCEPTED"})
+
+
+@plant_error(api_checks.check_names, has_result("repeat_round", "ID_CONFLICT"))
+def bind_round_name_twice(entry):
+    entry.update(status=200, response={"status": "OPEN"})
+
+
+@plant_error(api_checks.check_resource_writes, has_result("read_written_resource", 200))
+def apply_abandoned_put_late(entry):
+    entry["response"].update(capacity_kw=1, version=entry["response"]["version"] + 1)
+
+
+@plant_error(
+    api_checks.check_resource_writes,
+    lambda entry: has_result("write_resource", 200)(entry) and "if_version" in entry["request"],
+)
+def ignore_if_version(entry):
+    entry["request"]["if_version"] -= 1
+
+
+@plant_error(api_checks.check_tokens, has_result("use_token", 401))
+def accept_revoked_token(entry):
+    entry["status"] = 200
+
+
+@plant_error(api_checks.check_tokens, has_result("use_token", 200))
+def forget_token(entry):
+    entry["status"] = 401
+
+
+@plant_error(api_checks.check_cancellations, has_result("cancel_round", 200))
+def cancel_after_refusal(entry):
+    entry.update(status=409, response={"code": "ROUND_DECIDED"})
+
+
+@plant_error(
+    api_checks.check_cancellations,
+    lambda entry: entry.get("follows_refusal") and entry["response"].get("abort_reason") == "TARGET_NOT_MET",
+)
+def abort_after_precommit(entry):
+    entry["response"]["status"] = "CLOSING"
+
+
+@plant_error(
+    api_checks.check_merit_order,
+    lambda entry: is_home_read(entry) and find_pledge(entry, "SURPLUS"),
+    api_checks.get_expected_calls,
+)
+def call_surplus_pledge(entry):
+    surplus = find_pledge(entry, "SURPLUS")
+    surplus.update(disposition="COMMITTED", committed_kw=surplus["kw"])
+
+
+@plant_error(api_checks.check_final_views, has_effects("filter_feed"))
+def lose_effect_in_filtered_feed(entry):
+    entry["response"]["effects"].pop()
+
+
+@plant_error(api_checks.check_final_views, lambda entry: entry.get("final") and entry["response"].get("escrow"))
+def forget_commitment(entry):
+    entry["response"]["escrow"].pop(0)
+
+
+@plant_error(api_checks.check_final_views, lambda entry: entry.get("final") and "effect_response" in entry["response"])
+def forget_decline(entry):
+    del entry["response"]["effect_response"]
+
+
+@plant_error(api_checks.check_final_views, lambda entry: entry["operation"] == "list_rounds")
+def list_round_twice(entry):
+    entry["rounds"].append(entry["rounds"][0])
+
+
+@plant_error(api_checks.check_bundles, has_result("export_round", 200))
+def alter_certified_event(entry):
+    content, name = b64decode(entry["response"]["bundle"]), entry["round"].encode()
+    before, _, after = content.rpartition(name)
+    entry["response"]["bundle"] = b64encode(before + name.upper() + after).decode()
+
+
+@plant_error(api_checks.check_bundles, is_finalized_at_home)
+def contradict_bundle(entry):
+    find_pledge(entry, "COMMITTED")["disposition"] = "SURPLUS"
+
+
+@plant_error(api_checks.check_bundles, is_home_read, has_precommit)
+def release_precommitted_lock(entry):
+    for pledge in entry["response"]["pledges"]:
+        pledge.pop("committed_kw", None)
+
+
+def find_candidate_index(history, entries, is_candidate, is_round_suitable):
+    for index in reversed(range(len(entries))):
+        entry = {"response": {}, **entries[index]}
+        outcome = history.outcomes.get(entry.get("round"))
+        if is_candidate(entry) and (not is_round_suitable or (outcome and is_round_suitable(history, outcome))):
+            return index
+    return None
+
+
+def run_planted_errors(history, entries, known_violations):
+    """Yields each planted error's name, its check, and whether that check reports a violation that is new.
+
+    An error for which the history has no candidate counts as missed, because the run did not cover its case.
+    """
+    for alter_entry, expected_check, *predicates in PLANTED_ERRORS:
+        index = find_candidate_index(history, entries, *predicates)
+        violations = []
+        if index is not None:
+            altered_entries = list(entries)
+            altered_entries[index] = copy.deepcopy(entries[index])
+            alter_entry(altered_entries[index])
+            violations = expected_check(History(altered_entries, history.receipt_verifier))
         yield alter_entry.__name__, expected_check.__name__, any(each not in known_violations for each in violations)

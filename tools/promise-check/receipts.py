@@ -9,7 +9,10 @@ from ctypes.util import find_library
 from dataclasses import dataclass
 from pathlib import Path
 
+from wire import decode_protobuf
+
 NID_ED25519 = 1087
+SALT_SIZE = 16
 LIBCRYPTO = CDLL(find_library("crypto"))
 LIBCRYPTO.EVP_PKEY_new_raw_public_key.restype = LIBCRYPTO.EVP_MD_CTX_new.restype = c_void_p
 
@@ -34,32 +37,6 @@ def require(is_true, message):
         raise InvalidReceipt(message)
 
 
-def decode_protobuf(data):
-    """Returns the last value of each varint or length-delimited field, by field number."""
-    position = 0
-
-    def read_varint():
-        nonlocal position
-        value = shift = 0
-        while True:
-            byte = data[position]
-            position += 1
-            value |= (byte & 0x7F) << shift
-            shift += 7
-            if byte < 0x80:
-                return value
-
-    fields = {}
-    while position < len(data):
-        number, wire_type = divmod(read_varint(), 8)
-        require(wire_type in (0, 2), f"field {number} has wire_type={wire_type}")
-        value = read_varint()
-        if wire_type == 2:
-            value, position = data[position : position + value], position + value
-        fields[number] = value
-    return fields
-
-
 def compute_hash(tag, *parts):
     return hashlib.sha256(bytes([tag]) + b"".join(parts)).digest()
 
@@ -75,6 +52,13 @@ def compute_root(node, proof):
         index, last = index // 4, last // 4
     require(not path, f"the path has {len(path)} unused bytes")
     return compute_hash(2, proof["leaf_count"].to_bytes(4), node)
+
+
+def compute_leaf_root(message_proof):
+    salt = b64decode(message_proof["salt"])
+    # With a salt of any length, bytes could move between it and the message under the same hash.
+    require(len(salt) == SALT_SIZE, f"the salt has {len(salt)} bytes, expected {SALT_SIZE}")
+    return compute_root(compute_hash(0, salt, b64decode(message_proof["message"])), message_proof["proof"])
 
 
 @functools.cache
@@ -110,6 +94,7 @@ class ReceiptVerifier:
         require(3 not in header, f"key_epoch={header.get(3)}, expected 0")
         public_keys = self.public_keys[header[2].decode()]
         signatures = {each.get("member_index", 0): b64decode(each["signature"]) for each in certificate["signatures"]}
+        require(len(signatures) == len(certificate["signatures"]), "a member_index is repeated")
         require(2 * len(signatures) > len(public_keys), f"{len(signatures)} distinct signers of {len(public_keys)}")
         for index, signature in signatures.items():
             is_valid = is_signature_valid(public_keys[index], b"troth.v1.BlockHeader\0" + header_bytes, signature)
@@ -129,9 +114,11 @@ class ReceiptVerifier:
             sequence += digest["message_count"]
         head = compute_hash(7, sequence.to_bytes(8), chain_hash, batch["receiver"].encode())
         require(compute_root(head, batch["head_proof"]) == header[10], "streams_root does not match")
-        message = b64decode(proof["message"])
-        messages_root = compute_root(compute_hash(0, b64decode(proof["salt"]), message), proof["proof"])
-        require(messages_root == b64decode(batch["batches"][0]["messages_root"]), "messages_root does not match")
+        first_digest, leaf_count = batch["batches"][0], proof["proof"]["leaf_count"]
+        require(
+            leaf_count == first_digest["message_count"], f"leaf_count={leaf_count} is not the batch's message_count"
+        )
+        require(compute_leaf_root(proof) == b64decode(first_digest["messages_root"]), "messages_root does not match")
         return CertifiedMessage(
             sender=header[2].decode(),
             receiver=batch["receiver"],
@@ -139,5 +126,5 @@ class ReceiptVerifier:
             height=header[4],
             header=header_bytes,
             block_time=header[6] / 1000,
-            message=message,
+            message=b64decode(proof["message"]),
         )

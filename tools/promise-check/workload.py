@@ -6,7 +6,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
-from client import UNKNOWN_RESULT_STATUSES, format_time
+from client import UNKNOWN_RESULT_STATUSES, format_time, is_name_bound
+from identifiers import get_organization_id, get_pledge_path
+from probes import create_probes
 
 HOUR_SECONDS = 3600
 CAPACITY_KW = 100
@@ -14,15 +16,9 @@ RESOURCES_PER_ORGANIZATION = 6
 # Consecutive rounds have overlapping windows in one period, so they contend for the same capacity.
 ROUNDS_PER_PERIOD = 8
 PERIOD_SECONDS = 3 * HOUR_SECONDS
+# One period of contended rounds is added for this many ordinary rounds.
+ROUNDS_PER_CONTENDED_PERIOD = 24
 ZONES = ["north", "south"]
-
-
-def get_organization_id(identifier):
-    return identifier.split(":")[0]
-
-
-def get_pledge_path(round_id, pledge_id):
-    return f"/v1/rounds/{round_id}/pledges/{pledge_id.split(':')[1]}"
 
 
 def is_decided(entry):
@@ -31,6 +27,11 @@ def is_decided(entry):
 
 def sleep_until(epoch_seconds):
     time.sleep(max(0, epoch_seconds - time.time()))
+
+
+def choose_deadline():
+    """Deadlines are multiples of 2 s, so that contending rounds close together."""
+    return (int(time.time()) // 2 + 4) * 2
 
 
 class Workload:
@@ -50,6 +51,9 @@ class Workload:
         ]
         self.audiences = {}
         self.pledge_rounds = {}
+        # The entries that bound the name of a round or a pledge, by organization.
+        self.bound_entries = {organization_id: [] for organization_id in self.organization_ids}
+        self.first_contended_period = round_count // ROUNDS_PER_PERIOD + 1
         # Unbounded in effect, so that the load stays open-loop during an outage.
         self._executor = ThreadPoolExecutor(max_workers=20_000)
         self._futures = []
@@ -58,10 +62,15 @@ class Workload:
         self.register_agents_and_resources()
         is_finished = Event()
         followers = [self._executor.submit(self.follow_feed, each, is_finished) for each in self.organization_ids]
+        followers += [self._executor.submit(probe, is_finished) for probe in create_probes(self)]
         started_at = time.time()
         for round_index in range(self.round_count):
             sleep_until(started_at + round_index / self.rounds_per_second)
             self.spawn_task(self.run_round, round_index)
+            if round_index % ROUNDS_PER_CONTENDED_PERIOD == 0:
+                period_index = self.first_contended_period + round_index // ROUNDS_PER_CONTENDED_PERIOD
+                for offset in range(ROUNDS_PER_PERIOD):
+                    self.spawn_task(self.run_contended_round, period_index * ROUNDS_PER_PERIOD + offset)
         try:
             # A task appends its children before it ends, so this loop reaches all of them.
             for future in self._futures:
@@ -83,7 +92,7 @@ class Workload:
             if index % RESOURCES_PER_ORGANIZATION == 4:
                 terms["energy_budgets"] = [
                     {"period": self.create_window(period_index, 0, PERIOD_SECONDS), "energy_kwh": 110}
-                    for period_index in range(self.round_count // ROUNDS_PER_PERIOD + 1)
+                    for period_index in range(self.first_contended_period)
                 ]
             if index % RESOURCES_PER_ORGANIZATION == 5:
                 terms["product"] = "line"
@@ -131,20 +140,63 @@ class Workload:
             {"at_least": {"count": 2, "conditions": children}},
         ][kind - 5]
 
+    def open_round(self, round_id, terms):
+        """Returns whether the round is open."""
+        home_id, name = round_id.split(":")
+        opened = self.client.call("open_round", home_id, "PUT", f"/v1/rounds/{name}", terms, round=round_id)
+        # After an attempt with an unknown result, the round may exist although the last attempt failed.
+        self.audiences[round_id] = terms.get("audience", self.organization_ids)
+        self.remember_name(opened)
+        return opened["status"] == 200
+
+    def remember_name(self, entry):
+        if is_name_bound(entry):
+            self.bound_entries[entry["organization"]].append(entry)
+
+    def cancel_round(self, round_id):
+        home_id, path = get_organization_id(round_id), f"/v1/rounds/{round_id}"
+        answer = self.client.call("cancel_round", home_id, "POST", f"{path}/cancel", round=round_id)
+        self.client.call_once(
+            "read_round",
+            home_id,
+            "GET",
+            path,
+            replica_id=answer["replica"],
+            round=round_id,
+            follows_refusal=answer["status"] == 409,
+        )
+
+    def run_contended_round(self, round_index):
+        """Needs one of its shared pledges and queues for the others, so it precommits. Half are cancelled meanwhile."""
+        generator = random.Random(f"{self.seed}:{round_index}")
+        name = f"{self.prefix}-round-{round_index}"
+        round_id = f"{generator.choice(self.organization_ids)}:{name}"
+        deadline = choose_deadline()
+        window = self.create_window(round_index // ROUNDS_PER_PERIOD, 0, HOUR_SECONDS)
+        terms = {"target_kw": generator.choice([30, 30, 100]), "deadline": format_time(deadline), "window": window}
+        if not self.open_round(round_id, terms):
+            return
+        candidates = [each for each in self.resource_ids if each.endswith(("0", "1", "2"))]
+        for index, resource_id in enumerate(generator.sample(candidates, 4)):
+            pledge = {"resource": resource_id, "escrow": "SHARED", "kw": generator.randrange(40, 80)}
+            pledge_id = f"{get_organization_id(resource_id)}:{name}-{index}"
+            self.spawn_task(self.run_pledge, round_id, deadline, pledge_id, pledge)
+        self.spawn_task(self.observe_round, round_id, deadline, generator.choice(self.organization_ids))
+        if generator.random() < 0.5:
+            sleep_until(deadline + generator.uniform(0.02, 0.2))
+            self.cancel_round(round_id)
+
     def run_round(self, round_index):
         generator = random.Random(f"{self.seed}:{round_index}")
         home_id = generator.choice(self.organization_ids)
         name = f"{self.prefix}-round-{round_index}"
         round_id = f"{home_id}:{name}"
-        # Deadlines are multiples of 2 s, so that contending rounds close together.
-        deadline = (int(time.time()) // 2 + 4) * 2
+        deadline = choose_deadline()
         terms = self.create_round_terms(generator, round_index, home_id, deadline)
-        opened = self.client.call("open_round", home_id, "PUT", f"/v1/rounds/{name}", terms, round=round_id)
-        # After an attempt with an unknown result, the round may exist although the last attempt failed.
-        audience = self.audiences[round_id] = terms.get("audience", self.organization_ids)
-        if opened["status"] != 200:
+        if not self.open_round(round_id, terms):
             return
 
+        audience = self.audiences[round_id]
         candidates = [each for each in self.resource_ids if get_organization_id(each) in audience]
         resource_ids = generator.choices(candidates, k=generator.randrange(6, 16))
         pledge_ids = [f"{get_organization_id(each)}:{name}-{index}" for index, each in enumerate(resource_ids)]
@@ -161,7 +213,7 @@ class Workload:
             self.spawn_task(self.observe_round, round_id, deadline, organization_id)
         if generator.random() < 0.08:
             sleep_until(deadline + generator.choice([-2, 0, 0.03, 0.06]))
-            self.client.call("cancel_round", home_id, "POST", f"/v1/rounds/{round_id}/cancel", round=round_id)
+            self.cancel_round(round_id)
 
     def run_pledge(self, round_id, deadline, pledge_id, terms):
         generator = random.Random(pledge_id)
@@ -207,7 +259,9 @@ class Workload:
             return self.client.call_until(is_answered, *arguments, **options)
 
         self.pledge_rounds[pledge_id] = round_id
-        return self.call_as_agent(call, "submit_pledge", "PUT", round_id, pledge_id, terms)
+        answer = self.call_as_agent(call, "submit_pledge", "PUT", round_id, pledge_id, terms)
+        self.remember_name(answer)
+        return answer
 
     def read_pledge(self, round_id, pledge_id):
         self.call_as_agent(self.client.call_once, "read_pledge", "GET", round_id, pledge_id)

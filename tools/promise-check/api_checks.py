@@ -1,0 +1,185 @@
+"""One generator of violations for each further promise in docs/api.md, docs/conditions.md and docs/audit.md."""
+
+from collections import Counter
+
+import bundles
+from checks import (
+    CLOCK_TOLERANCE_SECONDS,
+    SUMMARY_FIELDS,
+    create_members,
+    get_grace_seconds,
+    get_summary,
+    get_terms,
+    get_waited_seconds,
+    parse_window,
+    select_fields,
+)
+from client import UNKNOWN_RESULT_STATUSES, get_error_code, is_name_bound
+from history import group_by
+from oracle import Bid, select_by_merit, solve_conditions
+from workload import is_decided
+
+# A view of a resource leaves out its later intervals.
+MAX_ESCROW_INTERVALS = 1000
+
+
+def get_known_results(history, *operations):
+    return [entry for entry in history.get_entries(*operations) if entry["status"] not in UNKNOWN_RESULT_STATUSES]
+
+
+def get_answer(entry):
+    """What every repeat of a request must return. The receipt of a round appears only with its outcome."""
+    receipt = entry["response"].get("receipt") if "pledge" in entry else None
+    return entry["status"], get_error_code(entry), receipt and receipt["message"]["message"]
+
+
+def check_names(history):
+    """A bound name gives the same answer to the same request, and ID_CONFLICT to any other, at any age."""
+    entries = get_known_results(history, "submit_pledge", "repeat_pledge", "open_round", "repeat_round")
+    for name, group in group_by(entries, lambda entry: entry.get("pledge", entry["round"])).items():
+        first = min(filter(is_name_bound, group), key=lambda entry: entry["received_at"], default=None)
+        if first is None:
+            continue
+        for entry in (each for each in group if each["status"] in (200, 409) or each["sent_at"] > first["received_at"]):
+            is_same_request = (entry["round"], entry["request"]) == (first["round"], first["request"])
+            expected = get_answer(first) if is_same_request else (409, "ID_CONFLICT", None)
+            if get_answer(entry) != expected:
+                yield f"{name} at {entry['replica']} returned {get_answer(entry)}, expected {expected}"
+
+
+def check_resource_writes(history):
+    """An abandoned PUT never overwrites a later one, a refused one never takes effect, and versions never go back."""
+    operations = ("write_resource", "read_written_resource")
+    for resource_id, entries in group_by(history.get_entries(*operations), lambda entry: entry["resource"]).items():
+        possible_capacities, latest = {0}, (0, 0)
+        # A resource has one client, so each request was sent after the one before it had returned or been abandoned.
+        for entry in sorted(entries, key=lambda each: each["sent_at"]):
+            request, response = entry["request"] or {}, entry["response"]
+            if request and entry["status"] != 409:
+                possible_capacities.add(request["capacity_kw"])
+            if entry["status"] not in (200, 404):
+                continue
+            capacity_kw, version = current = response.get("capacity_kw", 0), response.get("version", 0)
+            is_newer = capacity_kw > latest[0] and version > latest[1]
+            if capacity_kw not in possible_capacities or not (is_newer or (current == latest and not request)):
+                yield f"{resource_id} had (capacity_kw, version)={current} at {entry['sent_at']:.3f}, after {latest}"
+            if request.get("if_version", version - 1) != version - 1:
+                yield f"{resource_id} has version={version} after a PUT with if_version={request['if_version']}"
+            latest = current
+
+
+def check_tokens(history):
+    """A token is valid from its creation until its revocation, on every replica."""
+    entries = [
+        each for each in history.get_entries("create_token", "revoke_token", "use_token") if "token_name" in each
+    ]
+    for key, group in group_by(entries, lambda entry: (entry["organization"], entry["token_name"])).items():
+        changes = [each for each in group if each["operation"] != "use_token"]
+        for use in (each for each in group if each["operation"] == "use_token"):
+            last = max((each for each in changes if each["sent_at"] < use["sent_at"]), key=lambda each: each["sent_at"])
+            expected = 200 if last["operation"] == "create_token" else 401
+            if last["status"] == 200 and use["status"] not in (expected, *UNKNOWN_RESULT_STATUSES):
+                yield f"{key} got HTTP {use['status']} at {use['replica']} after {last['operation']}"
+
+
+def check_cancellations(history):
+    """A cancellation is refused only by a round that is decided otherwise, or that is closing and then finalizes."""
+    reads = group_by(history.get_successes("read_round"), lambda entry: (entry["round"], entry["organization"]))
+    for entry in (each for each in get_known_results(history, "cancel_round") if each["status"] != 200):
+        round_id = entry["round"]
+        outcome = history.outcomes.get(round_id, {})
+        is_early = entry["received_at"] < history.get_deadline(round_id) - CLOCK_TOLERANCE_SECONDS
+        if get_error_code(entry) != "ROUND_DECIDED" or is_early or outcome.get("abort_reason") == "CANCELLED":
+            yield f"the cancellation of {round_id} got {entry['response']} at {entry['received_at']:.3f}"
+        was_undecided = any(
+            each["sent_at"] > entry["received_at"] and not each.get("stale") and not is_decided(each)
+            for each in reads[round_id, entry["organization"]]
+        )
+        if was_undecided and outcome.get("status") != "FINALIZED":
+            yield f"{round_id} refused a cancellation while it was undecided, and is {outcome.get('status')}"
+
+
+def get_expected_calls(history, outcome):
+    """Returns the kW by pledge id that a capped round must call, or None if the client's view does not determine it."""
+    terms = history.round_terms[outcome["id"]]
+    # Once grace has elapsed, a firm pledge may be unconfirmed, which no response shows.
+    is_confirmed = get_waited_seconds(history, outcome) < get_grace_seconds(history, outcome)
+    if "cap_kw" not in terms or outcome["status"] != "FINALIZED" or not is_confirmed:
+        return None
+    holding = solve_conditions(create_members(history, outcome, ("WITHDRAWN", "CAPACITY_TAKEN", "UNCONFIRMED")))
+    bids = [
+        Bid(each["id"], each["kw"], each.get("min_kw", each["kw"]), each.get("price_per_mwh", 0))
+        for each in outcome["pledges"]
+        if each["id"] in holding
+    ]
+    return select_by_merit(holding, bids, terms["target_kw"], terms["cap_kw"])
+
+
+def check_merit_order(history):
+    """A capped round calls the pledges and amounts that the rule in docs/conditions.md selects."""
+    for round_id, outcome in history.outcomes.items():
+        expected = get_expected_calls(history, outcome)
+        called = {each["id"]: each["committed_kw"] for each in outcome["pledges"] if "committed_kw" in each}
+        if expected is not None and called != expected:
+            yield f"{round_id} called {called}, expected {expected}"
+
+
+def check_final_views(history):
+    """After the faults, the filtered feeds, commitments, declines and lists of rounds agree with the outcomes."""
+    effects_by_resource = group_by(history.effects, lambda effect: effect["resource"])
+    for resource_id, pages in group_by(history.get_successes("filter_feed"), lambda each: each["resource"]).items():
+        if [effect for page in pages for effect in page["response"]["effects"]] != effects_by_resource[resource_id]:
+            yield f"the feed with resource={resource_id} differs from the whole feed"
+    for entry in (each for each in history.get_successes("read_resource") if each.get("final")):
+        effects = [(*parse_window(each["window"]), each["kw"]) for each in effects_by_resource[entry["resource"]]]
+        escrow = entry["response"].get("escrow", [])
+        intervals = [(*parse_window(each["window"]), each["committed_kw"]) for each in escrow]
+        for instant, _, _ in intervals if len(intervals) == MAX_ESCROW_INTERVALS else intervals + effects:
+            reported, expected = (
+                sum(kw for start, end, kw in each if start <= instant < end) for each in (intervals, effects)
+            )
+            if reported != expected:
+                yield f"{entry['resource']} has committed_kw={reported} at {instant}, expected {expected}"
+    declined_ids = {entry["response"]["id"] for entry in history.get_successes("decline_effect")}
+    for entry in (each for each in history.get_successes("read_pledge") if each.get("final")):
+        if entry["pledge"] in declined_ids and entry["response"].get("effect_response") != "DECLINED":
+            yield f"the decline of {entry['pledge']} is missing at {entry['replica']}"
+    for entry in history.get_entries("list_rounds"):
+        listed = Counter((each["id"], *select_fields(each, SUMMARY_FIELDS).values()) for each in entry["rounds"])
+        expected = Counter(
+            (round_id, *select_fields(outcome, SUMMARY_FIELDS).values())
+            for round_id, outcome in history.outcomes.items()
+            if entry["organization"] in history.get_audience(round_id)
+        )
+        if listed != expected:
+            yield (
+                f"the decided rounds at {entry['organization']}:{entry['replica']} lack {list(expected - listed)[:3]} "
+                f"and have in excess {list(listed - expected)[:3]}"
+            )
+
+
+def check_bundles(history):
+    """Every round's bundle verifies and proves the outcome that clients saw, in which each precommit is committed."""
+    for round_id, outcome in history.outcomes.items():
+        events = history.bundles.get(round_id, LookupError("it was not exported"))
+        if isinstance(events, Exception):
+            yield f"the bundle of {round_id} is invalid: {events!r}"
+            continue
+        summary, pledges = bundles.get_decision(events)
+        listed = [(each["id"], get_terms(each), each.get("disposition")) for each in outcome["pledges"]]
+        if (summary, list(pledges.values())) != (get_summary(outcome), listed):
+            yield f"the bundle of {round_id} proves {summary} {pledges}, but the API reported {listed}"
+        for pledge_id, terms, _ in (pledges[number] for number in bundles.get_precommitted_numbers(events)):
+            if history.listed_pledges.get(pledge_id, {}).get("committed_kw") != terms["kw"]:
+                yield f"{pledge_id} was precommitted, but is not committed in full"
+
+
+API_CHECKS = [
+    check_names,
+    check_resource_writes,
+    check_tokens,
+    check_cancellations,
+    check_merit_order,
+    check_final_views,
+    check_bundles,
+]

@@ -1,0 +1,117 @@
+"""A bundle verifier, written from docs/formats.md and the schemas. It leaves step 6, re-execution, to `troth audit`."""
+
+from base64 import b64decode
+
+from receipts import compute_leaf_root, require
+from wire import (
+    create_decoder,
+    decode_batch_proof,
+    decode_certificate,
+    decode_message_proof,
+    decode_outcome_summary,
+    decode_packed_varints,
+    decode_pledge_terms,
+)
+
+FILE_PREFIX = b"troth-bundle 1\n"
+DISPOSITIONS = (
+    None,
+    "COMMITTED",
+    "CONDITION_UNMET",
+    "CAPACITY_TAKEN",
+    "UNCONFIRMED",
+    "WITHDRAWN",
+    "ROUND_ABORTED",
+    "SURPLUS",
+)
+
+decode_block = create_decoder(
+    {
+        1: ("certificate", decode_certificate),
+        2: ("runs", [decode_message_proof]),
+        3: ("causes", [create_decoder({1: ("message", decode_message_proof), 2: ("batch_index", int)})]),
+        4: ("batches", [decode_batch_proof]),
+    }
+)
+decode_bundle = create_decoder({1: ("round_id", bytes.decode), 2: ("blocks", [decode_block])})
+decode_offer = create_decoder({1: ("name", bytes.decode), 2: ("terms", decode_pledge_terms)})
+decode_dispositions = create_decoder({1: ("numbers", decode_packed_varints), 2: ("codes", decode_packed_varints)})
+decode_event = create_decoder(
+    {
+        1: ("cause", create_decoder({1: ("sender", bytes.decode), 2: ("sequence", int)})),
+        3: ("offer_answered", create_decoder({1: ("offer", decode_offer), 2: ("number", int)})),
+        12: (
+            "decided",
+            create_decoder({1: ("summary", decode_outcome_summary), 2: ("dispositions", decode_dispositions)}),
+        ),
+        15: ("settled", bytes),
+        18: ("precommitted", create_decoder({1: ("numbers", decode_packed_varints)})),
+    }
+)
+decode_run = create_decoder(
+    {
+        1: ("actor_id", bytes.decode),
+        2: ("first_sequence", int),
+        3: ("previous_height", int),
+        7: ("events", [decode_event]),
+    }
+)
+
+
+def verify_causes(receipt_verifier, block, events, home_id):
+    locations = [event["cause"] for event in events if "cause" in event]
+    for location, cause in zip(locations, block.get("causes", []), strict=True):
+        receipt = {"message": cause["message"], "batch": block["batches"][cause.get("batch_index", 0)]}
+        certified = receipt_verifier.verify_receipt(receipt)
+        proven = (certified.sender, certified.receiver, certified.sequence)
+        claimed = (location["sender"], home_id, location.get("sequence", 0))
+        require(proven == claimed, f"a cause proves (sender, receiver, sequence)={proven}, expected {claimed}")
+
+
+def verify_bundle(receipt_verifier, round_id, content):
+    """Returns the events of `round_id` that `content`, a bundle file, proves."""
+    require(content.startswith(FILE_PREFIX), f"the file starts with {content[: len(FILE_PREFIX)]}")
+    bundle = decode_bundle(content[len(FILE_PREFIX) :])
+    require(bundle["round_id"] == round_id, f"round_id={bundle['round_id']}")
+    home_id = round_id.split(":")[0]
+    events, previous_height = [], 0
+    for block in reversed(bundle["blocks"]):
+        _, header = receipt_verifier.verify_certificate(block["certificate"])
+        require(header[2].decode() == home_id, f"organization_id={header[2]}, expected {home_id}")
+        require(header[4] > previous_height, f"height={header[4]} follows height={previous_height}")
+        first_event_index = len(events)
+        for run_proof in block["runs"]:
+            require(run_proof["proof"].get("leaf_index"), "a run has leaf_index=0")
+            require(compute_leaf_root(run_proof) == header[9], f"events_root does not match at height={header[4]}")
+            run = decode_run(b64decode(run_proof["message"]))
+            position = (run["actor_id"], run["first_sequence"], run.get("previous_height", 0))
+            expected = (round_id, len(events) + 1, previous_height)
+            require(
+                position == expected, f"(actor_id, first_sequence, previous_height)={position}, expected {expected}"
+            )
+            events += run["events"]
+            previous_height = header[4]
+        verify_causes(receipt_verifier, block, events[first_event_index:], home_id)
+    sequences = {}
+    for cause in (event["cause"] for event in events if "cause" in event):
+        require(cause.get("sequence", 0) > sequences.get(cause["sender"], -1), f"cause={cause} is out of order")
+        sequences[cause["sender"]] = cause.get("sequence", 0)
+    require(any("settled" in event for event in events), "no event is `settled`")
+    return events
+
+
+def get_decision(events):
+    """Returns the summary, and (id, terms, disposition) of each accepted pledge by its number."""
+    [decided] = [event["decided"] for event in events if "decided" in event]
+    dispositions = decided.get("dispositions", {})
+    codes = dict(zip(dispositions.get("numbers", []), dispositions.get("codes", []), strict=True))
+    pledges = {}
+    for answer in (event["offer_answered"] for event in events if "number" in event.get("offer_answered", {})):
+        offer, number = answer["offer"], answer["number"]
+        pledge_id = f"{offer['terms']['resource'].split(':')[0]}:{offer['name']}"
+        pledges[number] = (pledge_id, offer["terms"], DISPOSITIONS[codes[number]])
+    return decided["summary"], pledges
+
+
+def get_precommitted_numbers(events):
+    return [number for event in events if "precommitted" in event for number in event["precommitted"]["numbers"]]

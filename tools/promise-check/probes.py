@@ -1,0 +1,96 @@
+"""Requests that run beside the rounds: old names again, abandoned writes of a resource, and revoked tokens."""
+
+import itertools
+import random
+import secrets
+from functools import partial
+
+from identifiers import get_organization_id, get_pledge_path
+
+ABANDON_TIMEOUTS_SECONDS = [0.005, 0.3, 0.3]
+
+
+def create_probes(workload):
+    """Returns functions that each run until their argument, an Event, is set."""
+    organizations = workload.client.cluster.organizations.values()
+    probes = [partial(probe, workload, each.id) for each in organizations for probe in (repeat_names, revoke_tokens)]
+    return probes + [
+        partial(write_resource, workload, each.id, replica_id)
+        for each in organizations
+        for replica_id in each.replica_urls
+    ]
+
+
+def repeat_name(workload, call, organization_id, **options):
+    """Sends a bound name of any age again: unchanged, with another body, or in another round."""
+    bound_entries = workload.bound_entries[organization_id]
+    if not bound_entries:
+        return
+    bound = random.choice(bound_entries)
+    round_id, body, variant = bound["round"], bound["request"], random.choice(["same", "same", "body", "round"])
+    if "pledge" not in bound:
+        body = body if variant == "same" else {**body, "target_kw": body["target_kw"] - 1}
+        path = f"/v1/rounds/{round_id.split(':')[1]}"
+        call("repeat_round", organization_id, "PUT", path, body, round=round_id, **options)
+        return
+    if variant == "body":
+        body = {**body, "kw": body["kw"] + 2}
+    if variant == "round":
+        # A recent round may still be open, so a forgotten name would be accepted there.
+        round_id = bound_entries[-1]["round"]
+    pledge_id = bound["pledge"]
+    path, token = get_pledge_path(round_id, pledge_id), workload.agent_tokens[get_organization_id(pledge_id)]
+    call("repeat_pledge", organization_id, "PUT", path, body, token, round=round_id, pledge=pledge_id, **options)
+
+
+def repeat_names(workload, organization_id, is_finished):
+    while not is_finished.wait(0.1):
+        repeat_name(workload, workload.client.call_once, organization_id)
+
+
+def write_resource(workload, organization_id, replica_id, is_finished):
+    """The only writer of one resource. Each PUT has a greater capacity than the last, and is never retried.
+
+    The connection to `replica_id` is taken early, so a pause of that replica leaves a PUT in its socket buffer. The
+    first read returns when the pause has ended, so the second shows whether that PUT took effect late.
+    """
+    client = workload.client
+    name = f"{workload.prefix}-written-{replica_id}"
+    call = partial(client.call_once, path=f"/v1/resources/{name}", resource=f"{organization_id}:{name}")
+    replica_urls = client.cluster.organizations[organization_id].replica_urls
+    other_replica_ids = [each for each in replica_urls if each != replica_id]
+    capacities = itertools.count(1)
+    while not is_finished.is_set():
+        call("read_written_resource", organization_id, "GET", replica_id=replica_id)
+        connection = client.cluster.take_connection(replica_urls[replica_id])
+        is_finished.wait(1)
+        current = call("read_written_resource", organization_id, "GET", replica_id=random.choice(other_replica_ids))
+        condition = {"if_version": current["response"].get("version", 0)} if random.random() < 0.3 else {}
+        put = partial(call, "write_resource", organization_id, "PUT")
+        put(
+            body={"capacity_kw": next(capacities), **condition},
+            replica_id=replica_id,
+            connection=connection,
+            timeout_seconds=random.choice(ABANDON_TIMEOUTS_SECONDS),
+        )
+        put(body={"capacity_kw": next(capacities), **condition}, replica_id=random.choice(other_replica_ids))
+
+
+def revoke_tokens(workload, organization_id, is_finished):
+    """Creates and revokes tokens, and reads with the newest one and with older ones."""
+    client = workload.client
+    token_secrets = {}
+
+    def use_token(name):
+        path = f"/v1/resources/{workload.prefix}-resource-0"
+        client.call_once("use_token", organization_id, "GET", path, None, token_secrets[name], token_name=name)
+
+    while not is_finished.wait(0.5):
+        name = f"{workload.prefix}-token-{len(token_secrets)}"
+        token_secrets[name] = secrets.token_hex(24)
+        body = {"role": "AUDITOR", "secret": token_secrets[name]}
+        client.call("create_token", organization_id, "PUT", f"/v1/tokens/{name}", body, token_name=name)
+        use_token(name)
+        client.call("revoke_token", organization_id, "DELETE", f"/v1/tokens/{name}", token_name=name)
+        use_token(name)
+        use_token(random.choice(list(token_secrets)))
