@@ -58,7 +58,7 @@ the drain and its acknowledgement. My explanation, from the code: a checkpoint b
 digest, which is computed behind the write of the one before, so the seal stage waits once a checkpoint takes over 2 s.
 
 A replica cannot skip or merge checkpoints, because the log marks them and each digest chains to the previous one. The leader
-chooses the blocks, however, so `CheckpointPacer` extends the interval from 2 s to at most 6 s in two cases. Each run below used
+chooses the blocks, however, so `CheckpointPacer` can extend the interval from 2 s to at most 6 s. Two rules were tried. Each run below used
 a new cluster with `--heap 2g` on 8 cores that other work also used. The builds of a series alternated.
 
 | Series | Checkpoints are postponed | Drained, s | Acknowledged, s |
@@ -70,10 +70,8 @@ a new cluster with `--heap 2g` on 8 cores that other work also used. The builds 
 | | Also while blocks are mostly full of messages (1c19b4e) | 4.98, 4.33, 6.67, 6.99, 4.55 | 5.61, 5.26, 7.79, 7.40, 5.70 |
 
 - The first rule was faster in five of six pairs, by a median of 0.6 s.
-- The second was faster in three of five pairs, so **its gain is not shown**. It stays on reasoning: it avoids storing rounds as
-  live just before they end. It also only moves the last checkpoint's work to after the drain, and a restart in that time
-  re-executes up to 6 s of blocks. 100 simulation seeds gave the same trace with and without it, so only a unit test covers it.
-- **The target was missed in two of the last row's five runs.** That build was not measured on an idle machine.
+- The second was faster in three of five pairs, so **its gain is not shown**, and it was reverted. It avoids storing rounds as
+  live just before they end, but mostly moves that checkpoint's work to after the drain.
 - A faster sort was not tried. The keys share their first 8 bytes, so a cached prefix would not help.
 
 ## An empty disk

@@ -240,6 +240,10 @@ final class BlockProposer {
                 .setLeaderTerm(current.term)
                 .setRulesVersion(BlockExecutor.RULES_VERSION)
                 .setSaltSeed(ByteString.copyFrom(saltSeed));
+        if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())) {
+            current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
+            block.setCheckpoint(true);
+        }
         List<ByteString> batches = List.of();
         if (current.proposedHeight == 0) {
             block.setGenesis(Genesis.newBuilder()
@@ -252,23 +256,16 @@ final class BlockProposer {
         if (current.receiving) {
             block.addAllSlices(peers.takeSlices(MAX_SLICE_BYTES));
         }
-        int sliceBytes = block.getSlicesList().stream()
-                .mapToInt(Slice::getSerializedSize)
-                .sum();
-        boolean hasBacklog = sliceBytes > MAX_SLICE_BYTES / 2;
-        if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight(), hasBacklog)) {
-            current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
-            block.setCheckpoint(true);
-        }
         Block withoutCommands = block.build();
         ByteString blockBytes = serializeBlock(withoutCommands, batches);
         log.propose(current.term, blockBytes);
         current.proposedHeight++;
         current.proposedTimeMillis = timeMillis;
-        int commandBytes = blockBytes.size() - withoutCommands.getSerializedSize();
+        int sliceBytes = withoutCommands.getSerializedSize();
+        int commandBytes = blockBytes.size() - sliceBytes;
         // An input that arrived just now is not left over, so a budget must also have been mostly used.
         boolean full = (commandBytes >= MAX_COMMAND_BYTES && commands.hasBatches(current.term))
-                || (hasBacklog && peers.hasSlices());
+                || (sliceBytes > MAX_SLICE_BYTES / 2 && peers.hasSlices());
         current.pacer.onProposed(nowNanos, commandBytes + countMessageBytes(withoutCommands), full);
     }
 

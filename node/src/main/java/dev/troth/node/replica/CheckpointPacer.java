@@ -3,11 +3,9 @@ package dev.troth.node.replica;
 import java.time.Duration;
 
 /**
- * Decides which of a leader's blocks are checkpoints, for one term. The measurements are in journal/recovery-time.md.
- *
- * <p>A checkpoint is postponed while the previous one is being written, because its header needs that one's digest, and
- * the seal stage of every replica would wait. It is also postponed while a backlog of messages drains, because it would
- * store rounds that the rest of the backlog ends.
+ * Decides which of a leader's blocks are checkpoints, for one term. A checkpoint block's header needs the previous
+ * checkpoint's digest, so proposing one while that is still being written stalls the seal stage of every replica. The
+ * measurements are in journal/recovery-time.md.
  */
 final class CheckpointPacer {
     private static final long MIN_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
@@ -20,12 +18,9 @@ final class CheckpointPacer {
 
     private long lastNanos;
 
-    /**
-     * @param storedHeight the last checkpoint in this replica's store
-     * @param hasBacklog whether the block uses most of its budget for messages
-     */
-    boolean isDue(long nowNanos, long storedHeight, boolean hasBacklog) {
-        long intervalNanos = storedHeight < lastHeight || hasBacklog ? MAX_INTERVAL_NANOS : MIN_INTERVAL_NANOS;
+    /** @param storedHeight the last checkpoint in this replica's store */
+    boolean isDue(long nowNanos, long storedHeight) {
+        long intervalNanos = storedHeight >= lastHeight ? MIN_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
         return lastHeight == 0 || nowNanos - lastNanos >= intervalNanos;
     }
 

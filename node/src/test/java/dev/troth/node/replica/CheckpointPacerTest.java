@@ -39,19 +39,7 @@ class CheckpointPacerTest {
         assertThat(isDue(6_000, /* storedHeight= */ 4)).isTrue();
     }
 
-    @Test
-    void postponesCheckpointDuringBacklogForAtMostSixSeconds() {
-        pacer.onProposed(START_NANOS, 10);
-
-        assertThat(pacer.isDue(getNanos(5_999), 10, /* hasBacklog= */ true)).isFalse();
-        assertThat(pacer.isDue(getNanos(6_000), 10, /* hasBacklog= */ true)).isTrue();
-    }
-
     private boolean isDue(long elapsedMillis, long storedHeight) {
-        return pacer.isDue(getNanos(elapsedMillis), storedHeight, /* hasBacklog= */ false);
-    }
-
-    private static long getNanos(long elapsedMillis) {
-        return START_NANOS + Duration.ofMillis(elapsedMillis).toNanos();
+        return pacer.isDue(START_NANOS + Duration.ofMillis(elapsedMillis).toNanos(), storedHeight);
     }
 }
