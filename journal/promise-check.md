@@ -64,3 +64,45 @@ and 8 corrupt Raft logs from their peers.
 
 A host counts its own faults. The hypervisor's 43 are counted from their schedule. A disk fault that finds its group not
 ready becomes a pause, which is why pauses are the most frequent kind.
+
+## After the rewrite for speed
+
+The state layout, the name index, the Merkle trees, the archive and the executors were then rewritten, and closing gained
+`Precommit`. A second author, who also wrote none of the product, compared the manual with the checks.
+
+| Gap | Why it mattered now | Added |
+| --- | --- | --- |
+| A name was retried for only 15 s after its deadline | Older names are found through a new index that is rebuilt after a crash | Names of any age, at every replica; damage to the index files |
+| No resource was written twice | The fence against an abandoned `PUT` is new | One writer for each replica, whose request waits in the socket while that replica is paused |
+| Nothing showed whether a round precommitted | A precommit lets rivals act before the outcome, and refuses a cancellation | Contended rounds, and a bundle verifier, because only the bundle shows the event |
+| A receipt was compared by `kw` alone | Offers and answers are now serialized by hand | The whole terms and the whole summary |
+| Merit order, revocation, filtered feeds, lists of rounds, commitments after a restart | Each rests on rewritten state | A check of each |
+
+The receipt verifier's adaptation to trees of arity 4 matched `docs/formats.md`. The verifier had three older omissions: it
+accepted a salt of any length, a `leaf_count` other than the batch's, and a repeated signer with an invalid signature.
+
+### Can the new checks fail?
+
+The record is now altered in 47 ways. That tests the checker, but not whether the workload reaches a bug. So a copy of the
+product with four bugs also ran for 74 s on 2 organizations, with 14 pauses.
+
+| Bug | Violations |
+| --- | --- |
+| A repeated name's terms are not compared | `check_names` 414, `check_exactly_once` 48 |
+| A `PUT` is submitted although its client has left | `check_resource_writes` 11 |
+| The merit order is reversed | `check_merit_order` 8 |
+| A round can be cancelled after it precommits | `check_bundles` 4, `check_right_answers` 2 |
+
+### Mistakes in the check
+
+Five rehearsals on one machine, with 121 faults at 2,000 to 4,000 pledges/s, found no bug in the product. They found these:
+
+- `check_resource_writes` read its entries by operation and not by time, and reported 6 false violations.
+- Two planted errors were missed, because they altered a round without pledges and a selection that the check skips. A
+  planted error now names the rounds in which it is detectable, and counts as missed if the run has none.
+- With a TLS handshake for each request, the recorder used 5.6 ms of CPU a request. On a busy machine it fell behind, so most
+  pledges were late and the run tested little: 488 acceptances against 1,859 late refusals. With reused connections, a run of
+  the same length had 1,728 against 466.
+
+A replica halts when it reads a damaged page of the name index, and rebuilds the file at its next start. The injector
+expects that exit only with status 70, and only if the last log line names a file that it damaged.

@@ -159,6 +159,9 @@ class FaultInjector:
             return self.inject_pause(duration_seconds)
         if not self.snapshot_directory.exists():
             self.process.send_signal(signal.SIGSTOP)
+            # Until every thread has stopped, one can still delete a file that is being copied.
+            with contextlib.suppress(ChildProcessError):
+                os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
             self.take_snapshot()
             self.process.send_signal(signal.SIGCONT)
             time.sleep(duration_seconds)
