@@ -1,8 +1,124 @@
 # Sixty organizations on 240 machines
 
-## The question
+The federation was measured twice: [first](#the-first-measurement) with the first working design, and then at 9333693.
 
-Every earlier figure came from one machine, with no network delay. The goals are for a real federation:
+| Case | Goal | First | 9333693 | Verdict |
+| --- | --- | --- | --- | --- |
+| 5,560 pledges/s | deadline-to-effect p99 200 ms | 232, 255, 255 ms | 195, 215, 203 ms | met in one run of three |
+| | its maximum 1 s | 323 to 384 ms | 241, 301, 293 ms | met |
+| | acknowledgement p99 120 ms | 151, 171, 199 ms | 135, 140, 133 ms | missed |
+| 12,500 rounds close at once | p99 1 s | 3.69 s, not valid | 1.57, 1.02, 0.95 s | met in one run of three |
+| | maximum 2 s | 3.82 s | 1.75, 1.07, 0.98 s | met |
+| Leaders killed or paused at 5,560/s | service resumes in 1 s | not run at this rate | slowest reply 1.28, 1.12, 0.93 s | shown in one run of three; the other two are not valid |
+
+The second measurement had more cores (752 against 656), so not all of the gain is the code's.
+
+## Set-up
+
+- 60 organizations of 3, 4 and 5 replicas, one replica to a virtual machine. The 3 busiest had 8 cores and a 6 GB heap, the next
+  24 had 4 cores and 3 GB, and the rest 2 cores and 2 GB. Replicas ran the default options and the start-up cache, with
+  `-Xms` equal to `-Xmx`. The driver had 8 cores. Processors differ by up to a factor of 2, and the worst machine of a run lost up
+  to a third of its time to its host.
+- Seven sites, 40 ms apart, with the seven busiest organizations in different ones. **12.9% of the pairs shared a site and had
+  no added delay.** The network allows no more sites, and the kernel had no `netem`. The driver had no added delay to any site.
+  Traffic went through user-space tunnels, so a round trip inside an organization took 2 ms.
+- Clocks followed the driver's throughout: the measured offset had a p99 of about 1 ms, and a maximum of 4 ms.
+- Every command is `troth bench ... --dir D --grid --no-replay`, so the logs were checked but not re-executed. Each began on
+  empty disks, except E, which followed D. The driver ran with `-XX:+UseParallelGC -Xms26g -Xmx26g -Xmn12g`, and in E with G1.
+
+| | Command |
+| --- | --- |
+| A | `steady --rate 5560 --open-rounds 50000 --ramp 35 --seconds 15 --runs 3` |
+| B | `aligned --rate 5560 --open-rounds 37500 --aligned-rounds 12500 --preload-rate 11000 --ramp 12 --warmup 4 --seconds 10 --runs 3` |
+| C | `steady --rate 5560 --open-rounds 50000 --ramp 25 --seconds 16 --runs 4` |
+| D | `stampede --pledges 3000 --open-rounds 50000 --ramp 20 --seed 2 --setup-seconds 5` |
+| E | `steady --interface stream --rate 10000 --final-rate 100000 --ramp 10 --warmup 2 --seconds 25 --seed 9 --setup-seconds 14 --drain-seconds 20` |
+
+## Runs
+
+These are all the runs. Times are in milliseconds, as p50 / p99 / maximum. The history checker passed in each, and no request
+failed. A run is valid if 99.9% of its timely pledges were acknowledged; the others were refused as late. CPU is that of all
+240 replica processes, without the tunnels.
+
+| Run | Conditions | Acknowledgement | Deadline-to-effect | Skew p99 | Acknowledged | Valid | CPU a pledge, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A1 | | 83 / 135 / 217 | 128 / 195 / 241 | 79 | 100% | yes | 23 |
+| A2 | | 78 / 140 / 223 | 131 / 215 / 301 | 97 | 100% | yes | 22 |
+| A3 | | 76 / 133 / 229 | 128 / 203 / 293 | 93 | 100% | yes | 21 |
+| B1 | aligned | 78 / 714 / 1,096 | 1,076 / 1,574 / 1,747 | 768 | 99.915% | yes | 31 |
+| B2 | aligned | 76 / 476 / 871 | 910 / 1,023 / 1,066 | 613 | 99.975% | yes | 26 |
+| B3 | aligned | 73 / 427 / 745 | 839 / 946 / 976 | 700 | 99.998% | yes | 24 |
+| C1 | kill 1, pause 2, kill 3 | 79 / 602 / 1,282 | 132 / 1,090 / 1,335 | 857 | 99.897% | **no** | 25 |
+| C2 | pause 1, kill 2, pause 3 | 77 / 687 / 1,125 | 129 / 927 / 1,104 | 756 | 99.810% | **no** | 23 |
+| C3 | pause 4, kill 1, pause 5 | 72 / 388 / 933 | 117 / 818 / 972 | 706 | 99.905% | yes | 22 |
+| C4 | lossy links | 74 / 243 / 446 | 143 / 370 / 558 | 127 | 100% | yes | 22 |
+| D | two leaders killed | 77 / 850 / 952 | 214, one round | 177 | 66.1% | **no** | |
+| E | rising rate | 207 / 970 / 1,847 | 7,356 / 12,607 / 13,017 | 12,458 | 97.97% | **no** | 3.9 |
+
+- **Steady load** costs 118 to 131 cores, nearly all of it per block and per slice: at 11 times the rate (E) it cost only 236.
+  The slowest pledges went from organization 53 to 6, 7 to 23 and 11 to 3. Collections took 0.1% of the time, with a median
+  pause of 7 ms. Several of the slowest pledges involved organizations with a machine that lost over 20% of its time to its host.
+- **Aligned deadlines** got faster with each run, probably as the closing code was compiled. A real first quarter hour is
+  therefore like B1. In all three, the slowest round and the slowest pledge belonged to the busiest organization.
+- **Faults** hit the leader of the numbered organization for 3 s, every 5 s. The slowest reply includes the pledge's own round
+  trips and the peers' change of route, so it bounds the interruption from above. In C1 and C2 it was a pledge to organization 1,
+  sent as its leader failed. The driver also lagged by up to 231 ms in C1. 91, 168 and 84 pledges became late.
+- **Lossy links** were three of the 21 pairs of sites, at 70, 120 and 200 ms with 1% loss each way. An acknowledgement over the
+  longest needs about 235 ms without loss, and the p99 was 243, so the [standby routes](slice-verification.md#standby-routes)
+  hide nearly every loss. The first measurement had 529 ms and late pledges, perhaps on other pairs.
+- **The stampede's** home lost its leader 1.25 s into the last 2 s, and the busiest participant 0.14 s later. No new leader served
+  before the deadline, by the look of the 1,016 pledges that were refused as late. The round then aborted.
+
+### Where it breaks
+
+| Offered in E, a second | 21,000 | 29,000 | 37,000 | 48,000 | 57,000 | 66,000 | 76,000 | 84,000 | 93,000 | 99,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Acknowledgement p99, ms | 337 | 655 | 456 | 388 | 1,147 | 856 | 728 | 680 | 680 | 1,129 |
+| Timely acknowledged, % | 99.99 | 99.44 | 99.85 | 99.98 | 99.30 | 99.11 | 99.46 | 97.47 | 99.73 | 91.15 |
+| Deadline-to-effect p99, s | 3.5 | 5.9 | 10.0 | 10.8 | 12.9 | 12.3 | 10.9 | 8.8 | 6.5 | 4.1 |
+
+Pledges were answered up to 99,000 a second, and no replica logged an election or a warning. From 57,000 on, every step had
+over 0.1% late. **Deadline-to-effect was already over 3 s in the first step, and we did not establish why.** No replica's machine
+was saturated on average. There are two suspects:
+
+- The driver was 84 to 89% busy and lagged by up to 781 ms. It timestamps an effect when it receives the outcome, and it receives
+  each outcome from all 60 organizations. The first measurement had a p99 of 437 ms at a steady 22,240 a second.
+- The data set ran out of capacity: 29% of the pledges were refused for it, and 81% of the rounds aborted. Shared pledges on
+  exhausted resources wait for one another.
+
+A run with several drivers and larger resources would separate them. Until then, E is no figure for the federation's limit.
+
+## Where a block's time goes
+
+A build with timestamps at each stage, on 18 organizations and 72 machines at 3,500 pledges/s (cd22e7d). Median milliseconds
+on the leader, with p99 in parentheses:
+
+| Stage | 8 cores | 4 cores | 2 cores |
+| --- | --- | --- | --- |
+| A slice waits for the next block | 1.7 (4.6) | 2.0 (5.5) | 2.6 (9.0) |
+| Raft commits it | 2.9 (7.3) | 3.6 (7.8) | 4.8 (13.9) |
+| Prepare, fold and seal | 0.7 | 0.5 | 0.6 |
+| A majority's signatures arrive | 2.0 (5.2) | 2.8 (6.7) | 3.3 (10.1) |
+
+A block takes 7 to 11 ms, where it took 15. It has two round trips inside the organization, which are 4 ms on this network, and
+execution is under a tenth of it. So what is left of the acknowledgement's miss is network rounds and small machines, and not the
+actors. Reasoning: on a network with 0.2 ms round trips its three blocks would take 11 ms less.
+
+The same cluster compared collectors, one series each. Steady figures are from a series' second run. Aligned is 9,400 rounds.
+
+| Build and options | Acknowledgement p99 | Deadline-to-effect p99 | Aligned p99 | Median pause |
+| --- | --- | --- | --- | --- |
+| ffdf345, G1 with a growing heap (aligned run profiled) | 124 | 186 | 2,387 | 15 |
+| ffdf345, G1, `-Xms2500m -Xmn1500m` touched at start; also CUBIC and standby routes | 149 | 262 | 1,129 | 120 |
+| cd22e7d, G1 with a growing heap | 117 | 177 | 1,476 | 15 |
+| cd22e7d, generational Shenandoah, `-Xms2g` of 4 to 8 GB | 429 | 710 | 1,793 | 2 |
+
+I expected a concurrent collector to win. Its stalls were not safepoints, and the first touch of new memory is my untested
+explanation. The run with ZGC was lost to a mistyped option. A small young generation in a heap that never grows is the compromise.
+
+## The first measurement
+
+Every earlier figure came from one machine, with no network delay. This section describes the builds of that time.
 
 | Case | Goal | Measured | Verdict |
 | --- | --- | --- | --- |
@@ -12,7 +128,7 @@ Every earlier figure came from one machine, with no network delay. The goals are
 | 12,500 rounds close at once | p99 1 s, maximum 2 s | 3.69 s, 3.82 s (one run) | missed |
 | A leader is killed or paused | service resumes in 1 s | slowest reply 987 ms (six faults, one run) | met, with no margin |
 
-## Set-up
+### Set-up
 
 - 60 organizations of 3, 4 and 5 replicas, one replica to a virtual machine. The first 21 organizations had 4 cores and an
   8 GB heap limit, the others 2 cores and 4 GB. The driver had 8 cores (AMD EPYC). Processors differ between machines by up
@@ -27,7 +143,7 @@ Every earlier figure came from one machine, with no network delay. The goals are
   Runs 1, 3 and 7 started on empty disks and added `--open-rounds 50000`. Those rounds stayed open for the following runs,
   whose checks read the whole history again. The logs were checked, but not re-executed.
 
-## Runs
+### Runs
 
 Times are in milliseconds, as p50 / p99 / maximum. Run 2 was stopped during its set-up, because it overlapped run 1's check.
 
@@ -60,7 +176,7 @@ A run with less than 99.9% acknowledged is not valid; the missing pledges were r
 - During run 12's check, the machine of org-51's leader disappeared. We did not cause that and do not know its cause; its heap
   was 150 MB three minutes earlier. Run 13 therefore had 239 replicas.
 
-## What failed
+### What failed
 
 **The client downloaded the logs for ever (run 1).** The driver received 18 GB for about 0.6 GB of archives, then timed out.
 A status probe's answer queues behind an 8 MB page on the same connection. The probe failed, the client moved to another
@@ -77,9 +193,9 @@ of 15 threads for the checker.
 **Cold replicas lose their leaders.** In the first seconds of creating 4,000 resources, followers logged 43 and 34 heartbeat
 timeouts (400 ms) in two starts. Build B logged no false one after that, not even in run 9.
 
-## Where the time goes
+### Where the time goes
 
-### Steady load
+#### Steady load
 
 The latency is not a matter of throughput: a tenth of the load gave nearly the same figures (run 3), and the median machine was
 28 to 43% busy at the full load. A median acknowledgement of 87 ms is one round trip and three blocks in sequence (hold, accept,
@@ -103,7 +219,7 @@ stolen time. We did not separate the three.
 We expected 5 ms blocks to beat 10 ms. The median gained 6 ms (runs 5 and 8, with other changes between the builds), and the
 p99 gained nothing.
 
-### Aligned deadlines
+#### Aligned deadlines
 
 Homes follow Zipf's law, so one organization closes a fifth of the 12,500 rounds, on 4 cores. Its leader was 86 to 95% busy
 for four seconds. We expected the fold to be the limit, but it had 9% of the samples:
@@ -121,7 +237,7 @@ for four seconds. We expected the fold to be the limit, but it had 9% of the sam
 The ordinary rounds waited with the aligned ones (p99 2.9 s), and 856 new pledges were refused as late. Three replicas were being
 profiled during this run.
 
-## Not tried
+### Not tried at that time
 
 - More than 4 cores for the busiest organization, and a heap that is committed and touched at start. G1 had shrunk one
   small replica's heap to 150 MB.
