@@ -95,6 +95,9 @@ Listing 50,000 rounds took 320, 297 and 199 ms, and 500,000 took 3,554 ms in one
 The Python client read a pledge in 9.8, 10.8 and 4.7 ms, most of it the handshake that is its failure detector
 ([python-client.md](python-client.md)).
 
+On 20 cores the rates were about six times higher, but the bundle of 100,000 pledges took 2.9 to 3.5 s. Its cause is not known. The
+round then lies in fewer, larger blocks, and the build is a later one.
+
 The gaps that grew with size were fixed first:
 
 | Gap | Before, one run | Fix |

@@ -98,6 +98,10 @@ batches, `--batch-interval-ms 2` and G1 it costs 10 to 12.
 It collapsed at 90,000 and 100,000/s in three configurations, and at stampedes of 200,000 and 250,000 in three more. The final comparison
 uses 2 connections.
 
+**The final runs were worse than these experiments.** At a constant 120,000/s the p99 was 137, 196 and 262 ms, where the last row
+above had 86 at that rate. Those runs waited 21, 47 and 191 s for the host's CPUs, against 1 s, and were on another machine. I did
+not find out whether a later commit also contributed. [performance.md](../docs/performance.md) has the final figures.
+
 ## What limits it now
 
 Shares of all replicas' CPU at about 130,000/s, at 14da3ba:

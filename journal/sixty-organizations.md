@@ -86,7 +86,26 @@ was saturated on average. There are two suspects:
 - The data set ran out of capacity: 29% of the pledges were refused for it, and 81% of the rounds aborted. Shared pledges on
   exhausted resources wait for one another.
 
+A third suspect, from reading the SDK afterwards: `WatchOutcomes` has two messages outstanding, and each passes from the event
+loop to an executor and back. A busy driver would take them more slowly than blocks produce them. That fits three facts.
+Acknowledgements, which share the streams between organizations but not that path, stayed ten times faster; the skew was as
+large as the whole delay; and the delay fell toward the end, as a queue's does when its input stops. It is untested. Eight
+organizations on one machine at 16,000 to 50,000/s, with 18% refused for capacity, had a deadline-to-effect p99 close to the
+acknowledgement's (1,183 and 1,028 ms, cold and overloaded), which speaks against the second suspect.
+
 A run with several drivers and larger resources would separate them. Until then, E is no figure for the federation's limit.
+
+## On one machine
+
+180 replicas with 300 MB heaps on 32 idle cores, at 556 pledges/s on the grid data, one run each. Both passed the checker, and neither is valid.
+
+| Build | Settings | Acknowledgement p99 | Late | CPU a pledge | Waiting for the host's CPUs |
+| --- | --- | --- | --- | --- | --- |
+| 4fb6287 | 40 ms blocks, 15 s of ramp | 2.7 s | 44% | 51 ms | 403 s |
+| 06082b5 | 80 ms blocks, the first compiler only, 30 s of ramp | 17.3 s | All | 44 ms | 1,233 s |
+
+I expected that leaving out the optimizing compiler would free enough CPU. The machine stayed saturated. On separate machines the
+same federation uses about 120 cores at ten times this rate, nearly all per block and per slice.
 
 ## Where a block's time goes
 
