@@ -34,3 +34,12 @@ any instant, and `ignoresTwoClocksThatAreWrongOneAfterTheOther` showed the group
 
 A shorter lifetime for samples would only narrow that interval (reasoning). The result now steps by more than 1 s only on
 the replies to a single request. A real step of the majority is followed at the next request, within 1 s.
+
+## Steps in opposite directions
+
+The promise check's fault injector stepped two of three clocks by mistake, one by +1 h and one by -3 h, and block time jumped
+by 1 h although the median was right. With two of the three samples in, both were candidates, and the nearer one won. Two wrong
+clocks are outside the fault model, but the manual says that the time steps only when a majority shows the step.
+
+The time now stays on the monotonic clock while there are candidates on both sides of it.
+`ignoresTwoClocksThatStepInOppositeDirections` fails without that.

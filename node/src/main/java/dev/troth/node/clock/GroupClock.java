@@ -104,8 +104,13 @@ public final class GroupClock {
         long timeMillis = candidates.stream()
                 .min(Comparator.comparingLong(candidate -> Math.abs(candidate - referenceMillis)))
                 .orElseThrow();
-        if (!mayStep && expected.isPresent() && !isAgreeing(expected.getAsLong(), timeMillis)) {
-            return expected;
+        if (expected.isPresent() && !isAgreeing(expected.getAsLong(), timeMillis)) {
+            // With candidates on both sides, no majority has stepped in either direction.
+            boolean bracketed =
+                    candidates.getFirst() < expected.getAsLong() && expected.getAsLong() < candidates.getLast();
+            if (!mayStep || bracketed) {
+                return expected;
+            }
         }
         // Anchoring on every call would accumulate the rounding to whole milliseconds.
         if (anchor == null || anchor.getMillis(nowNanos) != timeMillis) {

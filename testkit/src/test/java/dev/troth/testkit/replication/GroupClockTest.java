@@ -81,6 +81,20 @@ class GroupClockTest {
         assertTimeFollows(group, running, Duration.ZERO);
     }
 
+    @ParameterizedTest(name = "{0} replicas, steps of {1} and {2} hours")
+    @CsvSource({"3, 1, -3", "3, -1, 3", "4, 1, -3", "5, 1, -3"})
+    void ignoresTwoClocksThatStepInOppositeDirections(int size, int firstStepHours, int secondStepHours) {
+        var group = startIdleGroup(size);
+        group.runFor(ofSeconds(2));
+
+        group.getMembers().get(0).getMachine().setClockOffset(ofHours(firstStepHours));
+        group.getMembers().get(1).getMachine().setClockOffset(ofHours(secondStepHours));
+
+        assertTimeFollows(group, group.getMembers(), Duration.ZERO);
+        group.getMembers().getLast().getMachine().losePower();
+        assertTimeFollows(group, group.getMembers().subList(0, size - 1), Duration.ZERO);
+    }
+
     @Test
     void followsAStepOfAMajority() {
         var group = startIdleGroup(3);
