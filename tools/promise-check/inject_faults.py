@@ -21,6 +21,7 @@ from client import Cluster, Recorder
 
 FAULT_KINDS = ["kill", "pause", "empty_disk", "old_disk", "corrupt_disk", "full_disk", "clock_step"]
 DISK_FAILURE_EXIT_STATUS = 70
+MAX_CLOCK_SKEW_MILLIS = 1000
 
 
 class FaultInjector:
@@ -64,14 +65,28 @@ class FaultInjector:
             if due_at < self.get_true_time():
                 continue
             self.supervise_until(due_at)
-            if self.is_target(target):
-                getattr(self, f"inject_{kind}")(duration_seconds)
+            if not self.is_target(target):
+                continue
+            if (kind, target) == ("clock_step", "leader") and not self.is_only_clock_target():
+                kind = "pause"
+            getattr(self, f"inject_{kind}")(duration_seconds)
         self.supervise_until(float("inf"))
 
     def is_target(self, target):
         if target == "leader":
             return self.fetch_status(self.replica_id).get("role") == "LEADER"
         return target == self.replica_id
+
+    def is_only_clock_target(self):
+        """A leader whose clock steps hands over at once, so its successor can be the same fault's target too.
+
+        Two wrong clocks would be outside the fault model. A replica that does not respond may have one.
+        """
+        statuses = [self.fetch_status(replica_id) for replica_id in self.organization.replica_urls]
+        are_clocks_right = all(
+            status and abs(status.get("clock_skew_millis", 0)) <= MAX_CLOCK_SKEW_MILLIS for status in statuses
+        )
+        return are_clocks_right and self.is_target("leader")
 
     def fetch_status(self, replica_id):
         url = self.organization.replica_urls[replica_id]
