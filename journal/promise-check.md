@@ -59,8 +59,8 @@ command's job, and every bundle is still exported and verified.
 
 At commit `7f4b34a`, "Keep the heap from shrinking during start-up", which has the three fixes and the rewrite of the escrow
 state for speed. It used a new seed, corrupt disks as well, and a fault every 7 s in each organization instead of every 8 s.
-It ran once. [The manual](../docs/promise-check.md#result) has the figures. The replicas repaired 50 damaged archive blocks
-and 8 corrupt Raft logs from their peers.
+It ran once. It had 224 faults, and 75.5% of the timely pledges were acknowledged. The replicas repaired 50 damaged
+archive blocks and 8 corrupt Raft logs from their peers.
 
 A host counts its own faults. The hypervisor's 43 are counted from their schedule. A disk fault that finds its group not
 ready becomes a pause, which is why pauses are the most frequent kind.
@@ -106,3 +106,32 @@ Five rehearsals on one machine, with 121 faults at 2,000 to 4,000 pledges/s, fou
 
 A replica halts when it reads a damaged page of the name index, and rebuilds the file at its next start. The injector
 expects that exit only with status 70, and only if the last log line names a file that it damaged.
+
+### Third run: failed, outside the fault model
+
+At commit `498f14a`, with the second run's topology and seed. The schedule grew from 336 s to 420 s, the hypervisor's faults
+from 43 to 49, and the benchmark from 1,000 to 3,000 pledges/s.
+
+After 6 minutes, the block time of org-04 jumped 1 hour ahead, and 15 s later that of org-01 jumped 3 hours. The benchmark
+exited on a round that it could no longer open, and `check_acknowledged_is_counted` reported 261 violations. All of them
+followed those jumps and came from those two organizations' times. The other 15 checks passed.
+
+The injector had made two clocks of one group wrong at once, 7 times. Each host decides by itself whether it is the leader
+that a fault targets. A leader whose clock steps hands over within about 20 ms, and the hosts' schedules are up to 0.4 s
+apart, so the successor took the same fault. The injector of the earlier runs had the same race. A leader's clock now steps only if
+every member responds and shows no skew; otherwise the leader is paused. No check, limit or seed changed, and a second
+reader found the change as strict.
+
+The run did show a weakness outside the model. org-01's clocks were at +3, +9 and 0 hours, so their median was wrong. But
+org-04's were at +1, -3 and 0, and its time still stepped. `GroupClock` could step as soon as a majority had
+answered one request, and if that majority was the two wrong clocks, it took the nearer one. Commit `3370649` fixes that
+([group-clock.md](group-clock.md)). It is later than the build that both runs checked.
+
+### Fourth run: passed
+
+The same build, seeds and hypervisor schedule, with the corrected injector. It ran once, and no two clock steps of a group
+overlapped. [The manual](../docs/promise-check.md#result) has the figures. The replicas repaired 21 archive blocks and 6 Raft
+logs, and halted 8 times on a damaged name index.
+
+It had more faults than the second run (269 against 224), but fewer of two kinds: 12 corrupt disks against 17, and 30 clock
+steps against 33. Both kinds become pauses while a member is not ready or does not respond.
