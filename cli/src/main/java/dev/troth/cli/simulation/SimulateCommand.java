@@ -2,11 +2,13 @@ package dev.troth.cli.simulation;
 
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Logging;
+import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulationFailure;
 import dev.troth.testkit.simulation.federation.Scenario;
 import dev.troth.testkit.simulation.federation.SeedRunner;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,12 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--first-seed", paramLabel = "SEED", description = "Default: ${DEFAULT-VALUE}.")
     long firstSeed = 1;
 
+    @Option(
+            names = "--profile",
+            paramLabel = "PROFILE",
+            description = "The replicas' settings and threads: ${COMPLETION-CANDIDATES}. Default: each in turn.")
+    List<Profile> profiles = List.of(Profile.values());
+
     @Option(names = "--threads", paramLabel = "COUNT", description = "Default: one per core.")
     int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -60,9 +68,14 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private int runSeed(long selectedSeed, PrintWriter out) {
         try {
-            Scenario.Result result = Scenario.run(selectedSeed, out::println);
-            printCoverage(result.counters(), out);
-            out.printf("passed=1 failed=0 trace_hash=%016x%n", result.traceHash());
+            long traceHash = 0;
+            for (Profile profile : profiles) {
+                out.println("profile=" + profile);
+                Scenario.Result result = Scenario.run(selectedSeed, profile, out::println);
+                printCoverage(result.counters(), out);
+                traceHash += result.traceHash();
+            }
+            out.printf("passed=1 failed=0 trace_hash=%016x%n", traceHash);
             return ExitStatus.SUCCESS;
         } catch (SimulationFailure failure) {
             failure.printStackTrace(out);
@@ -75,8 +88,8 @@ public final class SimulateCommand implements Callable<Integer> {
         // Every run injects faults, so its replicas log warnings that mean nothing by themselves.
         Logging.disableLoggers();
         long startNanos = System.nanoTime();
-        var summary =
-                SeedRunner.runSeeds(firstSeed, seedCount, threadCount, maxFailureCount, new SeedRunner.Listener() {
+        var summary = SeedRunner.runSeeds(
+                firstSeed, seedCount, profiles, threadCount, maxFailureCount, new SeedRunner.Listener() {
                     private int passedCount;
 
                     @Override

@@ -132,7 +132,7 @@ final class SimulatedConnection implements Connection {
         while (!inbound.isEmpty() && inbound.element().arrivalNanos() <= simulation.getElapsedNanos()) {
             Packet packet = inbound.remove();
             if (process.isAlive()) {
-                process.getIoExecutor().execute(packet.handler());
+                process.getIoExecutor(remoteOrganizationId).execute(packet.handler());
             } else if (getMachine().isPoweredOn() && !sender.isClosed()) {
                 transmitClose();
             }
@@ -149,7 +149,9 @@ final class SimulatedConnection implements Connection {
             return;
         }
         long nowNanos = simulation.getElapsedNanos();
-        long arrivalNanos = nowNanos + network.drawLatencyNanos(getMachine(), receiver.getMachine());
+        long arrivalNanos = nowNanos
+                + process.getObservedSyncNanos()
+                + network.drawLatencyNanos(getMachine(), receiver.getMachine());
         if (!receiver.inbound.isEmpty()) {
             arrivalNanos = Math.max(arrivalNanos, receiver.inbound.getLast().arrivalNanos());
             if (nowNanos - receiver.inbound.getFirst().arrivalNanos() > SILENCE_TIMEOUT.toNanos()) {
@@ -202,7 +204,7 @@ final class SimulatedConnection implements Connection {
         }
         closed = true;
         process.getSockets().removeConnection(this);
-        process.getIoExecutor().execute(() -> {
+        process.getIoExecutor(remoteOrganizationId).execute(() -> {
             if (listener != null) {
                 listener.onClosed(this);
             }

@@ -70,14 +70,12 @@ final class SimulatedExecutor implements SerialExecutor {
             scheduled = false;
             return;
         }
-        SimulatedStorage storage = process.getMachine().getStorage();
-        long syncNanosBefore = storage.getTotalSyncNanos();
-        try {
-            tasks.remove().run();
-        } catch (RuntimeException | Error failure) {
-            process.halt(failure);
+        long syncNanos = process.runTask(tasks.remove());
+        if (process.hasProductionProfile()) {
+            stalledUntilNanos = Math.max(stalledUntilNanos, simulation.getElapsedNanos() + syncNanos);
+        } else {
+            blockedNanos = syncNanos;
         }
-        blockedNanos = storage.getTotalSyncNanos() - syncNanosBefore;
         scheduled = false;
         scheduleNextTask();
     }

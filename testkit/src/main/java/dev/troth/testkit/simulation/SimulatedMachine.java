@@ -80,7 +80,7 @@ public final class SimulatedMachine {
     /** Runs {@code task} on the process's I/O thread, as a client request would. Dropped if no process is running. */
     public void execute(Runnable task) {
         if (process != null) {
-            process.getIoExecutor().execute(task);
+            process.getClientIoExecutor().execute(task);
         }
     }
 

@@ -13,16 +13,23 @@ import java.util.random.RandomGenerator;
 
 /** One process, from its start to its death. A dead process runs no task, writes nothing and sends nothing. */
 final class SimulatedProcess implements Environment {
+    private static final long NO_TASK = -1;
+
     private final Simulation simulation;
     private final SimulatedMachine machine;
     private final RandomGenerator random;
     private final RandomGenerator schedulingRandom;
     private final long monotonicOriginNanos;
     private final List<SimulatedExecutor> executors = new ArrayList<>();
-    private final SerialExecutor ioExecutor;
+    private final SerialExecutor clientIoExecutor;
+    private final SerialExecutor groupIoExecutor;
+    private final SerialExecutor peerIoExecutor;
     private final SimulatedSockets sockets;
     private boolean alive = true;
     private boolean paused;
+
+    /** The storage's total sync time when the running task started, or {@link #NO_TASK}. */
+    private long syncNanosBeforeTask = NO_TASK;
 
     SimulatedProcess(Simulation simulation, SimulatedMachine machine) {
         this.simulation = simulation;
@@ -31,18 +38,20 @@ final class SimulatedProcess implements Environment {
         this.schedulingRandom = simulation.createRandom();
         // As with System.nanoTime, the origin is arbitrary and may be negative.
         this.monotonicOriginNanos = schedulingRandom.nextLong(-(1L << 50), 1L << 50);
-        this.ioExecutor = createExecutor("io");
+        this.clientIoExecutor = createExecutor("io");
+        this.groupIoExecutor = hasProductionProfile() ? createExecutor("group-io") : clientIoExecutor;
+        this.peerIoExecutor = hasProductionProfile() ? createExecutor("peer-io") : clientIoExecutor;
         this.sockets = new SimulatedSockets(simulation, this);
     }
 
     @Override
     public long getWallMillis() {
-        return machine.getWallMillis();
+        return machine.getWallMillis() + getObservedSyncNanos() / 1_000_000;
     }
 
     @Override
     public long getMonotonicNanos() {
-        return monotonicOriginNanos + simulation.getElapsedNanos();
+        return monotonicOriginNanos + simulation.getElapsedNanos() + getObservedSyncNanos();
     }
 
     @Override
@@ -55,6 +64,11 @@ final class SimulatedProcess implements Environment {
         var executor = new SimulatedExecutor(name, simulation, this, schedulingRandom);
         executors.add(executor);
         return executor;
+    }
+
+    @Override
+    public SerialExecutor createGroupIoExecutor(String name) {
+        return hasProductionProfile() ? groupIoExecutor : createExecutor(name);
     }
 
     @Override
@@ -83,8 +97,35 @@ final class SimulatedProcess implements Environment {
         return machine;
     }
 
-    SerialExecutor getIoExecutor() {
-        return ioExecutor;
+    SerialExecutor getClientIoExecutor() {
+        return clientIoExecutor;
+    }
+
+    /** Returns the thread that serves the connections to the replicas of {@code remoteOrganizationId}. */
+    SerialExecutor getIoExecutor(String remoteOrganizationId) {
+        return remoteOrganizationId.equals(machine.getOrganizationId()) ? groupIoExecutor : peerIoExecutor;
+    }
+
+    /** Runs {@code task}, and returns the duration of its syncs in nanoseconds. */
+    long runTask(Runnable task) {
+        syncNanosBeforeTask = machine.getStorage().getTotalSyncNanos();
+        try {
+            task.run();
+        } catch (RuntimeException | Error failure) {
+            halt(failure);
+        }
+        long syncNanos = getTaskSyncNanos();
+        syncNanosBeforeTask = NO_TASK;
+        return syncNanos;
+    }
+
+    /** Returns how far its syncs have advanced the running task's clocks and delayed the frames that it now sends. */
+    long getObservedSyncNanos() {
+        return hasProductionProfile() ? getTaskSyncNanos() : 0;
+    }
+
+    boolean hasProductionProfile() {
+        return simulation.getProfile() == Profile.PRODUCTION;
     }
 
     SimulatedSockets getSockets() {
@@ -119,6 +160,10 @@ final class SimulatedProcess implements Environment {
     void kill(boolean resetsConnections) {
         alive = false;
         sockets.abandonConnections(resetsConnections);
+    }
+
+    private long getTaskSyncNanos() {
+        return syncNanosBeforeTask == NO_TASK ? 0 : machine.getStorage().getTotalSyncNanos() - syncNanosBeforeTask;
     }
 
     private void beginMutation() {

@@ -71,7 +71,8 @@ final class SimulatedSockets implements Network {
         if (server == null) {
             client.close();
         } else {
-            server.getIoExecutor().execute(() -> server.getSockets().acceptConnection(client, this));
+            server.getIoExecutor(source.getOrganizationId())
+                    .execute(() -> server.getSockets().acceptConnection(client, this));
         }
     }
 

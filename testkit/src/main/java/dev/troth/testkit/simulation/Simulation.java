@@ -14,6 +14,7 @@ public final class Simulation {
             Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
 
     private final long seed;
+    private final Profile profile;
     private final SplittableRandom random;
     private final SimulatedNetwork network;
     private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -22,7 +23,12 @@ public final class Simulation {
     private long traceHash;
 
     public Simulation(long seed) {
+        this(seed, Profile.VARIED);
+    }
+
+    public Simulation(long seed, Profile profile) {
         this.seed = seed;
+        this.profile = profile;
         this.random = new SplittableRandom(seed);
         this.network = new SimulatedNetwork(this);
     }
@@ -40,6 +46,10 @@ public final class Simulation {
 
     public long getSeed() {
         return seed;
+    }
+
+    public Profile getProfile() {
+        return profile;
     }
 
     /** Returns a generator whose later draws do not affect any other component's. */

@@ -8,8 +8,8 @@ public final class SimulationFailure extends AssertionError {
 
     public SimulationFailure(Simulation simulation, String message, @Nullable Throwable cause) {
         super(
-                "seed=" + simulation.getSeed() + " elapsedMillis=" + simulation.getElapsedNanos() / 1_000_000 + ": "
-                        + message,
+                "seed=" + simulation.getSeed() + " profile=" + simulation.getProfile() + " elapsedMillis="
+                        + simulation.getElapsedNanos() / 1_000_000 + ": " + message,
                 cause);
     }
 }

@@ -1,5 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.Simulation;
 import dev.troth.testkit.simulation.SimulationFailure;
 import java.time.Duration;
@@ -18,8 +19,8 @@ final class RunContext {
     private final Consumer<String> timeline;
     private final SortedMap<String, Long> counters = new TreeMap<>();
 
-    RunContext(long seed, Consumer<String> timeline) {
-        this.simulation = new Simulation(seed);
+    RunContext(long seed, Profile profile, Consumer<String> timeline) {
+        this.simulation = new Simulation(seed, profile);
         this.timeline = timeline;
     }
 

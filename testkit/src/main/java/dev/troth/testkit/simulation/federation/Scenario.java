@@ -5,6 +5,7 @@ import dev.troth.protocol.Identifiers;
 import dev.troth.testkit.checker.CheckReport;
 import dev.troth.testkit.checker.HistoryChecker;
 import dev.troth.testkit.history.History;
+import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulatedNetwork;
 import dev.troth.testkit.simulation.Simulation;
 import java.time.Duration;
@@ -21,6 +22,7 @@ public final class Scenario {
     private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(60);
 
     private static final long IDLE_MILLIS = 1_500;
+    private static final int DEADLOCK_PROBE_SEED_INTERVAL = 8;
 
     private final RunContext context;
     private final Choices choices;
@@ -51,12 +53,12 @@ public final class Scenario {
     }
 
     /**
-     * Runs {@code seed}, and gives {@code timeline} one line for each fault and restart.
+     * Runs {@code seed} with {@code profile}, and gives {@code timeline} one line for each fault and restart.
      *
      * @throws SimulationFailure if a check fails
      */
-    public static Result run(long seed, Consumer<String> timeline) {
-        var context = new RunContext(seed, timeline);
+    public static Result run(long seed, Profile profile, Consumer<String> timeline) {
+        var context = new RunContext(seed, profile, timeline);
         try {
             var scenario = new Scenario(context);
             scenario.startFederation();
@@ -128,6 +130,11 @@ public final class Scenario {
         probe.start();
         context.runUntilClear(probe::describeUnfinishedRounds, LIVENESS_TIMEOUT);
         faultyOrganization.stop();
+        if (context.getSimulation().getSeed() % DEADLOCK_PROBE_SEED_INTERVAL == 0) {
+            context.runUntilClear(this::describeUnfinishedWork, LIVENESS_TIMEOUT);
+            List<SimulatedOrganization> organizations = federation.getOrganizations();
+            new DeadlockProbe(context, organizations.get(0), organizations.get(1)).run(LIVENESS_TIMEOUT);
+        }
         context.runUntilClear(this::describeUnfinishedWork, LIVENESS_TIMEOUT);
     }
 

@@ -1,6 +1,8 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulationFailure;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +15,7 @@ import java.util.stream.Stream;
 public final class SeedRunner {
     private final SortedMap<Long, SimulationFailure> failures = new TreeMap<>();
     private final SortedMap<String, Long> counters = new TreeMap<>();
+    private final List<Profile> profiles;
     private final Listener listener;
     private long passedCount;
     private long traceHash;
@@ -36,14 +39,20 @@ public final class SeedRunner {
             long traceHash,
             SortedMap<String, Long> counters) {}
 
-    private SeedRunner(Listener listener) {
+    private SeedRunner(List<Profile> profiles, Listener listener) {
+        this.profiles = profiles;
         this.listener = listener;
     }
 
-    /** Starts no further seed once {@code maxFailureCount} have failed. */
+    /** A seed passes if it does with each of {@code profiles}. Starts no further seed once {@code maxFailureCount} have failed. */
     public static Summary runSeeds(
-            long firstSeed, long seedCount, int threadCount, int maxFailureCount, Listener listener) {
-        var runner = new SeedRunner(listener);
+            long firstSeed,
+            long seedCount,
+            List<Profile> profiles,
+            int threadCount,
+            int maxFailureCount,
+            Listener listener) {
+        var runner = new SeedRunner(profiles, listener);
         var nextOffset = new AtomicLong();
         Runnable worker = () -> {
             for (long offset = nextOffset.getAndIncrement();
@@ -63,16 +72,22 @@ public final class SeedRunner {
 
     private void runSeed(long seed) {
         try {
-            addResult(seed, Scenario.run(seed, _ -> {}));
+            addResults(
+                    seed,
+                    profiles.stream()
+                            .map(profile -> Scenario.run(seed, profile, _ -> {}))
+                            .toList());
         } catch (SimulationFailure failure) {
             addFailure(seed, failure);
         }
     }
 
-    private synchronized void addResult(long seed, Scenario.Result result) {
+    private synchronized void addResults(long seed, List<Scenario.Result> results) {
         passedCount++;
-        traceHash += result.traceHash();
-        result.counters().forEach((name, count) -> counters.merge(name, count, Long::sum));
+        for (Scenario.Result result : results) {
+            traceHash += result.traceHash();
+            result.counters().forEach((name, count) -> counters.merge(name, count, Long::sum));
+        }
         listener.onPassed(seed);
     }
 

@@ -1,7 +1,9 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
+import dev.troth.testkit.simulation.Profile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -26,8 +28,8 @@ final class SimulatedFederation {
     /** Adds an organization to the federation file, without starting it. */
     SimulatedOrganization createOrganization() {
         int replicaCount = choices.drawElement(List.of(3, 3, 3, 3, 4, 5));
-        var organization =
-                new SimulatedOrganization(context, "org-" + (organizations.size() + 1), replicaCount, monitor);
+        var organization = new SimulatedOrganization(
+                context, "org-" + (organizations.size() + 1), replicaCount, monitor, listLogOptions());
         organizations.add(organization);
         listOrganization(organization.getDescription());
         return organization;
@@ -72,5 +74,13 @@ final class SimulatedFederation {
                         replica + " is not ready: " + replica.getStatus().getWaitReason())
                 .collect(Collectors.joining("; "));
         return description.isEmpty() ? null : description;
+    }
+
+    /** Few runs reach a snapshot at the default sizes, so the production profile draws small ones as well. */
+    private List<LogOptions> listLogOptions() {
+        List<LogOptions> small = SimulatedOrganization.SMALL_LOG_OPTIONS;
+        return context.getSimulation().getProfile() == Profile.PRODUCTION
+                ? List.of(LogOptions.DEFAULT, LogOptions.DEFAULT, small.getFirst())
+                : small;
     }
 }

@@ -11,6 +11,7 @@ import dev.troth.proto.Member;
 import dev.troth.proto.Organization;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.testkit.simulation.Identities;
+import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +56,9 @@ final class SimulatedOrganization {
         this.choices = context.createChoices();
         this.monitor = monitor;
         this.logOptions = choices.drawElement(logOptionCandidates);
-        this.minBlockInterval = choices.drawDuration(2, 60);
+        this.minBlockInterval = context.getSimulation().getProfile() == Profile.PRODUCTION
+                ? Duration.ZERO
+                : choices.drawDuration(2, 60);
         KeySet.Builder members = KeySet.newBuilder();
         for (int number = 1; number <= replicaCount; number++) {
             members.addMembers(Identities.createMember(id, "replica-" + number, generateKey("replica-" + number)));

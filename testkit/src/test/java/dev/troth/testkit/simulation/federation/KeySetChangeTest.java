@@ -12,6 +12,7 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ResourceTerms;
+import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.Simulation;
 import java.time.Duration;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Test;
 class KeySetChangeTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    private final RunContext context = new RunContext(1, _ -> {});
+    private final RunContext context = new RunContext(1, Profile.VARIED, _ -> {});
     private final Simulation simulation = context.getSimulation();
     private final SimulatedOrganization organization =
             new SimulatedOrganization(context, "org-1", 3, new BlockMonitor(context));

@@ -3,18 +3,25 @@ package dev.troth.testkit.simulation.federation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.testkit.simulation.Profile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ScenarioTest {
     private static final int QUICK_SEED_COUNT = 24;
     private static final long REPEATED_SEED = 5;
 
-    @Test
-    void quickSeedsKeepEveryGuarantee() {
+    @ParameterizedTest
+    @EnumSource
+    void quickSeedsKeepEveryGuarantee(Profile profile) {
         int threadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
-        var summary = SeedRunner.runSeeds(1, QUICK_SEED_COUNT, threadCount, 1, new SeedRunner.Listener() {});
+        var summary = SeedRunner.runSeeds(
+                1, QUICK_SEED_COUNT, List.of(profile), threadCount, 1, new SeedRunner.Listener() {});
 
         assertThat(summary.failures().values()).isEmpty();
         assertThat(summary.counters())
@@ -23,6 +30,7 @@ class ScenarioTest {
                         "data_loss",
                         "slice.forged",
                         "completed.rotate_keys",
+                        "completed.deadlock_probe",
                         "event.DISPOSITION_COMMITTED",
                         "event.DISPOSITION_SURPLUS",
                         "event.DISPOSITION_CAPACITY_TAKEN",
@@ -45,16 +53,23 @@ class ScenarioTest {
                         TraceHashPrinter.class.getName())
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
-        long traceHash = Scenario.run(REPEATED_SEED, _ -> {}).traceHash();
+        long traceHash = computeTraceHash();
 
         assertThat(new String(other.getInputStream().readAllBytes(), UTF_8))
                 .isEqualToIgnoringNewLines(Long.toString(traceHash));
         assertThat(other.waitFor()).isZero();
     }
 
+    private static long computeTraceHash() {
+        return Stream.of(Profile.values())
+                .mapToLong(
+                        profile -> Scenario.run(REPEATED_SEED, profile, _ -> {}).traceHash())
+                .sum();
+    }
+
     static final class TraceHashPrinter {
         static void main() {
-            System.out.println(Scenario.run(REPEATED_SEED, _ -> {}).traceHash());
+            System.out.println(computeTraceHash());
         }
     }
 }

@@ -24,6 +24,7 @@ import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
 import dev.troth.protocol.ApiException;
+import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class TwoOrganizationScenario {
     static final String ROUND_ID = "org-1:round";
 
-    final RunContext context = new RunContext(1, _ -> {});
+    final RunContext context = new RunContext(1, Profile.VARIED, _ -> {});
     final Simulation simulation = context.getSimulation();
     final BlockMonitor monitor = new BlockMonitor(context);
     final SimulatedOrganization home;
