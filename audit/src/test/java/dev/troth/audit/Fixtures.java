@@ -1,10 +1,10 @@
 package dev.troth.audit;
 
 import dev.troth.ledger.archive.BlockArchive;
-import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Federation;
+import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,34 +16,62 @@ public final class Fixtures {
     public static final Path FEDERATION_FILE = DIRECTORY.resolve("federation.json");
     public static final Path BUNDLE_FILE = DIRECTORY.resolve("evening-peak.bundle");
     public static final Path PLEDGE_FILE = DIRECTORY.resolve("pledge.json");
+    static final Path CLOSING_DIRECTORY = DIRECTORY.resolveSibling("rules-1-closing");
 
     private Fixtures() {}
 
     public static Federation readFederation() {
-        return Json.readFile(FEDERATION_FILE, Federation.newBuilder()).build();
+        return readFederation(DIRECTORY);
     }
 
     public static Path getArchiveDirectory(String organizationId) {
-        return DIRECTORY.resolve("archives").resolve(organizationId);
+        return getArchiveDirectory(DIRECTORY, organizationId);
     }
 
-    static void regenerate() throws IOException {
-        ScriptedFederation history = ScriptedFederation.run();
+    static Federation readFederation(Path directory) {
+        return Json.readFile(directory.resolve(FEDERATION_FILE.getFileName()), Federation.newBuilder())
+                .build();
+    }
+
+    static Path getArchiveDirectory(Path directory, String organizationId) {
+        return directory.resolve("archives").resolve(organizationId);
+    }
+
+    static Path getBundleFile(Path directory, String roundId) {
+        return directory.resolve(Identifiers.getName(roundId) + ".bundle");
+    }
+
+    /** Skips a directory that exists, because released fixtures never change. */
+    static void writeMissingFixtures() throws IOException {
+        if (Files.notExists(DIRECTORY)) {
+            ScriptedFederation history = ScriptedFederation.run();
+            writeHistory(DIRECTORY, history, ScriptedFederation.FINALIZED_ROUND);
+            Files.writeString(
+                    PLEDGE_FILE, Json.printPretty(ScriptedFederation.getPledgeResponse(history.b, "second")) + "\n");
+        }
+        if (Files.notExists(CLOSING_DIRECTORY)) {
+            writeHistory(
+                    CLOSING_DIRECTORY, ClosingHistory.run(), ClosingHistory.CAPPED_ROUND, ClosingHistory.PARKED_ROUND);
+        }
+    }
+
+    private static void writeHistory(Path directory, ScriptedHistory history, String... exportedRoundIds)
+            throws IOException {
         for (ScriptedOrganization organization : history.getOrganizations()) {
-            Disk disk = new LocalDisk(getArchiveDirectory(organization.getId()));
-            disk.listFiles().forEach(disk::delete);
-            try (BlockArchive archive = BlockArchive.open(disk)) {
+            Path archiveDirectory = getArchiveDirectory(directory, organization.getId());
+            try (BlockArchive archive = BlockArchive.open(new LocalDisk(archiveDirectory))) {
                 for (ArchivedBlock block : organization.getBlocks()) {
                     archive.append(block);
                     archive.sync();
                 }
             }
         }
-        Files.writeString(FEDERATION_FILE, Json.printPretty(history.getFederation()) + "\n");
         Files.writeString(
-                PLEDGE_FILE, Json.printPretty(ScriptedFederation.getPledgeResponse(history.b, "second")) + "\n");
-        Files.write(
-                BUNDLE_FILE,
-                history.exportRound(ScriptedFederation.FINALIZED_ROUND).toByteArray());
+                directory.resolve(FEDERATION_FILE.getFileName()), Json.printPretty(history.getFederation()) + "\n");
+        for (String roundId : exportedRoundIds) {
+            Files.write(
+                    getBundleFile(directory, roundId),
+                    history.exportRound(roundId).toByteArray());
+        }
     }
 }

@@ -1,49 +1,65 @@
 package dev.troth.audit;
 
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleVerifier;
 import dev.troth.audit.bundle.VerifiedRound;
+import dev.troth.audit.crosslog.CrossLogAudit;
+import dev.troth.audit.crosslog.OrganizationLog;
 import dev.troth.audit.receipt.ReceiptFiles;
 import dev.troth.audit.replay.ArchiveReplay;
 import dev.troth.core.store.MemoryStateStore;
+import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.AbortReason;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
+import dev.troth.proto.LockState;
 import dev.troth.proto.Organization;
+import dev.troth.proto.RoundDecided;
+import dev.troth.proto.RoundEvent;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
+/** If one of these tests fails, the change makes released logs unreadable and needs a new rules version. */
 class FixturesTest {
-    private static final String ADVICE =
-            "This change makes existing logs unreadable. If its rules version was never released, run:"
-                    + " ./mvnw -Dquick -pl audit -am test -Dtest=FixturesTest -Dtroth.fixtures.regenerate";
+    private final Set<Object> observed = new HashSet<>();
 
     @BeforeAll
-    static void regenerateOnRequest() throws IOException {
-        if (Boolean.getBoolean("troth.fixtures.regenerate")) {
-            Fixtures.regenerate();
+    static void writeFixturesOnRequest() throws IOException {
+        if (Boolean.getBoolean("troth.fixtures.write")) {
+            Fixtures.writeMissingFixtures();
         }
     }
 
     @Test
-    void replaysTheArchives() {
-        Federation federation = Fixtures.readFederation();
-        assertThat(federation.getOrganizationsList()).hasSize(4);
-        for (Organization organization : federation.getOrganizationsList()) {
-            BlockArchive archive = BlockArchive.openReadOnly(
-                    LocalDisk.openReadOnly(Fixtures.getArchiveDirectory(organization.getId())));
-            assertThat(archive.getHeight()).isGreaterThan(5);
-            assertThatCode(() -> ArchiveReplay.replay(
-                            federation, archive::read, archive.getHeight(), new MemoryStateStore(), _ -> {}))
-                    .as(ADVICE)
-                    .doesNotThrowAnyException();
-        }
+    void auditsTheArchivesWhichHoldEveryKindOfRoundAndEscrowEvent() throws VerificationException {
+        assertThat(auditArchives(Fixtures.DIRECTORY))
+                .isEqualTo(new CrossLogAudit.Report(4, 5, 0, List.of(), List.of()));
+        assertThat(auditArchives(Fixtures.CLOSING_DIRECTORY))
+                .isEqualTo(new CrossLogAudit.Report(10, 9, 0, List.of(), List.of()));
+
+        assertThat(observed)
+                .contains((Object[]) RoundEvent.KindCase.values())
+                .contains((Object[]) EscrowEvent.KindCase.values())
+                .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
+                .containsAll(EnumSet.complementOf(EnumSet.of(LockState.UNRECOGNIZED)))
+                .containsAll(EnumSet.complementOf(EnumSet.of(Disposition.UNRECOGNIZED)));
     }
 
     @Test
@@ -56,5 +72,67 @@ class FixturesTest {
         assertThat(round.findDecision().getSummary().getCommittedKw()).isEqualTo(110);
         assertThat(round.isSettled()).isTrue();
         assertThat(answer.message().getPledgeAnswer().getTerms().getKw()).isEqualTo(30);
+    }
+
+    @Test
+    void verifiesTheSelectionOfACappedRound() throws Exception {
+        RoundDecided decision = verifyClosingBundle(ClosingHistory.CAPPED_ROUND).findDecision();
+
+        assertThat(decision.getSummary().getCommittedKw()).isEqualTo(90);
+        assertThat(decision.getDispositions().getDispositionsList())
+                .containsExactly(
+                        DISPOSITION_SURPLUS, DISPOSITION_COMMITTED, DISPOSITION_COMMITTED, DISPOSITION_COMMITTED);
+        assertThat(decision.getDispositions().getDetailsList())
+                .containsExactly(
+                        DispositionDetail.newBuilder()
+                                .setNumber(2)
+                                .setDeferred(true)
+                                .build(),
+                        DispositionDetail.newBuilder()
+                                .setNumber(3)
+                                .setCommittedKw(85)
+                                .build());
+    }
+
+    @Test
+    void verifiesARoundThatLostItsCapacityWhileParked() throws Exception {
+        VerifiedRound round = verifyClosingBundle(ClosingHistory.PARKED_ROUND);
+
+        assertThat(round.events())
+                .anyMatch(certified -> certified.event().getRound().hasParked());
+        assertThat(round.findDecision().getSummary().getShortfallKw()).isEqualTo(100);
+    }
+
+    private CrossLogAudit.Report auditArchives(Path directory) throws VerificationException {
+        Federation federation = Fixtures.readFederation(directory);
+        CrossLogAudit audit = new CrossLogAudit();
+        for (Organization organization : federation.getOrganizationsList()) {
+            BlockArchive archive = BlockArchive.openReadOnly(
+                    LocalDisk.openReadOnly(Fixtures.getArchiveDirectory(directory, organization.getId())));
+            assertThat(archive.getHeight()).isGreaterThan(5);
+            OrganizationLog log = new OrganizationLog();
+            ArchiveReplay.Result result = ArchiveReplay.replay(
+                    federation, archive::read, archive.getHeight(), new MemoryStateStore(), block -> {
+                        block.getOutput().events().list().forEach(log::addEvent);
+                        block.getOutput().events().list().forEach(this::observeEvent);
+                    });
+            audit.addLog(log, result.chainState(), archive::read);
+        }
+        return audit.check(federation);
+    }
+
+    private void observeEvent(Event event) {
+        observed.addAll(List.of(
+                event.getRound().getKindCase(),
+                event.getRound().getDecided().getSummary().getAbortReason(),
+                event.getEscrow().getKindCase(),
+                event.getEscrow().getLockChanged().getState(),
+                event.getEscrow().getResolved().getDisposition()));
+    }
+
+    private static VerifiedRound verifyClosingBundle(String roundId) throws IOException, VerificationException {
+        return BundleVerifier.verify(
+                Fixtures.readFederation(Fixtures.CLOSING_DIRECTORY),
+                ByteString.copyFrom(Files.readAllBytes(Fixtures.getBundleFile(Fixtures.CLOSING_DIRECTORY, roundId))));
     }
 }

@@ -1,65 +1,33 @@
 package dev.troth.audit;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.google.protobuf.ByteString;
-import dev.troth.audit.bundle.BundleExporter;
-import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.PledgeView;
-import dev.troth.ledger.stream.InboxState;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Escrow;
-import dev.troth.proto.Federation;
-import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Pledge;
-import dev.troth.proto.PledgeTerms;
-import dev.troth.proto.PutResourceRequest;
-import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RoundTerms;
-import dev.troth.proto.Slice;
-import dev.troth.proto.SubmitPledgeRequest;
-import dev.troth.proto.Window;
 import dev.troth.proto.WithdrawPledgeRequest;
-import dev.troth.protocol.Identifiers;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * A deterministic history of four organizations. It has a finalized round with every kind of pledge, a round that loses
  * shared capacity to it, a cancelled round, a capped round, an exhausted energy budget, a round that is not settled,
  * two key rotations and a new organization.
  */
-public final class ScriptedFederation {
+public final class ScriptedFederation extends ScriptedHistory {
     public static final String FINALIZED_ROUND = "a:evening-peak";
     public static final String ABORTED_ROUND = "b:rival-round";
     public static final String CANCELLED_ROUND = "a:cancelled-round";
     public static final String CAPPED_ROUND = "b:capped-round";
     public static final String OPEN_ROUND = "a:tomorrow";
 
-    /** 2027-01-01T00:00:00Z. */
-    private static final long START_MILLIS = 1_798_761_600_000L;
-
-    private static final long HOUR_MILLIS = 3_600_000;
-
-    public final ScriptedOrganization a = new ScriptedOrganization("a", 3);
-    public final ScriptedOrganization b = new ScriptedOrganization("b", 4);
-    public final ScriptedOrganization c = new ScriptedOrganization("c", 5);
     public final ScriptedOrganization d = new ScriptedOrganization("d", 3);
 
-    private final List<ScriptedOrganization> organizations = new ArrayList<>(List.of(a, b, c));
-    private final Consumer<ScriptedOrganization> afterBlock;
-    private long timeMillis = START_MILLIS;
-
     private ScriptedFederation(Consumer<ScriptedOrganization> afterBlock) {
-        this.afterBlock = afterBlock;
+        super(afterBlock);
     }
 
     public static ScriptedFederation run() {
@@ -73,31 +41,6 @@ public final class ScriptedFederation {
         federation.closeRounds();
         federation.clearCappedRound();
         return federation;
-    }
-
-    public List<ScriptedOrganization> getOrganizations() {
-        return organizations;
-    }
-
-    public Federation getFederation() {
-        return Federation.newBuilder()
-                .setId("fixture")
-                .addAllOrganizations(organizations.stream()
-                        .map(ScriptedOrganization::getPublicPart)
-                        .toList())
-                .build();
-    }
-
-    public ByteString exportRound(String roundId) {
-        ScriptedOrganization home = roundId.startsWith("a:") ? a : b;
-        ByteString.Output output = ByteString.newOutput();
-        try {
-            long lastEventHeight = home.getQueries().getRound(roundId, "", 1).getLastEventHeight();
-            new BundleExporter(home::readBlock, home::getKeyHistory).export(roundId, lastEventHeight, output);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return output.toByteString();
     }
 
     /** Returns what the API answers for a pledge of {@code owner}. */
@@ -219,68 +162,5 @@ public final class ScriptedFederation {
         deliverMessages();
         timeMillis = START_MILLIS + 70_000;
         deliverMessages();
-    }
-
-    private void execute(ScriptedOrganization organization, Command.Builder... commands) {
-        timeMillis += 10;
-        List<CommandResult> results = organization.executeCommands(
-                Stream.of(commands).map(Command.Builder::build).toList(), timeMillis);
-        assertThat(results).noneMatch(CommandResult.Refused.class::isInstance);
-        afterBlock.accept(organization);
-    }
-
-    /** Runs until no organization has an undelivered message or a due timer. */
-    private void deliverMessages() {
-        boolean progressed = true;
-        while (progressed) {
-            progressed = false;
-            timeMillis += 10;
-            for (ScriptedOrganization receiver : organizations) {
-                InboxState inbox = receiver.getChainState().getInboxState();
-                List<Slice> slices = organizations.stream()
-                        .filter(sender -> inbox.hasPeer(sender.getId()))
-                        .flatMap(sender ->
-                                sender.buildSlices(receiver.getId(), inbox.getReceivedCount(sender.getId())).stream())
-                        .toList();
-                // Each slice comes twice, as after a failover.
-                if (receiver.receiveSlices(
-                        Stream.concat(slices.stream(), slices.stream().limit(1)).toList(), timeMillis)) {
-                    afterBlock.accept(receiver);
-                    progressed = true;
-                }
-            }
-        }
-    }
-
-    private static Command.Builder createResource(String name) {
-        return Command.newBuilder()
-                .setPutResource(PutResourceRequest.newBuilder()
-                        .setName(name)
-                        .setTerms(ResourceTerms.newBuilder().setCapacityKw(100)));
-    }
-
-    private static Command.Builder createRound(String roundId, long targetKw, long deadlineOffsetMillis) {
-        RoundTerms.Builder terms = RoundTerms.newBuilder()
-                .setTargetKw(targetKw)
-                .setDeadlineMillis(START_MILLIS + deadlineOffsetMillis)
-                .setWindow(Window.newBuilder()
-                        .setStartMillis(START_MILLIS + 2 * HOUR_MILLIS)
-                        .setEndMillis(START_MILLIS + 3 * HOUR_MILLIS));
-        return Command.newBuilder()
-                .setOpenRound(OpenRoundRequest.newBuilder()
-                        .setName(Identifiers.getName(roundId))
-                        .setTerms(terms));
-    }
-
-    private static PledgeTerms.Builder createTerms(String resourceId, long kw) {
-        return PledgeTerms.newBuilder().setResource(resourceId).setKw(kw);
-    }
-
-    private static Command.Builder createPledge(String roundId, String name, PledgeTerms.Builder terms) {
-        return Command.newBuilder()
-                .setSubmitPledge(SubmitPledgeRequest.newBuilder()
-                        .setRoundId(roundId)
-                        .setName(name)
-                        .setTerms(terms));
     }
 }
