@@ -50,6 +50,12 @@ has other changes of the same hour, among them the removal of the encode stage. 
 A restart no longer decodes open rounds' pledges. The first offer to a round after a restart does, on the fold thread,
 with one store read per 32 pledges. That was not timed.
 
+An offer and its answer were at first described twice: as bytes for a peer, and as a builder for the organization
+itself, to save a parse. A new field had to be added to both, and a difference would have made a replica execute another
+message than it recorded. A local message is now parsed from the recorded bytes. In three alternating runs of
+`tools/executor-benchmark`, four passes each, the fold took 6.3 to 10.1 µs a pledge before and 6.1 to 10.8 after, which is
+no measurable change. It allocates 0.5 KB more, of 8 KB for all stages.
+
 ## What remains
 
 The profile is flat: accepting 27%, closing 19%, prefetching 20%, votes and `Applied` 17%, opening rounds 7%. Copying

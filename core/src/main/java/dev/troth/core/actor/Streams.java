@@ -4,6 +4,7 @@ import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
 
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.PackedBytes;
+import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.StreamControl;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,23 +88,26 @@ public final class Streams {
     }
 
     public void send(String receiver, String roundId, StreamMessage message) {
-        output.clear();
-        output.writeFields(message);
-        addMessage(receiver, roundId, message);
+        send(receiver, roundId, message, isUrgent(message));
     }
 
-    /**
-     * Sends an urgent message without building it.
-     *
-     * @param factory builds the same message, and is called only if the receiver is this organization
-     */
-    public void send(String receiver, String roundId, WireBody message, Supplier<StreamMessage> factory) {
+    /** Unless it is {@code urgent}, a message may wait for a later one, and so costs the receiver no certificate check. */
+    public void send(String receiver, String roundId, StreamMessage message, boolean urgent) {
         output.clear();
-        message.writeFields(output);
+        output.writeFields(message);
+        addMessage(receiver, roundId, message, urgent);
+    }
+
+    /** Sends a message of which {@code body} writes the fields, without building it unless the receiver is this organization. */
+    public void send(String receiver, String roundId, WireBody body, boolean urgent) {
+        output.clear();
+        body.writeFields(output);
         if (receiver.equals(organizationId)) {
-            addMessage(receiver, roundId, factory.get());
+            StreamMessage message =
+                    Protobufs.parseTrusted(StreamMessage.parser(), output.toByteString(), "local message");
+            addMessage(receiver, roundId, message, urgent);
         } else {
-            getPeer(receiver).addMessage(output, true);
+            getPeer(receiver).addMessage(output, urgent);
         }
     }
 
@@ -113,7 +116,7 @@ public final class Streams {
         output.clear();
         output.writeFields(message);
         for (String receiver : receivers) {
-            addMessage(receiver, roundId, message);
+            addMessage(receiver, roundId, message, isUrgent(message));
         }
     }
 
@@ -180,9 +183,9 @@ public final class Streams {
     }
 
     /** Adds {@code message}, which {@link #output} holds. */
-    private void addMessage(String receiver, String roundId, StreamMessage message) {
+    private void addMessage(String receiver, String roundId, StreamMessage message, boolean urgent) {
         Peer peer = getPeer(receiver);
-        peer.addMessage(output, isUrgent(message));
+        peer.addMessage(output, urgent);
         if (receiver.equals(organizationId)) {
             localMessages.addLast(new InboundMessage(organizationId, peer.receivedCount++, roundId, message));
         }

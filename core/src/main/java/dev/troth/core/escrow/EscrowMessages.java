@@ -41,9 +41,8 @@ final class EscrowMessages {
     }
 
     void sendOffer(Participation round, SubmitPledgeRequest request, ResourceActor resource) {
-        String roundName = round.getName();
         WireBody message = fields -> {
-            fields.writeString(StreamMessage.ROUND_NAME_FIELD_NUMBER, roundName);
+            fields.writeString(StreamMessage.ROUND_NAME_FIELD_NUMBER, round.getName());
             int mark = fields.beginMessage(StreamMessage.OFFER_FIELD_NUMBER);
             fields.writeString(Offer.NAME_FIELD_NUMBER, request.getName());
             PledgeOptions.writeTerms(fields, Offer.TERMS_FIELD_NUMBER, request.getTerms());
@@ -51,18 +50,7 @@ final class EscrowMessages {
             fields.writeString(Offer.ZONE_FIELD_NUMBER, resource.getZone());
             fields.endMessage(mark);
         };
-        streams.send(
-                round.getHomeId(),
-                round.getId(),
-                message,
-                () -> StreamMessage.newBuilder()
-                        .setRoundName(roundName)
-                        .setOffer(Offer.newBuilder()
-                                .setName(request.getName())
-                                .setTerms(request.getTerms())
-                                .setProduct(resource.getProduct())
-                                .setZone(resource.getZone()))
-                        .build());
+        streams.send(round.getHomeId(), round.getId(), message, /* urgent= */ true);
     }
 
     /** Requires that {@code event} was applied, and changed the pledge from {@code previousState}. */
@@ -106,17 +94,12 @@ final class EscrowMessages {
         pendingByRound.clear();
     }
 
-    /** Unless it is {@code urgent}, an Applied may wait for a later message, and so costs the home no certificate check. */
     void sendApplied(Participation round, Applied applied, boolean urgent) {
         StreamMessage message = StreamMessage.newBuilder()
                 .setRoundName(round.getName())
                 .setApplied(applied)
                 .build();
-        if (urgent) {
-            streams.send(round.getHomeId(), round.getId(), fields -> fields.writeFields(message), () -> message);
-        } else {
-            streams.send(round.getHomeId(), round.getId(), message);
-        }
+        streams.send(round.getHomeId(), round.getId(), message, urgent);
     }
 
     private void sendToHome(Participation round, StreamMessage.Builder message) {

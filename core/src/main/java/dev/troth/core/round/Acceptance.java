@@ -45,19 +45,6 @@ record Acceptance(RoundActor round, InboundMessage inbound, int index, long time
         output.endMessage(mark);
     }
 
-    /** Returns what {@link #writeAnswer} writes, for a sender that is the home itself. */
-    StreamMessage buildAnswer() {
-        Offer offer = inbound.message().getOffer();
-        return StreamMessage.newBuilder()
-                .setRoundName(inbound.message().getRoundName())
-                .setPledgeAnswer(PledgeAnswer.newBuilder()
-                        .setName(offer.getName())
-                        .setTerms(offer.getTerms())
-                        .setNumber(index + 1)
-                        .setTimeMillis(timeMillis))
-                .build();
-    }
-
     /** An {@link Offer} and a {@link PledgeAnswer} start with these two fields, under the same numbers. */
     private static int getNameAndTermsSize(Offer offer) {
         return offer.getSerializedSize()

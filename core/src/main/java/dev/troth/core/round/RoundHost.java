@@ -279,7 +279,7 @@ public final class RoundHost {
         rounds.markChanged(round);
         Acceptance acceptance = new Acceptance(round, inbound, index, log.getTimeMillis());
         log.append(round, Event.KindCase.ROUND, acceptance::writeEvent);
-        streams.send(inbound.sender(), inbound.roundId(), acceptance::writeAnswer, acceptance::buildAnswer);
+        streams.send(inbound.sender(), inbound.roundId(), acceptance::writeAnswer, /* urgent= */ true);
     }
 
     private RoundMessages createMessages(RoundActor round) {
