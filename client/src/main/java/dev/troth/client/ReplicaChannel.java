@@ -23,6 +23,11 @@ final class ReplicaChannel {
     private static final int MAX_RESPONSE_BYTES = 256 << 20;
     /** Fixed, because auto-tuning sends a ping whenever data arrives. It holds the largest page. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+    /**
+     * How many messages of a stream may wait for its listener. Demand passes from the listener's executor to the event
+     * loop and back, so a stream delivers at most this many in each such round trip. See journal/outcome-stream.md.
+     */
+    static final int PREFETCH_MESSAGE_COUNT = 128;
 
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
@@ -163,7 +168,7 @@ final class ReplicaChannel {
             var headers = new Metadata();
             headers.put(AUTHORIZATION, "Bearer " + token);
             delegate.start(new Adapter(), headers);
-            delegate.request(2);
+            delegate.request(PREFETCH_MESSAGE_COUNT);
         }
 
         synchronized void send(Q request) {

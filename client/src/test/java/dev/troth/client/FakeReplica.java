@@ -33,6 +33,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -46,6 +47,9 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     volatile boolean paused;
     /** Answers a pledge, or throws {@link ApiException}. */
     volatile Function<SubmitPledgeRequest, Pledge> pledgeHandler = _ -> ACCEPTED;
+
+    volatile int outcomeBatchCount = 1;
+    final CountDownLatch outcomesSent = new CountDownLatch(1);
 
     private final Server server;
     private final String url;
@@ -98,13 +102,16 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
                         .build());
     }
 
-    /** Confirms the subscription, then sends one outcome whose round id is this replica's URL. */
+    /** Confirms the subscription, then sends batches of one outcome whose round id is this replica's URL. */
     @Override
     public void watchOutcomes(WatchOutcomesRequest request, StreamObserver<OutcomeBatch> response) {
         response.onNext(OutcomeBatch.getDefaultInstance());
-        response.onNext(OutcomeBatch.newBuilder()
-                .addOutcomes(RoundOutcome.newBuilder().setRoundId(url))
-                .build());
+        for (int index = 0; index < outcomeBatchCount; index++) {
+            response.onNext(OutcomeBatch.newBuilder()
+                    .addOutcomes(RoundOutcome.newBuilder().setRoundId(url))
+                    .build());
+        }
+        outcomesSent.countDown();
     }
 
     @Override

@@ -11,13 +11,23 @@ import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.GetStatusRequest;
+import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
+import dev.troth.proto.TrothGrpc;
+import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.netty.GrpcSslContexts;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -28,6 +38,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -253,6 +265,48 @@ class TrothClientTest {
     }
 
     @Test
+    void deliversABoundedBacklogWhileTheEventLoopIsBusy() throws Exception {
+        first.outcomeBatchCount = 2 * ReplicaChannel.PREFETCH_MESSAGE_COUNT;
+        var eventLoop =
+                new SingleThreadIoEventLoop(null, Thread.ofPlatform().daemon().factory(), NioIoHandler.newFactory());
+        var channel = new ReplicaChannel(
+                ReplicaChannel.parseUrl(first.getUrl()),
+                GrpcSslContexts.forClient()
+                        .trustManager(authority.getCertificate())
+                        .build(),
+                eventLoop);
+        var outcomes = new CountingListener<OutcomeBatch>();
+        var status = new CountingListener<ReplicaStatus>();
+        var eventLoopReleased = new CompletableFuture<Boolean>();
+        try {
+            channel.startCall(TrothGrpc.getWatchOutcomesMethod(), "secret", outcomes)
+                    .sendLast(WatchOutcomesRequest.getDefaultInstance());
+            first.outcomesSent.await();
+            // The status follows the outcomes on the connection, so the event loop has received them all by then.
+            status.released.complete(true);
+            channel.startCall(TrothGrpc.getGetStatusMethod(), "secret", status)
+                    .sendLast(GetStatusRequest.getDefaultInstance());
+            status.received.acquire();
+            var eventLoopBlocked = new CompletableFuture<Boolean>();
+            eventLoop.execute(() -> {
+                eventLoopBlocked.complete(true);
+                eventLoopReleased.join();
+            });
+            eventLoopBlocked.join();
+
+            outcomes.released.complete(true);
+
+            outcomes.received.acquire(ReplicaChannel.PREFETCH_MESSAGE_COUNT);
+            assertThat(outcomes.received.availablePermits()).isZero();
+        } finally {
+            eventLoopReleased.complete(true);
+            channel.close();
+            channel.awaitClosed(Duration.ofSeconds(10));
+            eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
+        }
+    }
+
+    @Test
     void streamMatchesEachResultToItsPledgeAcrossAPause() {
         first.pledgeHandler = second.pledgeHandler = request -> {
             if (request.getName().equals("p5000")) {
@@ -302,6 +356,21 @@ class TrothClientTest {
             assertThat(stream.submit(createPledge(3)).join().error().getRetryable())
                     .isTrue();
         }
+    }
+
+    /** Blocks in its first message until {@code released} completes. */
+    private static final class CountingListener<R> implements ReplicaChannel.Listener<R> {
+        final CompletableFuture<Boolean> released = new CompletableFuture<>();
+        final Semaphore received = new Semaphore(0);
+
+        @Override
+        public void onMessage(R message) {
+            released.join();
+            received.release();
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {}
     }
 
     private TrothClientBuilder newBuilder() {
