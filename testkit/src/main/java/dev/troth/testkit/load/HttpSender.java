@@ -70,12 +70,16 @@ final class HttpSender implements PledgeSender {
         return submission.result;
     }
 
-    /** Returns the body of one GET request, which must succeed. */
-    Buffer fetchBody(String url, String token) {
+    /**
+     * Sends one GET request, which must succeed, and reads its body to the end. It keeps nothing, because Vert.x
+     * allocates ten times the size of a large body to aggregate it.
+     */
+    void drainBody(String url, String token) {
         RequestOptions options = new RequestOptions().setAbsoluteURI(url).putHeader("Authorization", "Bearer " + token);
-        return client.request(options)
-                .compose(call ->
-                        call.send().expecting(HttpResponseExpectation.SC_OK).compose(HttpClientResponse::body))
+        client.request(options)
+                .compose(call -> call.send()
+                        .expecting(HttpResponseExpectation.SC_OK)
+                        .compose(response -> response.handler(_ -> {}).end()))
                 .await();
     }
 

@@ -17,7 +17,6 @@ import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
-import io.vertx.core.buffer.Buffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -63,9 +62,9 @@ final class PathFixture implements AutoCloseable {
         };
     }
 
-    Buffer fetchBody(int organizationIndex, String target) {
+    void drainBody(int organizationIndex, String target) {
         ClusterOrganization organization = getOrganization(organizationIndex);
-        return http.fetchBody(organization.getUrls().getFirst() + target, organization.adminToken());
+        http.drainBody(organization.getUrls().getFirst() + target, organization.adminToken());
     }
 
     String createName(String label) {

@@ -153,7 +153,7 @@ final class ReadPaths {
     }
 
     private double timeFetch(int organizationIndex, String target) {
-        return timeRepeatedly(() -> fixture.fetchBody(organizationIndex, target));
+        return timeRepeatedly(() -> fixture.drainBody(organizationIndex, target));
     }
 
     private double timeRead(int expectedCount, IntSupplier read) {
