@@ -148,6 +148,10 @@ final class Holdings {
         return reservations.getValues();
     }
 
+    Stream<Reservation> streamReservations(Window span) {
+        return reservations.streamOverlapping(span);
+    }
+
     /** Prefetches what a change to a firm pledge in {@code window} reads. */
     void prefetchWindow(Window window, Prefetcher prefetcher) {
         reservations.prefetch(window, prefetcher);

@@ -79,7 +79,7 @@ final class OwnPledge extends PledgeState {
     }
 
     PledgeView toView() {
-        return new PledgeSnapshot(round.getId(), getResourceId(), page.copyPledge(slot));
+        return new PledgeSnapshot(round.getId(), getResourceId(), page.copyPledge(slot), 0);
     }
 
     /** Sets the fields of a pledge that was just added to its page. */

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -231,6 +232,17 @@ public final class Participation extends Actor {
 
     OwnPledge getPledge(int index) {
         return new OwnPledge(this, index, getPage(Objects.checkIndex(index, offeredCount)));
+    }
+
+    /** Captures one page for any thread. A page that is not in memory is decoded by the result, and not retained. */
+    Supplier<PledgePage> capturePageForRead(int pageIndex) {
+        PledgePage page = pageIndex == getFullPageCount() ? lastPage : fullPages[pageIndex];
+        if (page != null) {
+            PledgePage snapshot = page.createSnapshot();
+            return () -> snapshot;
+        }
+        Supplier<PledgePageRow> row = Table.PLEDGE_PAGE.captureRow(store, PledgePageRow.parser(), getId(), pageIndex);
+        return () -> PledgePage.fromRow(row.get());
     }
 
     int getOfferedCount() {

@@ -1,10 +1,17 @@
 package dev.troth.core.escrow;
 
+import static dev.troth.core.escrow.PledgePage.CAPACITY;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 
+import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** What any organization in a round's audience can say about the round. */
 public final class ParticipationViews {
@@ -28,17 +35,31 @@ public final class ParticipationViews {
                 .setDecidedAtMillis(outcome.getDecidedAtMillis());
     }
 
-    /** Adds up to {@code limit} accepted pledges from {@code firstIndex}, and the cursor of the next page. */
-    public static void listPledges(Participation round, int firstIndex, int limit, Round.Builder view) {
-        int index = firstIndex;
-        for (; index < round.getOfferedCount() && view.getPledgesCount() < limit; index++) {
-            OwnPledge pledge = round.getPledge(index);
-            if (pledge.wasAccepted()) {
-                view.addPledges(pledge.toView().toProto());
+    /** Returns the number of this organization's offers to the round, including the pending and refused ones. */
+    public static int getOfferedCount(Participation round) {
+        return round.getOfferedCount();
+    }
+
+    /** Visits pages, and no pledge. Requires {@code firstIndex <= endIndex <= getOfferedCount(round)}. */
+    public static PledgeRange capturePledges(Participation round, int firstIndex, int endIndex) {
+        String roundId = round.getId();
+        IntFunction<String> resourceIds = round.getResources().captureIds();
+        List<Supplier<PledgePage>> pages = new ArrayList<>();
+        for (int pageIndex = firstIndex / CAPACITY; pageIndex * CAPACITY < endIndex; pageIndex++) {
+            pages.add(round.capturePageForRead(pageIndex));
+        }
+        return resourceFilter -> {
+            List<PledgePage> decoded = pages.stream().map(Supplier::get).toList();
+            List<Pledge> pledges = new ArrayList<>();
+            for (int index = firstIndex; index < endIndex; index++) {
+                PledgePage page = decoded.get(index / CAPACITY - firstIndex / CAPACITY);
+                String resourceId = resourceIds.apply((int) page.get(index % CAPACITY, PledgeField.RESOURCE_NUMBER));
+                PledgeSnapshot pledge = new PledgeSnapshot(roundId, resourceId, page, index % CAPACITY);
+                if (pledge.wasAccepted() && resourceFilter.test(resourceId)) {
+                    pledges.add(pledge.toProto());
+                }
             }
-        }
-        if (index < round.getOfferedCount()) {
-            view.setNextCursor(Integer.toString(index));
-        }
+            return pledges;
+        };
     }
 }

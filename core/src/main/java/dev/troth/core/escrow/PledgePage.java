@@ -169,10 +169,15 @@ final class PledgePage {
         return changed;
     }
 
-    /** Returns, in constant time, a page that later changes do not affect. Another thread may read it. */
+    /** Returns a snapshot for a checkpoint, after which the page counts as unchanged. */
     PledgePage capture() {
-        capturedSize = size;
         changed = false;
+        return createSnapshot();
+    }
+
+    /** Returns, in constant time, a page that later changes do not affect. Another thread may read it. */
+    PledgePage createSnapshot() {
+        capturedSize = size;
         return new PledgePage(words, records, details, size, recordsLength);
     }
 

@@ -13,9 +13,9 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
     private final String roundId;
     private final String resourceId;
 
-    /** @param page holds only this pledge, and never changes */
-    PledgeSnapshot(String roundId, String resourceId, PledgePage page) {
-        super(page, 0);
+    /** @param page never changes */
+    PledgeSnapshot(String roundId, String resourceId, PledgePage page, int slot) {
+        super(page, slot);
         this.roundId = roundId;
         this.resourceId = resourceId;
     }

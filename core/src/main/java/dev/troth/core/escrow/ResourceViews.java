@@ -10,8 +10,10 @@ import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -67,8 +69,8 @@ public final class ResourceViews {
         return page.build();
     }
 
-    public static List<String> listResourceIdsOfAgent(Resources resources, String subject) {
-        return resources.listIdsOfAgent(subject);
+    public static NavigableSet<String> getResourceIdsOfAgent(Resources resources, String subject) {
+        return resources.getIdsOfAgent(subject);
     }
 
     private static Resource.Builder summarize(ResourceActor resource) {
@@ -81,9 +83,10 @@ public final class ResourceViews {
     /** Returns consecutive intervals, from the first to the last step or holding, without those that have ended. */
     private static List<EscrowInterval> listIntervals(ResourceActor resource, long nowMillis) {
         Holdings holdings = resource.getHoldings();
-        NavigableMap<Long, Amounts> increments = collectIncrements(resource);
         int claimedWindowCount = Math.max(1, holdings.getClaims().getWindows().size());
         int maxIntervalCount = Math.clamp(MAX_VISIT_COUNT / claimedWindowCount, 1, MAX_ENTRY_COUNT);
+        Window span = Windows.create(0, findHorizonMillis(resource, nowMillis, maxIntervalCount));
+        NavigableMap<Long, Amounts> increments = collectIncrements(resource, span);
         List<EscrowInterval> intervals = new ArrayList<>();
         Amounts amounts = new Amounts();
         amounts.capacityKw = resource.getTerms().getCapacityKw();
@@ -114,19 +117,41 @@ public final class ResourceViews {
         return intervals;
     }
 
-    private static NavigableMap<Long, Amounts> collectIncrements(ResourceActor resource) {
+    /** Returns a time by which the first {@code intervalCount} intervals after {@code nowMillis} have ended. */
+    private static long findHorizonMillis(ResourceActor resource, long nowMillis, int intervalCount) {
+        Holdings holdings = resource.getHoldings();
+        return Stream.of(
+                        resource.getTerms().getScheduleList().stream().map(CapacityStep::getWindow),
+                        holdings.getReservations().stream().map(Reservation::getWindow),
+                        holdings.getClaims().getWindows().stream().map(WindowClaims::getWindow))
+                .map(windows -> windows.mapToLong(Window::getEndMillis)
+                        .filter(endMillis -> endMillis > nowMillis)
+                        .distinct()
+                        .limit(intervalCount)
+                        .summaryStatistics())
+                .filter(ends -> ends.getCount() == intervalCount)
+                .mapToLong(LongSummaryStatistics::getMax)
+                .min()
+                .orElse(Limits.MAX_TIME_MILLIS);
+    }
+
+    /** Returns the increments of the steps and holdings that overlap {@code span}. */
+    private static NavigableMap<Long, Amounts> collectIncrements(ResourceActor resource, Window span) {
         NavigableMap<Long, Amounts> increments = new TreeMap<>();
         for (CapacityStep step : resource.getTerms().getScheduleList()) {
-            long differenceKw = step.getCapacityKw() - resource.getTerms().getCapacityKw();
-            addAtBounds(increments, step.getWindow(), (amounts, sign) -> amounts.capacityKw += sign * differenceKw);
+            if (Windows.overlap(step.getWindow(), span)) {
+                long differenceKw = step.getCapacityKw() - resource.getTerms().getCapacityKw();
+                addAtBounds(increments, step.getWindow(), (amounts, sign) -> amounts.capacityKw += sign * differenceKw);
+            }
         }
-        for (Reservation reservation : resource.getHoldings().getReservations()) {
+        Holdings holdings = resource.getHoldings();
+        for (Reservation reservation : holdings.streamReservations(span).toList()) {
             addAtBounds(increments, reservation.window, (amounts, sign) -> {
                 amounts.committedKw += sign * reservation.committedKw;
                 amounts.firmKw += sign * reservation.firmKw;
             });
         }
-        for (WindowClaims claimed : resource.getHoldings().getClaims().getWindows()) {
+        for (WindowClaims claimed : holdings.getClaims().streamOverlapping(span).toList()) {
             addAtBounds(
                     increments, claimed.getWindow(), (amounts, sign) -> amounts.lockedKw += sign * claimed.lockedKw);
         }
@@ -140,11 +165,15 @@ public final class ResourceViews {
     }
 
     private static List<EscrowHolder> listHolders(Holdings holdings, long nowMillis) {
+        // Stream.concat buffers a whole inner stream of a flatMap, so each operand needs its own limit.
         Stream<EscrowHolder> live = Stream.concat(
-                        holdings.getReservations().stream().flatMap(Reservation::streamPledges),
+                        holdings.getReservations().stream()
+                                .flatMap(Reservation::streamPledges)
+                                .limit(MAX_ENTRY_COUNT),
                         holdings.getClaims().getWindows().stream()
                                 .flatMap(claimed -> claimed.listLargestFirst().stream())
-                                .flatMap(SharedClaim::streamPledges))
+                                .flatMap(SharedClaim::streamPledges)
+                                .limit(MAX_ENTRY_COUNT))
                 .map(ResourceViews::describeHolder);
         Stream<EscrowHolder> committed = holdings.getReservations().stream()
                 .filter(reservation -> reservation.window.getEndMillis() > nowMillis)

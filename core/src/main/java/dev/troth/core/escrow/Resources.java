@@ -10,15 +10,18 @@ import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourceRow;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The resources of one organization, by id and by number. A resource is never removed. */
@@ -31,6 +34,11 @@ public final class Resources {
     private final NavigableMap<String, ResourceActor> sorted = new TreeMap<>();
     private final List<ResourceActor> byNumber = new ArrayList<>();
     private final Map<String, SortedSet<String>> idsByAgent = new TreeMap<>();
+    /** Immutable copies of the values of {@link #idsByAgent}, each made by the first read after a change. */
+    private final Map<String, NavigableSet<String>> capturedIdsByAgent = new TreeMap<>();
+
+    /** Append-only, so a capture shares it. */
+    private String[] idsByNumber = {};
 
     /** Loads the resources with their commitments. Their holds and locks are restored from the pledges. */
     public Resources(StateReader store) {
@@ -76,13 +84,24 @@ public final class Resources {
         return sorted;
     }
 
-    /** Returns the ids of the resources that list the agent {@code subject}, ascending. */
-    List<String> listIdsOfAgent(String subject) {
-        return List.copyOf(idsByAgent.getOrDefault(subject, Collections.emptySortedSet()));
+    /** Returns, in constant time, the ids of the current resources by number. Any thread may use the result. */
+    IntFunction<String> captureIds() {
+        String[] ids = idsByNumber;
+        return number -> ids[number];
+    }
+
+    /** Returns the ids of the resources that list the agent {@code subject}. The set is immutable. */
+    NavigableSet<String> getIdsOfAgent(String subject) {
+        SortedSet<String> ids = idsByAgent.get(subject);
+        return ids == null
+                ? Collections.emptyNavigableSet()
+                : capturedIdsByAgent.computeIfAbsent(
+                        subject, _ -> Collections.unmodifiableNavigableSet(new TreeSet<>(ids)));
     }
 
     void applyPut(ResourceActor resource, ResourcePut event) {
         for (String subject : resource.getTerms().getAgentsList()) {
+            capturedIdsByAgent.remove(subject);
             idsByAgent.computeIfPresent(
                     subject, (_, ids) -> ids.remove(resource.getId()) && ids.isEmpty() ? null : ids);
         }
@@ -108,6 +127,10 @@ public final class Resources {
         ResourceActor resource = new ResourceActor(row, head, links);
         table.add(resource);
         sorted.put(resource.getId(), resource);
+        if (byNumber.size() == idsByNumber.length) {
+            idsByNumber = Arrays.copyOf(idsByNumber, 2 * idsByNumber.length + 1);
+        }
+        idsByNumber[byNumber.size()] = resource.getId();
         byNumber.add(resource);
         indexAgents(resource);
         return resource;
@@ -115,6 +138,7 @@ public final class Resources {
 
     private void indexAgents(ResourceActor resource) {
         for (String subject : resource.getTerms().getAgentsList()) {
+            capturedIdsByAgent.remove(subject);
             idsByAgent.computeIfAbsent(subject, _ -> new TreeSet<>()).add(resource.getId());
         }
     }

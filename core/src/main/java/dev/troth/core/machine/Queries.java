@@ -15,7 +15,7 @@ import dev.troth.proto.Round;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
-import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +44,8 @@ final class Queries implements StateQueries {
     }
 
     @Override
-    public List<String> listResourceIdsOfAgent(String subject) {
-        return ResourceViews.listResourceIdsOfAgent(machine.getActors().resources, subject);
+    public NavigableSet<String> getResourceIdsOfAgent(String subject) {
+        return ResourceViews.getResourceIdsOfAgent(machine.getActors().resources, subject);
     }
 
     @Override
@@ -53,9 +53,14 @@ final class Queries implements StateQueries {
         int firstIndex = after.isEmpty() ? 0 : (int) parseCursor(after, Integer.MAX_VALUE);
         Participation participation =
                 machine.getActors().participations.getTable().peek(roundId);
-        return participation == null
-                ? null
-                : RoundSnapshot.describe(machine.getActors(), participation, firstIndex, limit);
+        return participation == null ? null : new RoundSnapshot(machine.getActors(), participation, firstIndex, limit);
+    }
+
+    @Override
+    public @Nullable RoundView getRoundSummary(String roundId) {
+        Participation participation =
+                machine.getActors().participations.getTable().peek(roundId);
+        return participation == null ? null : RoundSnapshot.summarize(machine.getActors(), participation);
     }
 
     @Override

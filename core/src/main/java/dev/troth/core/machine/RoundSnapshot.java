@@ -4,61 +4,72 @@ import dev.troth.core.escrow.Participation;
 import dev.troth.core.escrow.ParticipationViews;
 import dev.troth.core.round.RoundActor;
 import dev.troth.core.round.RoundViews;
+import dev.troth.core.view.PledgeRange;
 import dev.troth.core.view.RoundView;
 import dev.troth.proto.MessageLocation;
+import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A round as its participation knows it, completed at the home by what the round actor knows. */
 final class RoundSnapshot implements RoundView {
     private final Round view;
+    private final PledgeRange pledges;
     private final UnaryOperator<Round> completion;
+    private final int visitedPledgeCount;
     private final @Nullable MessageLocation outcomeLocation;
     private final long lastEventHeight;
 
-    private RoundSnapshot(
-            Participation participation,
-            @Nullable RoundActor round,
-            Round.Builder view,
-            UnaryOperator<Round> completion) {
+    /** Captures up to {@code limit} pledges from {@code firstIndex}. A limit of 0 also omits {@code holding_kw}. */
+    RoundSnapshot(Actors actors, Participation participation, int firstIndex, int limit) {
+        Round.Builder summary = ParticipationViews.describeRound(participation);
+        RoundActor round = findRoundActor(actors, participation);
         if (round != null) {
-            RoundViews.describeRound(round, view);
+            RoundViews.describeRound(round, summary);
         }
-        this.view = view.build();
-        this.completion = completion;
+        int count = round == null ? ParticipationViews.getOfferedCount(participation) : summary.getPledgeCount();
+        int endIndex = firstIndex + Math.clamp(count - (long) firstIndex, 0, limit);
+        if (endIndex == firstIndex) {
+            pledges = _ -> List.of();
+        } else {
+            pledges = round == null
+                    ? ParticipationViews.capturePledges(participation, firstIndex, endIndex)
+                    : RoundViews.capturePledges(round, firstIndex, endIndex);
+            summary.setNextCursor(endIndex < count ? Integer.toString(endIndex) : "");
+        }
+        // Solving for every page would make reading a round quadratic in its size.
+        if (round != null && limit > 0 && firstIndex == 0 && participation.getOutcome() == null) {
+            completion = RoundViews.captureHoldingKw(round);
+            visitedPledgeCount = count;
+        } else {
+            completion = UnaryOperator.identity();
+            visitedPledgeCount = endIndex - firstIndex;
+        }
+        view = summary.build();
         outcomeLocation = participation.getOutcomeLocation();
         lastEventHeight = round == null ? 0 : round.getLastHeight();
     }
 
     /** Returns the round without its pledges, and without the totals that need the solver. */
     static RoundSnapshot summarize(Actors actors, Participation participation) {
-        return new RoundSnapshot(
-                participation,
-                findRoundActor(actors, participation),
-                ParticipationViews.describeRound(participation),
-                UnaryOperator.identity());
-    }
-
-    static RoundSnapshot describe(Actors actors, Participation participation, int firstIndex, int limit) {
-        Round.Builder view = ParticipationViews.describeRound(participation);
-        RoundActor round = findRoundActor(actors, participation);
-        if (round == null) {
-            ParticipationViews.listPledges(participation, firstIndex, limit, view);
-            return new RoundSnapshot(participation, null, view, UnaryOperator.identity());
-        }
-        RoundViews.listPledges(round, firstIndex, limit, view);
-        // Solving for every page would make reading a round quadratic in its size.
-        return new RoundSnapshot(
-                participation,
-                round,
-                view,
-                firstIndex == 0 ? RoundViews.captureHoldingKw(round) : UnaryOperator.identity());
+        return new RoundSnapshot(actors, participation, 0, 0);
     }
 
     @Override
-    public Round toProto() {
-        return completion.apply(view);
+    public Round toProto(Predicate<String> resourceFilter) {
+        List<Pledge> listed = pledges.listPledges(resourceFilter);
+        Round completed = completion.apply(view);
+        return listed.isEmpty()
+                ? completed
+                : completed.toBuilder().addAllPledges(listed).build();
+    }
+
+    @Override
+    public int getVisitedPledgeCount() {
+        return visitedPledgeCount;
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,6 +179,18 @@ final class AcceptedPledges {
         }
         snapshot.partialChunk = capturePartialChunk();
         return snapshot;
+    }
+
+    /** Captures one chunk for any thread. A chunk that is not in memory is decoded by the result, and not retained. */
+    Supplier<PledgeChunk> captureChunk(int chunkIndex) {
+        PledgeChunk chunk = chunkIndex < size / CAPACITY ? fullChunks[chunkIndex] : getPartialChunk();
+        if (chunk != null) {
+            PledgeChunk snapshot = chunk.createSnapshot();
+            return () -> snapshot;
+        }
+        Supplier<AcceptedPledgeChunk> row =
+                Table.ACCEPTED_PLEDGE_CHUNK.captureRow(store, AcceptedPledgeChunk.parser(), roundId, chunkIndex);
+        return () -> PledgeChunk.fromRow(row.get(), product);
     }
 
     /** Returns a snapshot of the chunk that belongs in the round's row, or null if all chunks are full. */

@@ -208,16 +208,22 @@ public final class RoundActor extends Actor {
 
     /** Returns {@code DISPOSITION_UNSPECIFIED} before the decision. */
     Disposition getDisposition(int index) {
-        Disposition stored = pledges.getState(index).getDisposition();
-        return stored == DISPOSITION_UNSPECIFIED ? getDefaultDisposition() : stored;
+        return getDisposition(pledges.getState(index), getDefaultDisposition());
+    }
+
+    static Disposition getDisposition(AcceptedPledgeState state, Disposition defaultDisposition) {
+        return state.getDisposition() == DISPOSITION_UNSPECIFIED ? defaultDisposition : state.getDisposition();
     }
 
     long getCommittedKw(int index) {
-        if (getDisposition(index) != DISPOSITION_COMMITTED) {
+        return getCommittedKw(pledges.getState(index), getDefaultDisposition(), pledges.getKw(index));
+    }
+
+    static long getCommittedKw(AcceptedPledgeState state, Disposition defaultDisposition, long offeredKw) {
+        if (getDisposition(state, defaultDisposition) != DISPOSITION_COMMITTED) {
             return 0;
         }
-        AcceptedPledgeState state = pledges.getState(index);
-        return state.getDetail().getCommittedKw() != 0 ? state.getDetail().getCommittedKw() : pledges.getKw(index);
+        return state.getDetail().getCommittedKw() != 0 ? state.getDetail().getCommittedKw() : offeredKw;
     }
 
     boolean isCancellable() {
@@ -308,7 +314,7 @@ public final class RoundActor extends Actor {
     }
 
     /** Most pledges have this disposition, so a decision changes, and a checkpoint rewrites, only the others. */
-    private Disposition getDefaultDisposition() {
+    Disposition getDefaultDisposition() {
         if (outcome == null) {
             return DISPOSITION_UNSPECIFIED;
         }

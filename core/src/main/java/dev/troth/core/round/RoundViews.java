@@ -1,19 +1,12 @@
 package dev.troth.core.round;
 
-import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
-import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 
 import dev.troth.core.clearing.Solver;
-import dev.troth.proto.AcceptedPledgeState;
-import dev.troth.proto.Offer;
-import dev.troth.proto.Pledge;
+import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
-import dev.troth.protocol.Identifiers;
 import java.util.BitSet;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /** What only the home knows about a round. */
@@ -35,36 +28,19 @@ public final class RoundViews {
                 }
             }
         } else if (round.hasClosing()) {
-            Set<String> waitingFor = new TreeSet<>();
+            BitSet ownerIndexes = new BitSet();
             round.getClosing().getOutstanding().stream()
-                    .forEach(index -> waitingFor.add(round.getPledges().getOwnerId(index)));
-            view.setStatus(ROUND_STATUS_CLOSING).addAllWaitingFor(waitingFor);
+                    .forEach(index -> ownerIndexes.set(round.getPledges().getOwnerIndex(index)));
+            ownerIndexes.stream()
+                    .mapToObj(round.getAudience()::getOrganizationId)
+                    .forEach(view::addWaitingFor);
+            view.setStatus(ROUND_STATUS_CLOSING);
         }
     }
 
-    /** Adds up to {@code limit} pledges from {@code firstIndex}, and the cursor of the next page. */
-    public static void listPledges(RoundActor round, int firstIndex, int limit, Round.Builder view) {
-        int index = firstIndex;
-        for (; index < round.getPledges().size() && view.getPledgesCount() < limit; index++) {
-            Offer offer = round.getPledges().parseOffer(index);
-            AcceptedPledgeState state = round.getPledges().getState(index);
-            view.addPledges(Pledge.newBuilder()
-                    .setId(Identifiers.join(round.getPledges().getOwnerId(index), offer.getName()))
-                    .setRoundId(round.getId())
-                    .setStatus(state.getWithdrawn() ? PLEDGE_STATUS_WITHDRAWN : PLEDGE_STATUS_ACCEPTED)
-                    .setTerms(offer.getTerms())
-                    .setReplacedBy(state.getReplacedBy())
-                    .setDisposition(round.getDisposition(index))
-                    .setCommittedKw(round.getCommittedKw(index))
-                    .setDeferred(round.getOutcome() != null
-                            && round.getSettlement().getDeferred().get(index))
-                    .addAllTakenBy(state.getDetail().getTakenByList())
-                    .setReason(state.getDetail().getReason())
-                    .setEffectResponse(state.getEffectResponse()));
-        }
-        if (index < round.getPledges().size()) {
-            view.setNextCursor(Integer.toString(index));
-        }
+    /** Requires {@code firstIndex <= endIndex <= pledge_count}. */
+    public static PledgeRange capturePledges(RoundActor round, int firstIndex, int endIndex) {
+        return new AcceptedRange(round, firstIndex, endIndex);
     }
 
     /** Returns a function that adds the kW whose conditions hold now. It runs the solver, and any thread may call it. */

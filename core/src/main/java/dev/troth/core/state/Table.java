@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A key range of the state store. A key is the table's prefix, an id, and optionally a zero byte and integers. */
@@ -81,12 +82,17 @@ public enum Table {
 
     /** Returns a row that another row refers to, and that must therefore exist. */
     public <T> T getRow(StateReader store, Parser<T> parser, String id, long... suffix) {
-        T row = findRow(store, parser, id, suffix);
-        if (row == null) {
+        return captureRow(store, parser, id, suffix).get();
+    }
+
+    /** Like {@link #getRow}, but only reads the bytes. The result parses them, on any thread. */
+    public <T> Supplier<T> captureRow(StateReader store, Parser<T> parser, String id, long... suffix) {
+        byte[] value = store.get(getKey(id, suffix));
+        if (value == null) {
             throw new InvariantViolation(
                     "missing row: table=" + this + " id=" + id + " suffix=" + Arrays.toString(suffix));
         }
-        return row;
+        return () -> parseValue(parser, value);
     }
 
     /** Returns the rows that exist for {@code ids}, by id, with one batched read. */

@@ -2,12 +2,23 @@ package dev.troth.core.view;
 
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Round;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable snapshot of a round. Any thread may use it. */
 public interface RoundView {
-    /** Returns every field except the receipt. This may run the solver, so call it off the fold thread. */
-    Round toProto();
+    /**
+     * Returns every field except the receipt, and only the pledges whose resource id passes {@code resourceFilter}. This
+     * decodes the pledges and may run the solver, so call it off the fold thread.
+     */
+    Round toProto(Predicate<String> resourceFilter);
+
+    default Round toProto() {
+        return toProto(_ -> true);
+    }
+
+    /** Returns how many pledges {@link #toProto} decodes or solves, to which its time is proportional. */
+    int getVisitedPledgeCount();
 
     /** Returns the location of the home's {@code Outcome}, if this organization has applied it. */
     @Nullable

@@ -3,7 +3,7 @@ package dev.troth.core.view;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
 import dev.troth.proto.Resource;
-import java.util.List;
+import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +16,15 @@ public interface StateQueries {
 
     ListResourcesResponse listResources(String after, int limit);
 
-    /** Returns the ids of the resources that list {@code subject} as an agent. */
-    List<String> listResourceIdsOfAgent(String subject);
+    /** Returns the ids of the resources that list {@code subject} as an agent. The set is immutable. */
+    NavigableSet<String> getResourceIdsOfAgent(String subject);
 
     @Nullable
     RoundView getRound(String roundId, String after, int limit);
+
+    /** Returns the round without its pledges and its {@code holding_kw}. */
+    @Nullable
+    RoundView getRoundSummary(String roundId);
 
     ListRoundsResponse listRounds(boolean decided, String after, int limit);
 

@@ -43,7 +43,7 @@ final class ArchiveReads {
                     "a round of " + replica.getOrganizationId() + ", because only the home has a round's log",
                     roundId);
         }
-        return replica.read(false, queries -> Optional.ofNullable(queries.getRound(roundId, "", 1)))
+        return replica.read(false, queries -> Optional.ofNullable(queries.getRoundSummary(roundId)))
                 .thenApply(round -> {
                     long height = round.orElseThrow(
                                     () -> StateReads.createUnknownRoundError(replica.getOrganizationId(), roundId))

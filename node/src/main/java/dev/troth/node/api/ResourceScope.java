@@ -6,7 +6,6 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Role;
 import dev.troth.protocol.ApiErrors;
 import java.util.NavigableSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 record ResourceScope(@Nullable NavigableSet<String> resourceIds) {
     static ResourceScope read(StateQueries queries, Caller caller) {
         boolean isAgent = caller.getRole() == Role.ROLE_AGENT;
-        return new ResourceScope(isAgent ? new TreeSet<>(queries.listResourceIdsOfAgent(caller.getSubject())) : null);
+        return new ResourceScope(isAgent ? queries.getResourceIdsOfAgent(caller.getSubject()) : null);
     }
 
     boolean contains(String resourceId) {

@@ -33,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers reads of resources, rounds and pledges, filtered to what the caller may see. */
 final class StateReads {
+    private static final int MAX_UNDECIDED_ROUNDS_PER_READ = 1_000;
+
+    /** A decided round costs up to three reads of the store. */
+    private static final int MAX_DECIDED_ROUNDS_PER_READ = 250;
+
     private record Scoped<T>(@Nullable T value, ResourceScope scope) {}
 
     private final ReplicaService replica;
@@ -98,9 +103,35 @@ final class StateReads {
         return readPage(
                 Parameters.getLimit(request.getLimit(), ApiLimits.DEFAULT_PAGE_SIZE),
                 ListRoundsResponse::getRoundsList,
-                pageSize -> replica.read(
+                pageSize -> appendRounds(ListRoundsResponse.newBuilder(), request, pageSize));
+    }
+
+    /** Fills {@code page} up to {@code limit} in several reads, between which the fold executes blocks. */
+    private CompletableFuture<ListRoundsResponse> appendRounds(
+            ListRoundsResponse.Builder page, ListRoundsRequest request, int limit) {
+        int readLimit = Math.min(
+                limit - page.getRoundsCount(),
+                request.getDecided() ? MAX_DECIDED_ROUNDS_PER_READ : MAX_UNDECIDED_ROUNDS_PER_READ);
+        return replica.read(
                         request.getStale(),
-                        queries -> queries.listRounds(request.getDecided(), request.getAfter(), pageSize)));
+                        queries -> queries.listRounds(request.getDecided(), request.getAfter(), readLimit))
+                .thenComposeAsync(
+                        part -> {
+                            page.addAllRounds(part.getRoundsList()).setNextCursor(part.getNextCursor());
+                            if (page.getNextCursor().isEmpty() || page.getRoundsCount() == limit) {
+                                return CompletableFuture.completedFuture(page.build());
+                            }
+                            // The first read sets the consistency. Later ones are local, and cannot observe an earlier
+                            // state.
+                            return appendRounds(
+                                    page,
+                                    request.toBuilder()
+                                            .setAfter(page.getNextCursor())
+                                            .setStale(true)
+                                            .build(),
+                                    limit);
+                        },
+                        queryExecutor);
     }
 
     CompletableFuture<Pledge> getPledge(Caller caller, GetPledgeRequest request) {
@@ -123,7 +154,7 @@ final class StateReads {
         int limit = Parameters.getLimit(request.getLimit(), ApiLimits.MAX_PAGE_SIZE);
         Duration wait = Parameters.getWait(request.getWaitMillis());
         // The first read sets the consistency. Later ones are local, and cannot observe an earlier state.
-        return replica.read(request.getStale(), queries -> queries.getRound(roundId, "", 1) != null)
+        return replica.read(request.getStale(), queries -> queries.getRoundSummary(roundId) != null)
                 .thenCompose(known -> known ? CompletableFuture.completedFuture(true) : waitForAnnouncement(roundId))
                 .thenCompose(known -> known && wait.isPositive()
                         ? waitForRound(roundId, wait, round -> round.getOutcomeLocation() != null)
@@ -137,14 +168,8 @@ final class StateReads {
     }
 
     private CompletableFuture<Round> toRound(RoundView view, ResourceScope scope, Executor executor) {
-        return CompletableFuture.supplyAsync(view::toProto, executor)
-                .thenCompose(round -> {
-                    List<Pledge> visible = round.getPledgesList().stream()
-                            .filter(pledge -> scope.contains(pledge.getTerms().getResource()))
-                            .toList();
-                    Round.Builder filtered = round.toBuilder().clearPledges().addAllPledges(visible);
-                    return receipts.attach(filtered, view.getOutcomeLocation(), Round.Builder::setReceipt);
-                })
+        return CompletableFuture.supplyAsync(() -> view.toProto(scope::contains).toBuilder(), executor)
+                .thenCompose(round -> receipts.attach(round, view.getOutcomeLocation(), Round.Builder::setReceipt))
                 .thenApply(Round.Builder::build);
     }
 
@@ -169,7 +194,7 @@ final class StateReads {
                 List.of(roundId),
                 timeout,
                 () -> replica.read(true, queries -> {
-                    RoundView round = queries.getRound(roundId, "", 1);
+                    RoundView round = queries.getRoundSummary(roundId);
                     return round != null && condition.test(round);
                 }));
     }

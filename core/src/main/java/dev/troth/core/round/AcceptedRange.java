@@ -1,0 +1,77 @@
+package dev.troth.core.round;
+
+import static dev.troth.core.round.PledgeChunk.CAPACITY;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
+
+import dev.troth.core.view.PledgeRange;
+import dev.troth.proto.AcceptedPledgeState;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.Offer;
+import dev.troth.proto.Pledge;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** The pledges in [{@code firstIndex}, {@code endIndex}) at the home. Capturing them visits chunks, and no pledge. */
+final class AcceptedRange implements PledgeRange {
+    private final String roundId;
+    private final Audience audience;
+    private final Disposition defaultDisposition;
+    private final int firstIndex;
+    private final int endIndex;
+    /** Bit 0 is the pledge at {@link #firstIndex}. */
+    private final BitSet deferred;
+
+    private final List<Supplier<PledgeChunk>> chunks = new ArrayList<>();
+
+    AcceptedRange(RoundActor round, int firstIndex, int endIndex) {
+        roundId = round.getId();
+        audience = round.getAudience();
+        defaultDisposition = round.getDefaultDisposition();
+        this.firstIndex = firstIndex;
+        this.endIndex = endIndex;
+        deferred = round.getOutcome() == null
+                ? new BitSet()
+                : round.getSettlement().getDeferred().get(firstIndex, endIndex);
+        for (int chunkIndex = firstIndex / CAPACITY; chunkIndex * CAPACITY < endIndex; chunkIndex++) {
+            chunks.add(round.getPledges().captureChunk(chunkIndex));
+        }
+    }
+
+    @Override
+    public List<Pledge> listPledges(Predicate<String> resourceFilter) {
+        List<PledgeChunk> decoded = chunks.stream().map(Supplier::get).toList();
+        List<Pledge> pledges = new ArrayList<>();
+        for (int index = firstIndex; index < endIndex; index++) {
+            PledgeChunk chunk = decoded.get(index / CAPACITY - firstIndex / CAPACITY);
+            Offer offer = chunk.parseOffer(index % CAPACITY);
+            if (resourceFilter.test(offer.getTerms().getResource())) {
+                pledges.add(describePledge(chunk, index, offer));
+            }
+        }
+        return pledges;
+    }
+
+    private Pledge describePledge(PledgeChunk chunk, int index, Offer offer) {
+        AcceptedPledgeState state = chunk.getState(index % CAPACITY);
+        String ownerId = audience.getOrganizationId(chunk.getOwnerIndex(index % CAPACITY));
+        return Pledge.newBuilder()
+                .setId(Identifiers.join(ownerId, offer.getName()))
+                .setRoundId(roundId)
+                .setStatus(state.getWithdrawn() ? PLEDGE_STATUS_WITHDRAWN : PLEDGE_STATUS_ACCEPTED)
+                .setTerms(offer.getTerms())
+                .setReplacedBy(state.getReplacedBy())
+                .setDisposition(RoundActor.getDisposition(state, defaultDisposition))
+                .setCommittedKw(RoundActor.getCommittedKw(
+                        state, defaultDisposition, offer.getTerms().getKw()))
+                .setDeferred(deferred.get(index - firstIndex))
+                .addAllTakenBy(state.getDetail().getTakenByList())
+                .setReason(state.getDetail().getReason())
+                .setEffectResponse(state.getEffectResponse())
+                .build();
+    }
+}
