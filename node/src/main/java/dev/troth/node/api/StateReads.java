@@ -36,25 +36,34 @@ final class StateReads {
     private static final int MAX_UNDECIDED_ROUNDS_PER_READ = 1_000;
 
     /** A decided round costs up to three reads of the store. */
-    private static final int MAX_DECIDED_ROUNDS_PER_READ = 250;
+    private static final int MAX_DECIDED_ROUNDS_PER_READ = 100;
+
+    /** A view of this many pledges takes about 5 ms. */
+    private static final int MAX_SMALL_VIEW_PLEDGE_COUNT = 4_000;
 
     private record Scoped<T>(@Nullable T value, ResourceScope scope) {}
 
     private final ReplicaService replica;
     private final Executor queryExecutor;
+    private final Executor smallRoundExecutor;
     private final Executor bulkExecutor;
     private final ReceiptReader receipts;
     private final WaitRegistry roundWaiters;
 
-    /** A round's live total runs the solver. It does so on {@code bulkExecutor}, so that no effect waits for it. */
+    /**
+     * A round's pledges are decoded and solved on {@code smallRoundExecutor}, so that no effect waits for them. A large
+     * view uses {@code bulkExecutor}, so that no small round does.
+     */
     StateReads(
             ReplicaService replica,
             Executor queryExecutor,
+            Executor smallRoundExecutor,
             Executor bulkExecutor,
             ReceiptReader receipts,
             WaitRegistry roundWaiters) {
         this.replica = replica;
         this.queryExecutor = queryExecutor;
+        this.smallRoundExecutor = smallRoundExecutor;
         this.bulkExecutor = bulkExecutor;
         this.receipts = receipts;
         this.roundWaiters = roundWaiters;
@@ -179,7 +188,8 @@ final class StateReads {
             if (view == null) {
                 throw createUnknownRoundError(replica.getOrganizationId(), roundId);
             }
-            return toRound(view, scope, bulkExecutor);
+            boolean isSmall = view.getVisitedPledgeCount() <= MAX_SMALL_VIEW_PLEDGE_COUNT;
+            return toRound(view, scope, isSmall ? smallRoundExecutor : bulkExecutor);
         });
     }
 

@@ -106,7 +106,8 @@ public final class TrothService {
         pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters);
         resourceWrites = new ResourceWrites(environment, replica);
         Executor bulkExecutor = environment.createExecutor("api-bulk");
-        stateReads = new StateReads(replica, queryExecutor, bulkExecutor, receipts, roundWaiters);
+        stateReads = new StateReads(
+                replica, queryExecutor, environment.createExecutor("api-rounds"), bulkExecutor, receipts, roundWaiters);
         effectReads = new EffectReads(replica, feed, queryExecutor, new WaitRegistry(environment, executor));
         archiveReads = new ArchiveReads(replica, bulkExecutor);
         outcomes = new OutcomeSubscriptions(replica, executor);

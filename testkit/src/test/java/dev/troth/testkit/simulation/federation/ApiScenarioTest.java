@@ -30,6 +30,7 @@ import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
+import dev.troth.proto.Round;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
@@ -103,6 +104,31 @@ class ApiScenarioTest extends TwoOrganizationScenario {
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(call(getReplica(2), submit("pending")).hasReceipt()).isTrue();
         assertThat(call(getReplica(2), submit("new")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+    }
+
+    @Test
+    void listsAPageOfRoundsThatSpansSeveralReads() {
+        IntStream.range(0, 260)
+                .mapToObj(index -> send(home.findLeader(), openRound("r" + index, 1, Duration.ofMillis(2_000 + index))))
+                .toList()
+                .forEach(this::await);
+        simulation.runFor(Duration.ofSeconds(5));
+        var request =
+                ListRoundsRequest.newBuilder().setDecided(true).setLimit(250).build();
+
+        var first = call(getReplica(0), service -> service.listRounds(ADMIN, request));
+        var last = call(
+                getReplica(0),
+                service -> service.listRounds(
+                        ADMIN,
+                        request.toBuilder().setAfter(first.getNextCursor()).build()));
+
+        List<String> expectedIds = IntStream.range(0, 260)
+                .mapToObj(index -> "org-1:r" + (259 - index))
+                .toList();
+        assertThat(first.getRoundsList()).extracting(Round::getId).isEqualTo(expectedIds.subList(0, 250));
+        assertThat(last.getRoundsList()).extracting(Round::getId).isEqualTo(expectedIds.subList(250, 260));
+        assertThat(last.getNextCursor()).isEmpty();
     }
 
     @Test
