@@ -12,7 +12,11 @@ import dev.troth.protocol.ApiException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Authenticates callers, checks their roles and admits their requests. Thread-safe. */
 final class AccessControl {
@@ -22,11 +26,15 @@ final class AccessControl {
     private final ReplicaService replica;
     private final TokenTable tokens;
     private final AdmissionControl admission;
-    private final Map<ResponseStream<?>, Caller> callersByStream = new LinkedHashMap<>();
+    private final TokenLease lease;
 
-    AccessControl(ReplicaService replica, TokenTable tokens, AdmissionControl admission) {
+    /** The open streams and long polls, each keyed by the callback that ends it with an error. */
+    private final Map<Consumer<ApiError>, Caller> openCalls = new LinkedHashMap<>();
+
+    AccessControl(ReplicaService replica, TokenTable tokens, TokenLease lease, AdmissionControl admission) {
         this.replica = replica;
         this.tokens = tokens;
+        this.lease = lease;
         this.admission = admission;
     }
 
@@ -50,36 +58,64 @@ final class AccessControl {
         });
     }
 
-    /** Checks the token again afterwards: the read may have caught this replica up to the token's revocation. */
+    /**
+     * Checks the token again afterwards, under a valid lease: the read may have caught this replica up to the token's
+     * revocation, or may be stale. A refusal is checked too, because {@code NOT_FOUND} also reveals state.
+     */
     <T> CompletableFuture<T> runRead(
             Caller caller, Permission permission, long costBytes, Supplier<CompletableFuture<T>> read) {
-        return runCommand(caller, permission, costBytes, read).thenApply(result -> {
-            requireNotRevoked(caller);
-            return result;
+        return runCommand(caller, permission, costBytes, () -> {
+            CompletableFuture<T> response = read.get();
+            return response.handle((_, failure) -> lease.isValid() || isRetryable(failure))
+                    .thenCompose(mayRespond -> mayRespond ? CompletableFuture.allOf() : lease.renewLease())
+                    .thenCompose(_ -> {
+                        requireNotRevoked(caller);
+                        return response;
+                    });
         });
     }
 
-    /** Admits a stream until it closes or its token is revoked. Throws {@link ApiException} if it is refused. */
-    synchronized void openStream(Caller caller, Permission permission, long costBytes, ResponseStream<?> stream) {
+    /** Runs a read that may wait for an event, and ends it early for the same causes as a stream. */
+    <T> CompletableFuture<T> runLongPoll(Caller caller, Supplier<CompletableFuture<T>> read) {
+        CompletableFuture<T> response = runRead(caller, Permission.READ, AdmissionControl.REQUEST_COST, read)
+                .copy();
+        trackCall(caller, response, error -> response.completeExceptionally(new ApiException(error)));
+        return response;
+    }
+
+    /**
+     * Admits a stream until it closes, its token is revoked or the lease expires. Throws {@link ApiException} if it is
+     * refused.
+     */
+    void openStream(Caller caller, Permission permission, long costBytes, ResponseStream<?> stream) {
         requireNotRevoked(caller);
         permission.require(caller);
         admission.acquire(caller.getTokenName(), costBytes);
-        callersByStream.put(stream, caller);
-        Futures.runFinally(stream.getClosed(), () -> {
-            removeStream(stream);
-            admission.release(caller.getTokenName(), costBytes);
-        });
+        Futures.runFinally(stream.getClosed(), () -> admission.release(caller.getTokenName(), costBytes));
+        trackCall(caller, stream.getClosed(), stream::end);
     }
 
-    synchronized void endRevokedStreams() {
-        new LinkedHashMap<>(callersByStream).forEach((stream, caller) -> {
-            if (tokens.isRevoked(caller.getTokenName())) {
-                stream.end(createRevokedError(caller.getTokenName()));
+    void endRevokedCalls() {
+        copyOpenCalls().forEach(this::endIfRevoked);
+    }
+
+    /** Call it every {@link TokenLease#RENEWAL_INTERVAL}. A failure after the lease has expired ends all open calls. */
+    void renewLease() {
+        Futures.onCompletion(lease.renewLease(), _ -> {}, cause -> {
+            if (!lease.isValid()) {
+                ApiError error = ApiErrors.create(
+                        ErrorCode.ERROR_CODE_UNAVAILABLE,
+                        "this replica has not been up to date with a leader for " + TokenLease.DURATION.toSeconds()
+                                + " s (" + cause.getMessage() + "); try another replica");
+                copyOpenCalls().keySet().forEach(endCall -> endCall.accept(error));
             }
         });
     }
 
-    /** For a request that reads no state: until the replica has caught up, its table may lack the token's revocation. */
+    /**
+     * For status and metrics. They need no lease, because they diagnose a replica that cannot renew it. Until the replica
+     * has caught up, however, its table may be of any age.
+     */
     void requireConfirmedToken(Caller caller) {
         if (!replica.isCaughtUp()) {
             ReplicaStatus status = replica.getStatus();
@@ -96,8 +132,32 @@ final class AccessControl {
         }
     }
 
-    private synchronized void removeStream(ResponseStream<?> stream) {
-        callersByStream.remove(stream);
+    private void trackCall(Caller caller, CompletionStage<?> closed, Consumer<ApiError> endCall) {
+        synchronized (this) {
+            openCalls.put(endCall, caller);
+        }
+        Futures.runFinally(closed, () -> removeCall(endCall));
+        // A revocation may have been certified since the call was admitted.
+        endIfRevoked(endCall, caller);
+    }
+
+    private void endIfRevoked(Consumer<ApiError> endCall, Caller caller) {
+        if (tokens.isRevoked(caller.getTokenName())) {
+            endCall.accept(createRevokedError(caller.getTokenName()));
+        }
+    }
+
+    private synchronized void removeCall(Consumer<ApiError> endCall) {
+        openCalls.remove(endCall);
+    }
+
+    private synchronized Map<Consumer<ApiError>, Caller> copyOpenCalls() {
+        return new LinkedHashMap<>(openCalls);
+    }
+
+    private static boolean isRetryable(@Nullable Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof ApiException exception && exception.getError().getRetryable();
     }
 
     private Caller getCaller(ByteString secretHash) {

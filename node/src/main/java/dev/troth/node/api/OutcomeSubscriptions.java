@@ -1,14 +1,11 @@
 package dev.troth.node.api;
 
-import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.SerialExecutor;
-import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Event;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.RoundOutcome;
 import dev.troth.protocol.ApiErrors;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,27 +16,15 @@ final class OutcomeSubscriptions {
     /** A subscriber that falls this far behind is disconnected. */
     static final int MAX_UNSENT_BYTES = 2 << 20;
 
-    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
-
-    /** Long enough for a leader election, which must not cost the subscribers a gap. */
-    private static final int MAX_UNCONFIRMED_INTERVALS = 5;
-
-    private final ReplicaService replica;
     private final SerialExecutor executor;
     private final Map<ResponseStream<OutcomeBatch>, AtomicLong> unsentBytesByStream = new LinkedHashMap<>();
 
-    private boolean probeScheduled;
-    private int unconfirmedIntervalCount;
-
-    OutcomeSubscriptions(ReplicaService replica, SerialExecutor executor) {
-        this.replica = replica;
+    OutcomeSubscriptions(SerialExecutor executor) {
         this.executor = executor;
     }
 
     /** Requires that a linearizable read has just succeeded. */
     void subscribe(ResponseStream<OutcomeBatch> stream) {
-        unconfirmedIntervalCount = 0;
-        scheduleProbe();
         unsentBytesByStream.put(stream, new AtomicLong());
         Futures.runFinally(stream.getClosed(), () -> executor.execute(() -> unsentBytesByStream.remove(stream)));
         stream.write(OutcomeBatch.getDefaultInstance());
@@ -75,34 +60,5 @@ final class OutcomeSubscriptions {
                 Futures.runFinally(stream.write(batch), () -> unsentBytes.addAndGet(-bytes));
             }
         });
-    }
-
-    private void scheduleProbe() {
-        if (!probeScheduled) {
-            probeScheduled = true;
-            executor.schedule(PROBE_INTERVAL, this::probeLeader);
-        }
-    }
-
-    /** A replica that is cut off certifies no block, which a subscriber cannot tell from a time without outcomes. */
-    private void probeLeader() {
-        probeScheduled = false;
-        if (unsentBytesByStream.isEmpty()) {
-            return;
-        }
-        scheduleProbe();
-        if (++unconfirmedIntervalCount > MAX_UNCONFIRMED_INTERVALS) {
-            ApiError error = ApiErrors.create(
-                    ErrorCode.ERROR_CODE_UNAVAILABLE,
-                    "this replica has not been up to date with a leader for "
-                            + PROBE_INTERVAL
-                                    .multipliedBy(MAX_UNCONFIRMED_INTERVALS)
-                                    .toSeconds()
-                            + " s; subscribe at another replica");
-            unsentBytesByStream.keySet().forEach(stream -> stream.end(error));
-            return;
-        }
-        Futures.onCompletion(
-                replica.read(false, _ -> true), _ -> executor.execute(() -> unconfirmedIntervalCount = 0), _ -> {});
     }
 }

@@ -100,7 +100,8 @@ public final class TrothService {
         TokenTable tokens =
                 new TokenTable(replica.getStateReader(), replica.getConfig().adminToken());
         EffectFeed feed = new EffectFeed(replica.getStateReader());
-        access = new AccessControl(replica, tokens, admission);
+        access = new AccessControl(replica, tokens, new TokenLease(environment, replica), admission);
+        executor.repeat(TokenLease.RENEWAL_INTERVAL, access::renewLease);
         roundWaiters = new WaitRegistry(environment, executor);
         ReceiptReader receipts = new ReceiptReader(replica, environment.createExecutor("api-receipts"));
         pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters);
@@ -110,7 +111,7 @@ public final class TrothService {
                 replica, queryExecutor, environment.createExecutor("api-rounds"), bulkExecutor, receipts, roundWaiters);
         effectReads = new EffectReads(replica, feed, queryExecutor, new WaitRegistry(environment, executor));
         archiveReads = new ArchiveReads(replica, bulkExecutor);
-        outcomes = new OutcomeSubscriptions(replica, executor);
+        outcomes = new OutcomeSubscriptions(executor);
         // The projections come first, so that a request that a block wakes finds them up to date.
         replica.addListener(tokens);
         replica.addListener(feed);
@@ -166,7 +167,7 @@ public final class TrothService {
     }
 
     public CompletableFuture<Round> getRound(Caller caller, GetRoundRequest request) {
-        return access.runRead(caller, Permission.READ, REQUEST_COST, () -> stateReads.getRound(caller, request));
+        return access.runLongPoll(caller, () -> stateReads.getRound(caller, request));
     }
 
     public CompletableFuture<ListRoundsResponse> listRounds(Caller caller, ListRoundsRequest request) {
@@ -202,7 +203,7 @@ public final class TrothService {
     }
 
     public CompletableFuture<ListEffectsResponse> listEffects(Caller caller, ListEffectsRequest request) {
-        return access.runRead(caller, Permission.READ, REQUEST_COST, () -> effectReads.listEffects(caller, request));
+        return access.runLongPoll(caller, () -> effectReads.listEffects(caller, request));
     }
 
     public CompletableFuture<Pledge> respondToEffect(Caller caller, RespondToEffectRequest request) {
@@ -292,7 +293,7 @@ public final class TrothService {
 
     /** Needs no quorum. */
     public CompletableFuture<MetricsSnapshot> readMetrics(Caller caller) {
-        return access.runRead(caller, Permission.READ, REQUEST_COST, () -> {
+        return access.runCommand(caller, Permission.READ, REQUEST_COST, () -> {
             access.requireConfirmedToken(caller);
             ReplicaStatus status = replica.getStatus();
             long nowMillis = getClockTimeMillis(status);
@@ -329,7 +330,7 @@ public final class TrothService {
         }
         for (Event event : events.list(Event.KindCase.ORGANIZATION)) {
             if (event.getOrganization().hasTokenRevoked()) {
-                access.endRevokedStreams();
+                access.endRevokedCalls();
             }
         }
     }
