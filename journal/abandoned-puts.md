@@ -36,3 +36,12 @@ has an old version and equal terms, and still succeeds without a change.
 
 No other command has this fault: names bind rounds, pledges and tokens, a key set has its epoch, and a withdrawal, a
 cancellation and a decline are final.
+
+## Why HTTP/1.1 and proxies stay unsafe
+
+Take two histories. In one, a client sends 40 kW, gives up, and sends 10 kW, and the first request arrives last, with its close
+still in transit or hidden by a proxy. In the other, it sends 10 kW and then 40 kW. The server receives the same bytes at the same
+times, and must end at 10 kW in one and at 40 kW in the other. Only something that the client sends can separate them, and that
+is `if_version`. An interim `100` or `102` response gets no reply from an HTTP/1.1 client, and a proxy accepts it on the client's
+behalf. Refusing a put whose connection is older than the resource's last change would refuse ordinary puts on pooled
+connections, and miss a proxy that connects late.

@@ -54,3 +54,13 @@ store, on 4 cores of a busy machine. The figures are CPU µs a name over the sec
 - The files are in the page cache, so they show in a replica's resident size although the kernel can evict them. Beyond the
   machine's memory, at about a billion names for each 10 GB, a lookup becomes a disk read in each large run. That regime was
   not measured. The old filters outgrew their cache at 85 million rows.
+
+## Corruption
+
+A page that failed its checksum used to halt the replica with the status that systemd does not restart, although the next start
+rebuilt the file. Now the merge thread rebuilds that run from its packs while the lookup waits. A restart was the simpler
+option, but a restarted replica of three needs both others, so it could have turned one bad page into an outage.
+
+Corruption in RocksDB or the Raft log cannot be repaired under a running pipeline. It exits with status 75, which is restarted.
+The state is deleted at most once in 24 hours, so a failing disk ends in a halt and not in a loop. A divergence is never
+restarted: a replay might succeed, and erase the only evidence of a nondeterministic fold.

@@ -72,3 +72,10 @@ that would pay for a restart that replays three times as much, so the interval s
 
 Capture still runs in one block. It now copies arrays for each changed round, and a profile's sample count puts it at about
 8 ms at 30,000 pledges/s.
+
+## A corrupt row looked absent
+
+A test that flipped one bit in a table file expected an error and got null. `multiGetAsList` of rocksdbjni 11.8.1 returns null
+for a key whose read failed, where `get` throws. A replica with a damaged block could have reported a settled round as unknown.
+The store now calls `get` for each key. On 200,000 cached keys, half of them absent, that costs 1.75 to 1.78 µs a key, against
+1.25 to 1.36 µs in batches of 10. Only new rounds are looked up this way; pledge names use the [name index](name-index.md).

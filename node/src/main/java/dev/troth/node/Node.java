@@ -6,6 +6,7 @@ import dev.troth.node.deployment.ReplicaFiles;
 import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
+import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.store.RocksStateStore;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.proto.NodeConfig;
@@ -14,13 +15,14 @@ import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One replica as a process. It has no shutdown path: stopping it is a crash, from which every start recovers. */
 public final class Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+    private record LoadedReplica(Replica replica, TrothService service) {}
 
     private Node() {}
 
@@ -36,6 +38,15 @@ public final class Node {
 
     /** Starts the replica that {@code configFile} describes, and blocks until the process ends. */
     public static void run(Path configFile) throws InterruptedException {
+        try {
+            runReplica(configFile);
+        } catch (RecoverableCorruptionException exception) {
+            LOGGER.warn("Starting again: {}", exception.getMessage());
+            runReplica(configFile);
+        }
+    }
+
+    private static void runReplica(Path configFile) throws InterruptedException {
         // Each of the three native libraries takes 0.2 to 0.5 s to load, so they load in parallel.
         CompletableFuture<?> storeLibrary = CompletableFuture.runAsync(Node::initializeStoreClass);
         var files = new ReplicaFiles(configFile);
@@ -52,16 +63,15 @@ public final class Node {
         var environment = new ProcessEnvironment(files.getDataDirectory(), identity, config.getPeerListenAddress());
         files.claimDataDirectory();
         CompletableFuture.allOf(storeLibrary, signatureLibrary).join();
-        Replica replica = loadReplica(environment, replicaConfig);
-        TrothService service = new TrothService(environment, replica);
-        replica.start();
-        try (ApiServer _ = ApiServer.start(service, identity, config.getApiListenAddress())) {
+        LoadedReplica loaded = loadReplica(environment, replicaConfig);
+        loaded.replica().start();
+        try (ApiServer _ = ApiServer.start(loaded.service(), identity, config.getApiListenAddress())) {
             LOGGER.info(
                     "Started: organization={} replica={} api={}",
                     config.getOrganizationId(),
                     config.getReplicaId(),
                     config.getApiListenAddress());
-            new CountDownLatch(1).await();
+            environment.monitorStorage();
         }
     }
 
@@ -74,9 +84,13 @@ public final class Node {
     }
 
     /** A disk that is full or failing at start halts the replica, as it does later. */
-    private static Replica loadReplica(ProcessEnvironment environment, ReplicaConfig config) {
+    private static LoadedReplica loadReplica(ProcessEnvironment environment, ReplicaConfig config) {
         try {
-            return new Replica(environment, config);
+            Replica replica = new Replica(environment, config);
+            return new LoadedReplica(replica, new TrothService(environment, replica));
+        } catch (RecoverableCorruptionException exception) {
+            environment.close();
+            throw exception;
         } catch (UncheckedIOException exception) {
             environment.halt(exception);
             throw exception;

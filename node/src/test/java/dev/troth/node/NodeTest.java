@@ -3,6 +3,7 @@ package dev.troth.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
@@ -16,6 +17,32 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class NodeTest {
+    @Test
+    void clusterStartRecoversFromKillsCorruptionAndDeletion() throws IOException, InterruptedException {
+        try (var temporary = TemporaryCluster.create(new ClusterSpec(1, List.of(3)))) {
+            Cluster cluster = temporary.getCluster();
+            ClusterReplica replica = cluster.getReplicas().getFirst();
+            Path dataDirectory = replica.getDataDirectory();
+            cluster.start();
+
+            cluster.getReplicas()
+                    .forEach(killed -> killed.findProcess().orElseThrow().destroyForcibly());
+            cluster.start();
+
+            replica.kill();
+            Files.writeString(dataDirectory.resolve("state/CURRENT"), "corrupt");
+            cluster.start();
+            assertThat(dataDirectory.resolve("state/last-corruption")).content().contains("CURRENT");
+
+            Files.move(dataDirectory, dataDirectory.resolveSibling("moved"));
+            while (replica.isRunning()) {
+                Thread.sleep(10);
+            }
+            cluster.start();
+            assertThat(dataDirectory.resolve("raft")).isNotEmptyDirectory();
+        }
+    }
+
     @Test
     void haltsIfItsDiskFailsAtStart() throws IOException, InterruptedException {
         try (var temporary = TemporaryCluster.create(new ClusterSpec(1, List.of(3)))) {

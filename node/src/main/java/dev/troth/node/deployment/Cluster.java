@@ -146,10 +146,22 @@ public final class Cluster {
         start(getReplicas(), DEFAULT_READY_TIMEOUT);
     }
 
+    /** Fails at once if a process that this call started exits. One that was already running may be exiting, and is replaced. */
     public void start(List<ClusterReplica> replicas, Duration timeout) {
-        launch(replicas);
+        List<ClusterReplica> launched = launch(replicas);
         try (var monitor = new ClusterMonitor(this)) {
-            monitor.awaitStarted(replicas, timeout);
+            int launchedCount;
+            // A replica may have been counted as ready before it was replaced, so the wait is then repeated.
+            do {
+                launchedCount = launched.size();
+                monitor.awaitStarted(replicas, timeout, replica -> {
+                    if (launched.contains(replica)) {
+                        ClusterMonitor.requireRunning(replica);
+                    } else if (!replica.isRunning()) {
+                        launched.addAll(launch(List.of(replica)));
+                    }
+                });
+            } while (launched.size() > launchedCount);
         }
     }
 
@@ -158,8 +170,9 @@ public final class Cluster {
         launch(List.of(getOrganization(organizationId).getReplica(replicaId)));
     }
 
-    /** Starts those of {@code replicas} that are down, and does not wait for them to become ready. */
-    public void launch(List<ClusterReplica> replicas) {
+    /** Starts those of {@code replicas} that are down and returns them. It does not wait for them to become ready. */
+    public List<ClusterReplica> launch(List<ClusterReplica> replicas) {
+        List<ClusterReplica> launched = new ArrayList<>();
         LaunchSettings settings = getLaunchSettings();
         changeProcesses(() -> {
             for (ClusterReplica replica : replicas) {
@@ -167,9 +180,11 @@ public final class Cluster {
                     replica.launch(
                             settings,
                             getReplicasOnHost(replica.getAddress().host()).size());
+                    launched.add(replica);
                 }
             }
         });
+        return launched;
     }
 
     /** Stops the replicas that run on this host, and returns when they have exited. Their data stays. */

@@ -45,17 +45,17 @@ public final class ClusterMonitor implements AutoCloseable {
     }
 
     /**
-     * Waits until replicas that run on this host are ready, and fails at once if one exits. It then waits a short time
+     * Waits until replicas that run on this host are ready, and polls {@code processCheck}. It then waits a short time
      * for the links among their organizations, so that a first pledge is not refused; a partition is no failure.
      */
-    void awaitStarted(List<ClusterReplica> replicas, Duration timeout) {
-        requireNone(pollUntil(replicas, ReplicaStatus::getReady, timeout, ClusterMonitor::requireRunning), timeout);
+    void awaitStarted(List<ClusterReplica> replicas, Duration timeout, Consumer<ClusterReplica> processCheck) {
+        requireNone(pollUntil(replicas, ReplicaStatus::getReady, timeout, processCheck), timeout);
         Set<String> organizationIds =
                 replicas.stream().map(ClusterReplica::getOrganizationId).collect(Collectors.toSet());
         Predicate<ReplicaStatus> isLinked = status -> status.getPeersList().stream()
                 .filter(peer -> organizationIds.contains(peer.getOrganizationId()))
                 .allMatch(PeerStatus::getReachable);
-        pollUntil(replicas, isLinked, LINK_TIMEOUT, ClusterMonitor::requireRunning);
+        pollUntil(replicas, isLinked, LINK_TIMEOUT, processCheck);
     }
 
     private static void requireNone(List<ReplicaStatus> notReady, Duration timeout) {
@@ -92,7 +92,7 @@ public final class ClusterMonitor implements AutoCloseable {
         }
     }
 
-    private static void requireRunning(ClusterReplica replica) {
+    static void requireRunning(ClusterReplica replica) {
         if (!replica.isRunning()) {
             throw new DeploymentException("%s has exited. %s ends with:\n%s"
                     .formatted(replica, replica.getLogFile(), replica.readLogTail(LOG_TAIL_LINE_COUNT)));

@@ -69,11 +69,7 @@ public final class ClusterReplica {
             // A child's command line is briefly unreadable while it calls exec.
             return Optional.of(process.toHandle());
         }
-        if (!Files.exists(getPidFile())) {
-            return Optional.empty();
-        }
-        return ProcessHandle.of(Long.parseLong(ConfigFiles.read(getPidFile()).strip()))
-                .filter(handle -> NodeCommandLine.runsConfig(handle, directory.getConfigFile()));
+        return findRecordedProcess().filter(handle -> NodeCommandLine.runsConfig(handle, directory.getConfigFile()));
     }
 
     public boolean isRunning() {
@@ -91,11 +87,11 @@ public final class ClusterReplica {
         });
     }
 
-    /** Sends SIGTERM, then SIGKILL if the process outlasts {@code gracePeriod}, as a paused one does. */
+    /** Sends SIGTERM, then SIGKILL if the process is paused or outlasts {@code gracePeriod}. */
     void stop(Duration gracePeriod) {
         findProcess().ifPresent(process -> {
             process.destroy();
-            if (!awaitExit(process, gracePeriod)) {
+            if (hasStatusLines(process, "State:\tT (stopped)") || !awaitExit(process, gracePeriod)) {
                 kill();
             }
             child = null;
@@ -103,6 +99,10 @@ public final class ClusterReplica {
     }
 
     void launch(LaunchSettings settings, int colocatedCount) {
+        // A killed predecessor loses its command line before it releases its ports.
+        findRecordedProcess()
+                .filter(process -> process.info().commandLine().isEmpty())
+                .ifPresent(process -> awaitExit(process, EXIT_TIMEOUT));
         if (settings.getMinBlockIntervalMillis() > 0) {
             ConfigFiles.writePublic(
                     directory.getConfigFile(),
@@ -127,6 +127,12 @@ public final class ClusterReplica {
         ConfigFiles.writePublic(getPidFile(), process.pid() + "\n");
     }
 
+    private Optional<ProcessHandle> findRecordedProcess() {
+        return Files.exists(getPidFile())
+                ? ProcessHandle.of(Long.parseLong(ConfigFiles.read(getPidFile()).strip()))
+                : Optional.empty();
+    }
+
     /** Waits until the process has released its ports and its lock on the data directory. */
     private static boolean awaitExit(ProcessHandle process, Duration timeout) {
         long startNanos = System.nanoTime();
@@ -144,9 +150,13 @@ public final class ClusterReplica {
      * can be a zombie while others still run.
      */
     private static boolean isZombie(ProcessHandle process) {
+        return hasStatusLines(process, "State:\tZ (zombie)", "Threads:\t1");
+    }
+
+    private static boolean hasStatusLines(ProcessHandle process, String... lines) {
         try {
             return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"), ISO_8859_1)
-                    .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+                    .containsAll(List.of(lines));
         } catch (IOException alreadyReaped) {
             return false;
         }

@@ -3,11 +3,11 @@ package dev.troth.node.process;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.troth.core.store.StateStore;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
+import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.store.RocksStateStore;
 import dev.troth.node.tls.TlsIdentity;
@@ -18,6 +18,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,8 +27,18 @@ import org.slf4j.LoggerFactory;
 
 /** The environment of a replica that runs as its own process. It holds an exclusive lock on the data directory. */
 public final class ProcessEnvironment implements Environment, AutoCloseable {
-    /** The exit status after {@link #halt}: {@code EX_SOFTWARE} of sysexits.h. */
+    /** The exit status after a {@link #halt} that needs an operator: {@code EX_SOFTWARE} of sysexits.h. */
     public static final int HALT_EXIT_STATUS = 70;
+
+    /** The exit status after a {@link #halt} whose cause a restart removes: {@code EX_TEMPFAIL} of sysexits.h. */
+    public static final int RESTART_EXIT_STATUS = 75;
+
+    private static final String LOCK_FILE = "lock";
+
+    /** A killed process holds its lock until the kernel has freed its memory. */
+    private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private static final Logger LOG = LoggerFactory.getLogger(ProcessEnvironment.class);
 
@@ -81,7 +93,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
-    public synchronized StateStore openStateStore() {
+    public synchronized RocksStateStore openStateStore() {
         if (stateStore == null) {
             stateStore = new RocksStateStore(createDirectory(dataDirectory.resolve("state")));
         }
@@ -99,7 +111,23 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
         try {
             LOG.error("halting the replica: {}", cause.toString(), cause);
         } finally {
-            Runtime.getRuntime().halt(HALT_EXIT_STATUS);
+            Runtime.getRuntime().halt(isRestartable(cause) ? RESTART_EXIT_STATUS : HALT_EXIT_STATUS);
+        }
+    }
+
+    /**
+     * Blocks until the process ends, and halts it on a storage fault that makes no task throw. Writes to the open files of a
+     * deleted directory succeed, so the replica would count toward a majority with data that no restart can find.
+     */
+    public void monitorStorage() throws InterruptedException {
+        while (true) {
+            Thread.sleep(POLL_INTERVAL);
+            RuntimeException corruption = openStateStore().getCorruption();
+            if (corruption != null) {
+                halt(corruption);
+            } else if (Files.notExists(dataDirectory.resolve(LOCK_FILE))) {
+                halt(new IOException("data_directory=" + dataDirectory + " or its lock file was deleted or moved"));
+            }
         }
     }
 
@@ -122,12 +150,24 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     /** Creates {@code directory} and excludes other processes from it until the result is closed. */
     public static FileChannel lockDirectory(Path directory) throws IOException {
-        FileChannel file = FileChannel.open(createDirectory(directory).resolve("lock"), CREATE, WRITE);
-        if (file.tryLock() == null) {
-            file.close();
-            throw new IOException("another process is using it");
+        FileChannel file = FileChannel.open(createDirectory(directory).resolve(LOCK_FILE), CREATE, WRITE);
+        long startNanos = System.nanoTime();
+        while (file.tryLock() == null) {
+            if (System.nanoTime() - startNanos > LOCK_TIMEOUT.toNanos()) {
+                file.close();
+                throw new IOException(
+                        "another process is using it, and did not exit within " + LOCK_TIMEOUT.toSeconds() + " s");
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
         return file;
+    }
+
+    /** The JVM exits by itself when its heap is full, but throws when direct memory or threads run out. */
+    private static boolean isRestartable(@Nullable Throwable cause) {
+        return cause instanceof RecoverableCorruptionException
+                || cause instanceof OutOfMemoryError
+                || (cause != null && isRestartable(cause.getCause()));
     }
 
     /** Syncs the parent too: without its directory entry, power loss would drop a directory's synced files. */

@@ -2,6 +2,7 @@ package dev.troth.node.replication;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.proto.RaftBlock;
 import dev.troth.proto.RaftRecord;
 import java.util.List;
@@ -76,8 +77,10 @@ final class LoggedBlock {
         if (stored.segment().isClosed()) {
             return null;
         }
-        throw new InvariantViolation("The block at height " + height + " is corrupt in Raft log segment "
-                + stored.segment().getNumber() + "; restart the replica to repair it from the other replicas");
+        throw new RecoverableCorruptionException(
+                "The block at height " + height + " is corrupt in Raft log segment "
+                        + stored.segment().getNumber() + "; the next start fetches it from the other replicas",
+                /* cause= */ null);
     }
 
     RaftBlock encode() {

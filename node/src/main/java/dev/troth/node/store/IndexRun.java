@@ -13,7 +13,6 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class IndexRun implements AutoCloseable {
     /** A pack that has a key with the same fingerprint as the hash at {@code hashIndex}. */
     record Candidate(int hashIndex, long packNumber) {}
+
+    /** A page of {@code run} is missing or failed its checksum. */
+    static final class CorruptPageException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        final transient IndexRun run;
+
+        CorruptPageException(IndexRun run, long pageIndex) {
+            super("page=" + pageIndex + " of " + run.file.getPath() + " is corrupt");
+            this.run = run;
+        }
+    }
 
     private static final ValueLayout.OfLong SLOT = ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
 
@@ -99,6 +110,10 @@ final class IndexRun implements AutoCloseable {
         return file;
     }
 
+    boolean isOpen() {
+        return arena.scope().isAlive();
+    }
+
     void findCandidates(long[] hashes, List<Candidate> output) throws IOException {
         long packMask = file.getPackMask();
         // No branch in this loop depends on a loaded slot, so the processor overlaps the cache misses.
@@ -134,9 +149,7 @@ final class IndexRun implements AutoCloseable {
 
     private void verifyPage(long pageIndex) throws IOException {
         if (!isPageValid(pageIndex)) {
-            Files.deleteIfExists(file.getPath());
-            throw new IOException("page=" + pageIndex + " of " + file.getPath()
-                    + " is corrupt; the file was deleted, and the next start rebuilds it");
+            throw new CorruptPageException(this, pageIndex);
         }
         verifiedPages[(int) pageIndex] = true;
     }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,6 @@ final class PackStore implements AutoCloseable {
     /** The key of the hash seed and the number of packs. */
     private static final byte[] METADATA_KEY = {KEY_PREFIX};
 
-    private static final int REINDEX_BATCH_SIZE = 4_096;
-
     private final RocksDB database;
     private final WriteOptions writeOptions;
     private final long seed;
@@ -44,10 +41,10 @@ final class PackStore implements AutoCloseable {
                 : ByteBuffer.wrap(metadata).getLong(0);
         packCount = metadata == null ? 0 : ByteBuffer.wrap(metadata).getLong(Long.BYTES);
         hasher = new KeyHasher(seed);
-        index = new PackIndex(directory, seed, packCount);
+        index = new PackIndex(directory, seed, hasher, this::readPack, packCount);
         try {
-            indexMissingPacks();
-        } catch (RocksDBException | IOException e) {
+            index.indexMissingPacks(packCount);
+        } catch (IOException e) {
             index.close();
             throw e;
         }
@@ -72,7 +69,7 @@ final class PackStore implements AutoCloseable {
         database.write(writeOptions, batch);
         packCount = nextPackCount;
         if (!packs.isEmpty()) {
-            index.addPacks(packs, hasher);
+            index.addPacks(packs);
         }
     }
 
@@ -95,23 +92,16 @@ final class PackStore implements AutoCloseable {
         index.close();
     }
 
-    private void indexMissingPacks() throws RocksDBException, IOException {
-        List<byte[]> packs = new ArrayList<>();
-        for (long packNumber = index.getPackCount(); packNumber < packCount; packNumber++) {
-            packs.add(readPack(packNumber));
-            if (packs.size() == REINDEX_BATCH_SIZE || packNumber == packCount - 1) {
-                index.addPacks(packs, hasher);
-                packs.clear();
+    private byte[] readPack(long packNumber) throws IOException {
+        try {
+            byte[] pack = database.get(getPackKey(packNumber));
+            if (pack == null) {
+                throw new IOException("the pack with number=" + packNumber + " is missing");
             }
+            return pack;
+        } catch (RocksDBException e) {
+            throw new IOException(e.getMessage(), e);
         }
-    }
-
-    private byte[] readPack(long packNumber) throws RocksDBException, IOException {
-        byte[] pack = database.get(getPackKey(packNumber));
-        if (pack == null) {
-            throw new IOException("the pack with number=" + packNumber + " is missing");
-        }
-        return pack;
     }
 
     private static byte[] getPackKey(long packNumber) {

@@ -4,6 +4,7 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.Packs;
 import dev.troth.core.store.StateStore;
+import dev.troth.node.runtime.RecoverableCorruptionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,13 +28,15 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
  * The state store in RocksDB, tuned for one large sorted batch per checkpoint. {@link PackStore} keeps the packed
  * keys. Memtables and the cache are allocated as they fill, so an idle store is small. A write is durable when it
- * returns. Errors are thrown as {@link UncheckedIOException}.
+ * returns. Errors are thrown as {@link UncheckedIOException}, or as {@link RecoverableCorruptionException} if opening
+ * the store again will empty it.
  */
 public final class RocksStateStore implements StateStore {
     private static final long MEMTABLE_BYTES = 32 << 20;
@@ -58,10 +61,13 @@ public final class RocksStateStore implements StateStore {
     /** Operations hold the read lock, because a native call on a closed database crashes the JVM. */
     private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
 
+    private volatile @Nullable RuntimeException corruption;
+
     public RocksStateStore(Path directory) {
         this.directory = directory;
         try {
             Files.createDirectories(directory);
+            new CorruptionMarker(directory).deleteStoreIfRequested();
             this.database = RocksDB.open(options, directory.toString());
         } catch (RocksDBException | IOException e) {
             closeNativeObjects();
@@ -127,6 +133,11 @@ public final class RocksStateStore implements StateStore {
         });
     }
 
+    /** Returns the failure of an operation that found the database corrupt, or null. A query's failure halts nothing. */
+    public @Nullable RuntimeException getCorruption() {
+        return corruption;
+    }
+
     @Override
     public void close() {
         lifecycleLock.writeLock().lock();
@@ -146,7 +157,15 @@ public final class RocksStateStore implements StateStore {
                 throw new IllegalArgumentException("keys has both packed and other keys");
             }
         }
-        return arePacked ? packs.findValues(keys) : database.multiGetAsList(keys);
+        if (arePacked) {
+            return packs.findValues(keys);
+        }
+        // multiGetAsList returns null for a key whose read failed, so a corrupt row would look absent.
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        for (byte[] key : keys) {
+            values.add(database.get(key));
+        }
+        return values;
     }
 
     private static Options createOptions(Cache cache, Filter filter) {
@@ -222,10 +241,26 @@ public final class RocksStateStore implements StateStore {
         }
     }
 
-    private UncheckedIOException createFailure(String verb, Exception cause) {
-        return new UncheckedIOException(
-                "cannot " + verb + " the state store in directory=" + directory + ": " + cause.getMessage(),
-                new IOException(cause));
+    private RuntimeException createFailure(String verb, Exception cause) {
+        String message = "cannot " + verb + " the state store in directory=" + directory + ": " + cause.getMessage();
+        if (!isCorruption(cause)) {
+            return new UncheckedIOException(message, new IOException(cause));
+        }
+        RuntimeException failure;
+        try {
+            new CorruptionMarker(directory).requestRebuild(message);
+            failure = new RecoverableCorruptionException(message + "; it will be rebuilt from the archive", cause);
+        } catch (IOException e) {
+            failure = new UncheckedIOException(message + "; " + e.getMessage(), e);
+        }
+        corruption = failure;
+        return failure;
+    }
+
+    private static boolean isCorruption(@Nullable Throwable failure) {
+        return failure instanceof RocksDBException exception
+                ? exception.getStatus() != null && exception.getStatus().getCode() == Status.Code.Corruption
+                : failure != null && isCorruption(failure.getCause());
     }
 
     private interface Operation<T> {

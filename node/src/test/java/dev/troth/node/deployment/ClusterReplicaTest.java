@@ -73,6 +73,19 @@ class ClusterReplicaTest {
         assertThat(Files.readString(Path.of("/proc/locks"))).doesNotContain(lockOwner);
     }
 
+    @Test
+    void stopsAPausedProcessWithoutWaitingForTheGracePeriod() throws IOException, InterruptedException {
+        Process process = startProcess("sh", "-c", "trap : TERM; kill -STOP $$");
+        while (!Files.readString(Path.of("/proc/" + process.pid() + "/status")).contains("(stopped)")) {
+            Thread.sleep(10);
+        }
+        replica.recordProcess(process);
+
+        replica.stop(Duration.ofMinutes(2));
+
+        assertThat(replica.isRunning()).isFalse();
+    }
+
     private Process startProcess(String... command) throws IOException {
         processes.add(new ProcessBuilder(command).start());
         return processes.getLast();

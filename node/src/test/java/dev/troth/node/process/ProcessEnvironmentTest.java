@@ -3,42 +3,69 @@ package dev.troth.node.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.tls.CertificateAuthority;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class ProcessEnvironmentTest {
     @TempDir
     Path directory;
 
+    @ParameterizedTest
+    @CsvSource({"invariant, 70", "corruption, 75", "memory, 75"})
+    void taskThatThrowsHaltsTheProcess(String failure, int expectedStatus) throws IOException, InterruptedException {
+        assertThat(startFailingProgram(failure).waitFor()).isEqualTo(expectedStatus);
+    }
+
     @Test
-    void taskThatThrowsHaltsTheProcess() throws IOException, InterruptedException {
-        assertThat(startFailingProgram().waitFor()).isEqualTo(ProcessEnvironment.HALT_EXIT_STATUS);
+    void waitsForTheLockOfAProcessThatExits() throws Exception {
+        Process holder = startFailingProgram("none");
+        var lock = new FutureTask<FileChannel>(() -> ProcessEnvironment.lockDirectory(directory));
+        try {
+            assertThat(holder.inputReader(UTF_8).lines().anyMatch("locked"::equals))
+                    .isTrue();
+            Thread waiter = Thread.ofPlatform().start(lock);
+            while (!lock.isDone() && waiter.getState() != Thread.State.TIMED_WAITING) {
+                Thread.sleep(1);
+            }
+        } finally {
+            holder.destroyForcibly();
+        }
+        try (FileChannel file = lock.get()) {
+            assertThat(file.isOpen()).isTrue();
+        }
     }
 
     @Test
     void refusesDataDirectoryThatAnotherProcessUses() throws IOException, InterruptedException {
         try (var _ = createEnvironment(directory)) {
-            Process process = startFailingProgram();
+            Process process = startFailingProgram("invariant");
             assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
                     .contains("data_directory=" + directory + ": another process is using it");
             assertThat(process.waitFor()).isEqualTo(1);
         }
     }
 
-    private Process startFailingProgram() throws IOException {
+    private Process startFailingProgram(String failure) throws IOException {
         return new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-cp",
                         System.getProperty("java.class.path"),
                         FailingProgram.class.getName(),
-                        directory.toString())
+                        directory.toString(),
+                        failure)
                 .redirectErrorStream(true)
                 .start();
     }
@@ -51,7 +78,13 @@ class ProcessEnvironmentTest {
     static final class FailingProgram {
         static void main(String[] arguments) throws InterruptedException {
             createEnvironment(Path.of(arguments[0])).createExecutor("test").execute(() -> {
-                throw new IllegalStateException("broken invariant");
+                switch (arguments[1]) {
+                    case "none" -> System.out.println("locked");
+                    case "memory" -> throw new OutOfMemoryError("direct memory");
+                    case "corruption" ->
+                        throw new CompletionException(new RecoverableCorruptionException("bad checksum", null));
+                    default -> throw new IllegalStateException("broken invariant");
+                }
             });
             new CountDownLatch(1).await();
         }

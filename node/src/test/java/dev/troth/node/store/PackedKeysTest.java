@@ -3,7 +3,6 @@ package dev.troth.node.store;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.core.state.Table;
 import dev.troth.core.state.WriteOnceIndex;
@@ -12,7 +11,6 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateStore;
 import dev.troth.proto.DecidedRoundRow;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -117,14 +115,12 @@ class PackedKeysTest {
     }
 
     @Test
-    void failsOnZeroedPageInsteadOfReportingKeysAbsent() throws IOException {
+    void rebuildsFileWithZeroedPageDuringALookup() throws IOException {
         try (var channel = FileChannel.open(createDurableRun(directory), WRITE)) {
             channel.write(ByteBuffer.allocate(RunFile.PAGE_BYTES), RunFile.PAGE_BYTES);
         }
         try (var store = new RocksStateStore(directory)) {
-            assertThatThrownBy(() -> assertHoldsKeys(store, DURABLE_COUNT))
-                    .isInstanceOf(UncheckedIOException.class)
-                    .hasMessageContainingAll("page=1 ", "is corrupt");
+            IntStream.range(0, 4).parallel().forEach(_ -> assertHoldsKeys(store, DURABLE_COUNT));
         }
         assertReopensWithKeys();
     }
@@ -146,7 +142,10 @@ class PackedKeysTest {
             channel.write(ByteBuffer.wrap(page), RunFile.PAGE_BYTES);
 
             writeKeys(store, 2 * DURABLE_COUNT, 3 * DURABLE_COUNT);
-            waitUntil(() -> !Files.exists(file));
+            waitUntil(() -> !Files.exists(file)
+                    && RunFile.listFiles(directory).stream().allMatch(run -> run.entryCount() > DURABLE_COUNT));
+            assertHoldsKeys(store, DURABLE_COUNT);
+            writeKeys(store, 3 * DURABLE_COUNT, 3 * DURABLE_COUNT + 1);
         }
         assertReopensWithKeys();
     }

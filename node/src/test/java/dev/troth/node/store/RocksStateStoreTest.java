@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.core.store.EncodedRow;
+import dev.troth.node.runtime.RecoverableCorruptionException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +48,44 @@ class RocksStateStoreTest {
         var store = new RocksStateStore(directory);
         store.close();
         assertThatThrownBy(() -> store.get(encode("a"))).hasMessageContaining("is closed");
+    }
+
+    @Test
+    void discardsACorruptDatabaseOnlyOnceADay() throws IOException {
+        writeCorruptTable();
+        try (var store = new RocksStateStore(directory)) {
+            assertThatThrownBy(() -> store.get(encode("a")))
+                    .isInstanceOf(RecoverableCorruptionException.class)
+                    .isSameAs(store.getCorruption());
+        }
+        try (var store = new RocksStateStore(directory)) {
+            assertThat(store.get(encode("a"))).isNull();
+        }
+
+        writeCorruptTable();
+        try (var store = new RocksStateStore(directory)) {
+            assertThatThrownBy(() -> store.get(encode("a")))
+                    .isInstanceOf(UncheckedIOException.class)
+                    .hasMessageContaining("second time in 24 hours");
+        }
+    }
+
+    private void writeCorruptTable() throws IOException {
+        // Each row fills a block. Opening reads the first block, so only the second is corrupted.
+        byte[] value = new byte[64 << 10];
+        new Random(1).nextBytes(value);
+        try (var store = new RocksStateStore(directory)) {
+            store.write(List.of(new EncodedRow(encode("A"), value), new EncodedRow(encode("a"), value)));
+        }
+        // Opening flushes the write-ahead log to a table file.
+        new RocksStateStore(directory).close();
+        try (var tables = Files.newDirectoryStream(directory, "*.sst")) {
+            for (Path table : tables) {
+                byte[] bytes = Files.readAllBytes(table);
+                bytes[bytes.length * 3 / 4] ^= 1;
+                Files.write(table, bytes);
+            }
+        }
     }
 
     private static EncodedRow createRow(String key, String value) {

@@ -1,6 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
 import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,7 +39,7 @@ class RevocationTest extends TwoOrganizationScenario {
         String secret =
                 call(follower, service -> service.createToken(ADMIN, request)).getSecret();
         caller = call(follower, service -> service.authenticate(secret));
-        openRound(ofSeconds(3_600));
+        openRound(ofHours(1));
         simulation.runFor(ofSeconds(30));
     }
 

@@ -1,0 +1,48 @@
+package dev.troth.node.store;
+
+import dev.troth.ledger.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * A file that makes the next start delete a corrupt state store. The replica then re-executes its archive and compares
+ * each header with its certificate, so a rebuild cannot hide a divergence.
+ */
+record CorruptionMarker(Path directory) {
+    private static final String PENDING_FILE = "corrupt";
+
+    /** The marker of the last rebuild. It keeps the time and the cause. */
+    private static final String COMPLETED_FILE = "last-corruption";
+
+    private static final Duration MIN_REBUILD_INTERVAL = Duration.ofHours(24);
+
+    /** Throws if the store was rebuilt recently, because a failing disk would otherwise cause a restart loop. */
+    void requestRebuild(String cause) throws IOException {
+        Path completed = directory.resolve(COMPLETED_FILE);
+        if (Files.exists(completed)
+                && Files.getLastModifiedTime(completed)
+                        .toInstant()
+                        .isAfter(Instant.now().minus(MIN_REBUILD_INTERVAL))) {
+            throw new IOException("it is corrupt for the second time in " + MIN_REBUILD_INTERVAL.toHours()
+                    + " hours; replace the disk, or delete " + completed + " to allow another rebuild");
+        }
+        Files.writeString(directory.resolve(PENDING_FILE), cause + "\n");
+    }
+
+    /** The store must be closed. The marker is renamed last, so an interrupted deletion is repeated. */
+    void deleteStoreIfRequested() throws IOException {
+        Path pending = directory.resolve(PENDING_FILE);
+        if (Files.exists(pending)) {
+            var disk = new LocalDisk(directory);
+            disk.syncDirectory();
+            disk.listFiles().stream().filter(name -> !name.equals(PENDING_FILE)).forEach(disk::delete);
+            disk.syncDirectory();
+            Files.move(pending, directory.resolve(COMPLETED_FILE), StandardCopyOption.ATOMIC_MOVE);
+            disk.syncDirectory();
+        }
+    }
+}
