@@ -31,9 +31,11 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.ReplicaAddress;
 import dev.troth.protocol.ApiException;
+import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
@@ -161,7 +163,9 @@ public final class Main {
                     TypeConversionException _,
                     IllegalArgumentException _,
                     UncheckedIOException _ -> err.println("troth: " + error.getMessage());
-            case IOException _ -> err.println("troth: " + error);
+            case FileSystemException e ->
+                err.println("troth: " + e.getFile() + ": " + InputErrors.describeFileFailure(e));
+            case IOException e -> err.println("troth: " + InputErrors.describeFileFailure(e));
             default -> error.printStackTrace(err);
         }
         return ExitStatus.FAILURE;

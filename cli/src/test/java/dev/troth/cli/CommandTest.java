@@ -69,6 +69,19 @@ class CommandTest {
     }
 
     @Test
+    void printsOptionalTermsAndLabelsAPartialTotal() {
+        succeed("resource put org-02:kiln --capacity 5MW");
+        assertThat(succeed("open org-01:terms --target 8MW --cap 9MW --deadline +10m --window +1h/1h"
+                        + " --decide-by 2999-01-01T00:00Z --audience org-01,org-02"))
+                .contains("cap 9 MW, decide by 2999-01-01T00:00:00Z, audience org-01 org-02");
+        succeed("pledge org-01:terms kiln --resource org-02:kiln --power 5MW");
+
+        assertThat(succeed("show org-01:terms")).contains("5 MW pledged,");
+        assertThat(succeed("show org-01:terms --organization org-02")).contains("5 MW pledged by org-02,");
+        assertThat(succeed("rounds --organization org-02")).containsPattern("org-01:terms +OPEN +8 MW +5 MW by org-02");
+    }
+
+    @Test
     void refusesBareNumbersBeforeSendingAnything() {
         Result result = run("open org-01:bare --target 800 --deadline +1m --window +1h/1h");
 
@@ -85,6 +98,9 @@ class CommandTest {
                 "open org-01:x --target 1MW --deadline 14:05 --window +1h/1h --time-zone Paris|IANA time zone",
                 "rounds --organization org-01 --url 127.0.0.1:1|https://host:port",
                 "rounds --organization org-01 --token-file missing.token|missing.token: no such file",
+                "rounds --organization org-01 --token-file /dev/null|--token-file=/dev/null is empty",
+                "pledge org-01:x p --resource org-02:x --power 1MW --condition {|--condition: malformed JSON",
+                "effects --resource org-02:typo|org-02:typo does not exist",
                 "resource import missing.csv --organization org-01|missing.csv: no such file",
                 "resource import . --organization org-01|Is a directory",
                 "organization init north --output north --replicas a,b,c|is not host:port"

@@ -24,6 +24,9 @@ public final class BundleFormat {
     }
 
     public static AuditBundle decode(ByteString file) throws VerificationException {
+        if (file.startsWith(MAGIC.concat(ByteString.copyFromUtf8("1\r")))) {
+            throw new VerificationException("the bundle's line endings were converted; copy it again as a binary file");
+        }
         if (!file.startsWith(FIRST_LINE)) {
             throw new VerificationException(
                     isBundle(file)

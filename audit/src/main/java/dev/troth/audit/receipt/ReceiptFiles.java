@@ -13,8 +13,9 @@ import dev.troth.proto.Round;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Verifies a receipt alone, or a pledge or round response together with what it claims about its receipt. */
 public final class ReceiptFiles {
@@ -22,28 +23,33 @@ public final class ReceiptFiles {
 
     /** Only the result is proven. A response's other fields, such as a pledge's disposition, are not. */
     public static VerifiedMessage verify(Federation federation, byte[] json) throws VerificationException {
-        List<String> errors = new ArrayList<>();
+        Map<String, String> formatsByError = new LinkedHashMap<>();
         Pledge.Builder pledge = Pledge.newBuilder();
-        if (tryParse(json, pledge, "a pledge response", errors)) {
+        if (tryParse(json, pledge, "a pledge response", formatsByError)) {
             return verifyPledge(federation, pledge.build());
         }
         Round.Builder round = Round.newBuilder();
-        if (tryParse(json, round, "a round response", errors)) {
+        if (tryParse(json, round, "a round response", formatsByError)) {
             return verifyRound(federation, round.build());
         }
         Receipt.Builder receipt = Receipt.newBuilder();
-        if (tryParse(json, receipt, "a receipt", errors)) {
+        if (tryParse(json, receipt, "a receipt", formatsByError)) {
             return Receipts.verify(federation, receipt.build());
         }
-        throw new VerificationException("the file is not a bundle, " + String.join(", ", errors));
+        throw new VerificationException(formatsByError.entrySet().stream()
+                .map(entry -> entry.getValue() + " (" + entry.getKey() + ")")
+                .collect(Collectors.joining("", "the file is not a bundle", "")));
     }
 
-    private static boolean tryParse(byte[] json, Message.Builder builder, String description, List<String> errors) {
+    private static boolean tryParse(
+            byte[] json, Message.Builder builder, String format, Map<String, String> formatsByError) {
         try {
             Json.parse(json, builder);
             return true;
         } catch (ApiException e) {
-            errors.add("nor " + description + " (" + e.getMessage() + ")");
+            // Three lists of valid field names would hide the cause.
+            String error = e.getError().getMessage().replaceFirst("; expected one of .*", "");
+            formatsByError.merge(error, ", nor " + format, String::concat);
             return false;
         }
     }

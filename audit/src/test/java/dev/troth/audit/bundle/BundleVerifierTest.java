@@ -122,6 +122,7 @@ class BundleVerifierTest {
         }
         assertRejected(FILE.concat(ByteString.fromHex("7801")), "unknown fields");
         assertRejected(ByteString.copyFromUtf8("troth-bundle 2\n"), "format version");
+        assertRejected(ByteString.copyFromUtf8("troth-bundle 1\r\n"), "line endings were converted");
     }
 
     @Test

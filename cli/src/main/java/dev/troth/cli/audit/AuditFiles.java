@@ -36,7 +36,7 @@ final class AuditFiles {
                 Files.isDirectory(directory) ? BlockArchive.openReadOnly(LocalDisk.openReadOnly(directory)) : null;
         if (archive == null || archive.getHeight() == 0) {
             throw InputErrors.create(directory + " holds no blocks; an archive is the \"" + BlockArchive.DIRECTORY_NAME
-                    + "\" subdirectory of a replica's data directory");
+                    + "\" subdirectory of a replica's data directory or of a backup");
         }
         return archive;
     }

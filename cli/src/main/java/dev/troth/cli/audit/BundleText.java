@@ -4,6 +4,7 @@ import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.audit.explain.EventDescriptions;
+import dev.troth.cli.common.Quantities;
 import dev.troth.cli.common.Table;
 import dev.troth.cli.common.Text;
 import dev.troth.proto.BlockHeader;
@@ -32,8 +33,7 @@ final class BundleText {
     static void printExplanation(VerifiedRound round, RoundExplanation explanation, PrintWriter out) {
         RoundTerms terms = explanation.getTerms();
         out.println(summarize(round));
-        out.println("target " + terms.getTargetKw() + " kW of " + terms.getProduct() + ", deadline "
-                + Times.formatTime(terms.getDeadlineMillis()) + ", window " + Text.formatWindow(terms.getWindow()));
+        out.println("target " + Quantities.formatPower(terms.getTargetKw()) + ", " + Text.formatTerms(terms));
 
         Table timeline = new Table("EVENT", "TIME", "HEIGHT", "KEY EPOCH", "ORGANIZATION", "DESCRIPTION");
         for (TimelineEntry entry : explanation.getTimelineList()) {

@@ -110,6 +110,10 @@ public final class ConnectionOptions extends FederationOptions {
     public String readToken(String resolvedOrganizationId) {
         String token = tokenFile != null ? ConfigFiles.read(tokenFile) : System.getenv(TOKEN_VARIABLE);
         if (token != null) {
+            if (token.isBlank()) {
+                throw InputErrors.create(
+                        (tokenFile != null ? "--token-file=" + tokenFile : TOKEN_VARIABLE) + " is empty");
+            }
             return token.strip();
         }
         Cluster cluster = openCluster();

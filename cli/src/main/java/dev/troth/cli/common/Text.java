@@ -1,9 +1,11 @@
 package dev.troth.cli.common;
 
 import dev.troth.proto.ApiError;
+import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.json.JsonLayout;
 import dev.troth.protocol.json.Times;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 
 /** Formats API values for a terminal. */
@@ -19,6 +21,24 @@ public final class Text {
 
     public static String formatWindow(Window window) {
         return Times.formatTime(window.getStartMillis()) + "/" + Times.formatTime(window.getEndMillis());
+    }
+
+    /** Returns a round's terms except the target, and omits the optional ones that are not set. */
+    public static String formatTerms(RoundTerms terms) {
+        var text = new StringJoiner(", ")
+                .add("product " + terms.getProduct())
+                .add("deadline " + Times.formatTime(terms.getDeadlineMillis()))
+                .add("window " + formatWindow(terms.getWindow()));
+        if (terms.getCapKw() > 0) {
+            text.add("cap " + Quantities.formatPower(terms.getCapKw()));
+        }
+        if (terms.getDecideByMillis() > 0) {
+            text.add("decide by " + Times.formatTime(terms.getDecideByMillis()));
+        }
+        if (terms.getAudienceCount() > 0) {
+            text.add("audience " + String.join(" ", terms.getAudienceList()));
+        }
+        return sanitize(text.toString());
     }
 
     public static String formatError(ApiError error) {

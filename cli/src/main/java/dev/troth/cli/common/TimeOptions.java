@@ -51,6 +51,11 @@ public final class TimeOptions {
     }
 
     public long resolveMillis(String option, String text) {
+        return resolveMillis(option, text, now);
+    }
+
+    /** A time of day without a date gets the local date of {@code dateReference}. */
+    private long resolveMillis(String option, String text, Instant dateReference) {
         try {
             if (text.startsWith("+")) {
                 return now.plus(Durations.parse(text.substring(1))).toEpochMilli();
@@ -58,13 +63,15 @@ public final class TimeOptions {
             if (!text.contains(":")) {
                 throw InputErrors.createMismatch(option, "a time, such as +10m, 14:05 or 2027-03-21T14:05Z", text);
             }
-            return LOCAL_TIME.matcher(text).matches() ? resolveLocal(option, text) : Times.parseTime(option, text);
+            return LOCAL_TIME.matcher(text).matches()
+                    ? resolveLocal(option, text, dateReference)
+                    : Times.parseTime(option, text);
         } catch (TypeConversionException | DateTimeParseException | ArithmeticException e) {
             throw InputErrors.create(option + ": " + e.getMessage());
         }
     }
 
-    /** Resolves {@code START/END} or {@code START/DURATION}. */
+    /** Resolves {@code START/END} or {@code START/DURATION}. As in ISO 8601, an END without a date has START's. */
     public Window resolveWindow(String option, String text) {
         String[] parts = text.split("/", -1);
         if (parts.length != 2) {
@@ -73,7 +80,7 @@ public final class TimeOptions {
         long startMillis = resolveMillis(option, parts[0]);
         boolean endIsTime = parts[1].startsWith("+") || parts[1].contains(":");
         long endMillis = endIsTime
-                ? resolveMillis(option, parts[1])
+                ? resolveMillis(option, parts[1], Instant.ofEpochMilli(startMillis))
                 : startMillis + resolveMillis(option, "+" + parts[1]) - now.toEpochMilli();
         return Window.newBuilder()
                 .setStartMillis(startMillis)
@@ -81,14 +88,14 @@ public final class TimeOptions {
                 .build();
     }
 
-    private long resolveLocal(String option, String text) {
+    private long resolveLocal(String option, String text, Instant dateReference) {
         if (zone == null) {
             throw InputErrors.create(
                     option + "=" + text + " has no offset; add one, or give --time-zone, such as Europe/Paris");
         }
         LocalDateTime local = text.contains("-")
                 ? LocalDateTime.parse(text.replace(' ', 'T'))
-                : LocalDate.ofInstant(now, zone).atTime(LocalTime.parse(text));
+                : LocalDate.ofInstant(dateReference, zone).atTime(LocalTime.parse(text));
         List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
         if (offsets.size() != 1) {
             throw InputErrors.create("%s=%s is %s by a clock change in %s; give the time with its offset"

@@ -209,7 +209,7 @@ final class Demo implements AutoCloseable {
             out.printf(
                     "   %s sees %s (%d signatures verified)%n",
                     organizationId,
-                    RoundText.summarize(round.toBuilder().clearWaitingFor().build()),
+                    RoundText.summarize(round.toBuilder().clearWaitingFor().build(), organizationId),
                     round.getReceipt().getBatch().getCertificate().getSignaturesCount());
         });
         return await(getClient(roundId)

@@ -5,6 +5,8 @@ import dev.troth.cli.common.Reference;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
 import dev.troth.proto.ZoneTotal;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -55,7 +57,11 @@ final class ConditionOptions {
         pledges.forEach(pledge -> all.addConditionsBuilder().setRequiresPledge(pledge.toId(organizationId)));
         resources.forEach(resource -> all.addConditionsBuilder().setRequiresResource(resource.toId(organizationId)));
         if (tree != null) {
-            Json.parse(tree.getBytes(StandardCharsets.UTF_8), all.addConditionsBuilder());
+            try {
+                Json.parse(tree.getBytes(StandardCharsets.UTF_8), all.addConditionsBuilder());
+            } catch (ApiException e) {
+                throw InputErrors.create("--condition: " + e.getError().getMessage());
+            }
         }
         return switch (all.getConditionsCount()) {
             case 0 -> Optional.empty();

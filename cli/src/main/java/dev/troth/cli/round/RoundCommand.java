@@ -20,7 +20,7 @@ abstract class RoundCommand extends ClientCommand {
     }
 
     final int printRound(Round result) {
-        print(result, out -> RoundText.print(result, out));
+        print(result, out -> RoundText.print(result, getOrganizationId(), out));
         return ExitStatus.SUCCESS;
     }
 

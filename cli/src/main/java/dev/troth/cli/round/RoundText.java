@@ -7,7 +7,7 @@ import dev.troth.cli.common.Table;
 import dev.troth.cli.common.Text;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
-import dev.troth.protocol.json.Times;
+import dev.troth.protocol.Identifiers;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 public final class RoundText {
     private RoundText() {}
 
-    /** Returns one line that says where the round stands. */
-    public static String summarize(Round round) {
+    /** Returns one line that says where the round stands, as {@code organizationId} reported it. */
+    public static String summarize(Round round, String organizationId) {
         var line = new StringBuilder(round.getId() + " " + formatEnum(round.getStatus()) + ": ");
         String target = formatPower(round.getTerms().getTargetKw());
         switch (round.getStatus()) {
@@ -31,7 +31,8 @@ public final class RoundText {
                 }
             }
             default -> {
-                line.append(formatPower(round.getPledgedKw()) + " pledged, ");
+                line.append(formatPower(round.getPledgedKw()) + " pledged" + formatPledgedScope(round, organizationId)
+                        + ", ");
                 if (round.hasHoldingKw()) {
                     line.append(formatPower(round.getHoldingKw()) + " with conditions met, ");
                 }
@@ -44,10 +45,14 @@ public final class RoundText {
         return Text.sanitize(line.toString());
     }
 
-    static void print(Round round, PrintWriter out) {
-        out.println(summarize(round));
-        out.println("deadline " + Times.formatTime(round.getTerms().getDeadlineMillis()) + ", window "
-                + Text.formatWindow(round.getTerms().getWindow()));
+    /** Away from the round's home, {@code pledged_kw} covers only the reporting organization's pledges. */
+    static String formatPledgedScope(Round round, String organizationId) {
+        return Identifiers.getOrganizationId(round.getId()).equals(organizationId) ? "" : " by " + organizationId;
+    }
+
+    static void print(Round round, String organizationId, PrintWriter out) {
+        out.println(summarize(round, organizationId));
+        out.println(Text.formatTerms(round.getTerms()));
         if (round.getPledgesCount() > 0) {
             printPledges(round.getPledgesList(), out);
         }
@@ -77,6 +82,7 @@ public final class RoundText {
                         pledge.getTakenByCount() > 0 ? "taken by " + String.join(", ", pledge.getTakenByList()) : "",
                         pledge.getReplacedBy().isEmpty() ? "" : "replaced by " + pledge.getReplacedBy(),
                         pledge.getChangePending() ? "change pending" : "",
+                        pledge.hasWithdrawalRefusal() ? "withdrawal refused" : "",
                         pledge.getDeferred() ? "effect deferred" : "",
                         pledge.getReason(),
                         formatEnum(pledge.getEffectResponse()))

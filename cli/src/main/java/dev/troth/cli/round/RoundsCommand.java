@@ -42,7 +42,10 @@ public final class RoundsCommand extends ClientCommand {
                         round.getId(),
                         formatEnum(round.getStatus()),
                         formatPower(round.getTerms().getTargetKw()),
-                        formatPower(decided ? round.getCommittedKw() : round.getPledgedKw()),
+                        decided
+                                ? formatPower(round.getCommittedKw())
+                                : formatPower(round.getPledgedKw())
+                                        + RoundText.formatPledgedScope(round, getOrganizationId()),
                         Times.formatTime(round.getTerms().getDeadlineMillis()));
             }
             table.print(out);

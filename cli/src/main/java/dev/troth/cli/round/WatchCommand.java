@@ -26,7 +26,7 @@ public final class WatchCommand extends RoundCommand {
             if (TrothClient.isDecided(progress)) {
                 return printRound(await(client.getRoundWithAllPledges(request)));
             }
-            String summary = RoundText.summarize(progress);
+            String summary = RoundText.summarize(progress, getOrganizationId());
             if (!summary.equals(lastSummary)) {
                 print(progress.toBuilder().clearPledges().clearNextCursor(), out -> out.println(summary));
                 lastSummary = summary;

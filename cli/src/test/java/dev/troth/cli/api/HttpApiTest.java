@@ -253,6 +253,8 @@ class HttpApiTest {
             GET  | /v1/rounds?after=x                 | 400 | after
             GET  | /v1/rounds/org-01:open?after=x     | 400 | after
             GET  | /v1/resources/a%20b                | 400 | name
+            GET  | /v1/effects?resource=org-02:typo   | 404 | org-02:typo
+            GET  | /v1/effects?resource=org-01:idle   | 404 | org-01:idle does not exist in org-02
             GET  | /v1/resources/missing              | 404 | missing
             GET  | /v1/nothing                        | 404 | no route
             POST | /v1/rounds                         | 405 | method
@@ -266,6 +268,18 @@ class HttpApiTest {
 
         assertThat(response.status()).as("%s", response.json()).isEqualTo(status);
         assertThat(response.json().get("message").asText()).contains(messagePart);
+    }
+
+    @ParameterizedTest
+    @EnumSource(HttpClient.Version.class)
+    void answersHeadWithoutABody(HttpClient.Version version) throws IOException {
+        HttpTestClient client = HttpTestClient.connect(cluster, HOME, 0, version);
+
+        assertThat(Stream.of("/health/live", "/health/ready", "/metrics")
+                        .map(target -> client.send("HEAD", target, "")))
+                .allSatisfy(response -> assertThat(response.raw().body()).isEmpty())
+                .extracting(HttpTestClient.Response::status)
+                .containsExactly(200, 200, 405);
     }
 
     /** The JDK's HTTP client refuses to send these. */

@@ -61,7 +61,13 @@ class AuditCommandTest {
         assertFailure(run("verify", file), "INVALID: ");
         assertFailure(run("explain", file), "INVALID: ");
         assertFailure(run("verify", directory.resolve("absent")), "no such file");
-        assertFailure(run("verify", Files.createFile(directory.resolve("empty"))), "is not a bundle");
+        assertFailure(
+                run("verify", Files.createFile(directory.resolve("empty"))),
+                "is not a bundle, nor a pledge response, nor a round response, nor a receipt (");
+        Path unwritable = directory.resolve("absent/round.bundle");
+        assertFailure(
+                run("export", "a:evening-peak", "--archive", getArchive("a"), "--output", unwritable),
+                "troth: " + unwritable + ": no such file or directory");
         assertFailure(
                 run("export", "a:unknown", "--archive", getArchive("a"), "--output", file), "has no round a:unknown");
         assertFailure(run("replay", "--archive", directory), "holds no blocks");

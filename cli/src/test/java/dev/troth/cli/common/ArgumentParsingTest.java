@@ -82,6 +82,13 @@ class ArgumentParsingTest {
                 .isEqualTo("2027-03-22T00:00:00Z/2027-03-22T01:00:00Z");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"2027-03-20", "2027-03-25"})
+    void resolvesWindowEndOnTheDateOfItsStart(String date) {
+        assertThat(Text.formatWindow(IN_PARIS.resolveWindow("--window", date + "T15:00/16:00")))
+                .isEqualTo(date + "T14:00:00Z/" + date + "T15:00:00Z");
+    }
+
     @Test
     void keepsControlCharactersOutOfTables() {
         var table = new Table("REASON");

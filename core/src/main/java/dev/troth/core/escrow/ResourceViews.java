@@ -43,6 +43,10 @@ public final class ResourceViews {
 
     private ResourceViews() {}
 
+    public static boolean hasResource(Resources resources, String resourceId) {
+        return resources.find(resourceId) != null;
+    }
+
     public static @Nullable Resource describeResource(Resources resources, String resourceId, long nowMillis) {
         ResourceActor resource = resources.find(resourceId);
         if (resource == null) {

@@ -35,6 +35,11 @@ final class Queries implements StateQueries {
     }
 
     @Override
+    public boolean hasResource(String resourceId) {
+        return ResourceViews.hasResource(machine.getActors().resources, resourceId);
+    }
+
+    @Override
     public ListResourcesResponse listResources(String after, int limit) {
         if (!after.isEmpty() && !Identifiers.isValidName(after)) {
             throw createCursorException();

@@ -14,6 +14,8 @@ public interface StateQueries {
     @Nullable
     Resource getResource(String name);
 
+    boolean hasResource(String resourceId);
+
     ListResourcesResponse listResources(String after, int limit);
 
     /** Returns the ids of the resources that list {@code subject} as an agent. The set is immutable. */

@@ -7,6 +7,7 @@ import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ReplicaSignature;
+import dev.troth.protocol.json.InputErrors;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -47,7 +48,11 @@ public final class Certificates {
             throws VerificationException {
         BlockHeader header = parseHeader(certificate);
         if (!header.getFederationId().equals(federationId)) {
-            throw createFailure(organizationId, header, "its federation_id is not " + federationId);
+            throw createFailure(
+                    organizationId,
+                    header,
+                    "its federation_id is " + InputErrors.quote(header.getFederationId())
+                            + ", but the federation file has " + InputErrors.quote(federationId));
         }
         if (!header.getOrganizationId().equals(organizationId)) {
             throw createFailure(organizationId, header, "its header names another organization");

@@ -4,8 +4,10 @@ import dev.troth.core.view.IssuedEffect;
 import dev.troth.node.api.feed.EffectFeed;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.Caller;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.time.Duration;
@@ -72,13 +74,25 @@ final class EffectReads {
     }
 
     private CompletableFuture<FeedView> readView(Caller caller, ListEffectsRequest request, boolean stale) {
+        record Lookup(FeedView view, boolean hasResource) {}
         String resourceId = request.getResource();
-        return replica.read(stale, queries -> new FeedView(ResourceScope.read(queries, caller), feed.getCount()))
-                .thenApply(view -> {
+        return replica.read(
+                        stale,
+                        queries -> new Lookup(
+                                new FeedView(ResourceScope.read(queries, caller), feed.getCount()),
+                                !resourceId.isEmpty() && queries.hasResource(resourceId)))
+                .thenApply(lookup -> {
+                    FeedView view = lookup.view();
                     if (resourceId.isEmpty()) {
                         return view;
                     }
                     view.scope().require(resourceId, "resource " + resourceId);
+                    // An empty page would be indistinguishable from a resource that was never dispatched.
+                    if (!lookup.hasResource()) {
+                        throw ApiErrors.createException(
+                                ErrorCode.ERROR_CODE_NOT_FOUND,
+                                "resource " + resourceId + " does not exist in " + replica.getOrganizationId());
+                    }
                     return new FeedView(new ResourceScope(new TreeSet<>(List.of(resourceId))), view.end());
                 });
     }

@@ -38,8 +38,9 @@ public final class Json {
             JsonLocation location = e.getLocation();
             String position =
                     location == null ? "" : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
-            // Jackson appends a description of its own input source, which tells the sender nothing.
-            String cause = e.getOriginalMessage().replaceFirst(" \\([^(]*\\[Source: .*", "");
+            // Jackson appends its input source or a parser feature to enable, which tells the sender nothing.
+            String cause = e.getOriginalMessage()
+                    .replaceFirst("( \\([^(]*\\[Source: |: enable `| \\(not recognized as one ).*", "");
             throw InputErrors.create("malformed JSON" + position + ": " + cause);
         } catch (IOException e) {
             throw InputErrors.create("malformed JSON: " + e.getMessage());

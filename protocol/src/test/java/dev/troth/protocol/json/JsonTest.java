@@ -37,6 +37,16 @@ class JsonTest {
         return Json.parse(json.getBytes(UTF_8), builder);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"kw": NaN} | token 'NaN'
+            // comment  | comment?
+            """)
+    void omitsParserFeaturesFromErrors(String json, String expectedSuffix) {
+        assertThatThrownBy(() -> Json.parse(json.getBytes(UTF_8), SubmitPledgeRequest.newBuilder()))
+                .hasMessageEndingWith(expectedSuffix);
+    }
+
     @Test
     void parsesAndPrintsPledgeWithInlineTerms() {
         var request = parse(PLEDGE, SubmitPledgeRequest.newBuilder()).build();

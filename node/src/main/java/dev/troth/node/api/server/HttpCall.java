@@ -126,7 +126,8 @@ final class HttpCall {
             request.handler(null).resume();
         }
         if (!routing.response().closed()) {
-            setHead(status, contentType).end(body);
+            // Vert.x omits the body of a HEAD response only on HTTP/1. On HTTP/2, a body is a protocol error.
+            setHead(status, contentType).end(request.method().equals(HttpMethod.HEAD) ? Buffer.buffer() : body);
         }
     }
 

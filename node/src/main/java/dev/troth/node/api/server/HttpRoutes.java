@@ -9,6 +9,7 @@ import dev.troth.protocol.json.InputErrors;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 
@@ -29,8 +30,9 @@ final class HttpRoutes {
                 .handler(routing -> new HttpCall(service, routing)
                         .send(200, HttpCall.JSON_TYPE, Buffer.buffer(OpenApiDocument.TEXT)));
         router.get("/health/live")
+                .method(HttpMethod.HEAD)
                 .handler(routing -> new HttpCall(service, routing).send(200, TEXT_TYPE, Buffer.buffer("live\n")));
-        router.get("/health/ready").handler(routing -> {
+        router.get("/health/ready").method(HttpMethod.HEAD).handler(routing -> {
             boolean ready = service.isReady();
             new HttpCall(service, routing)
                     .send(ready ? 200 : 503, TEXT_TYPE, Buffer.buffer(ready ? "ready\n" : "not ready\n"));
