@@ -13,7 +13,9 @@ import dev.troth.proto.Resource;
 import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Keeps a {@code PutResource} that its client has abandoned from overwriting that client's next one.
@@ -21,9 +23,17 @@ import java.util.concurrent.CompletableFuture;
  * <p>A request without {@code if_version} gets the version that a linearizable read returns, and is submitted only if
  * the client still waits <em>after</em> that read. The version then precedes every request that the client sends once
  * it has given up, however long this one spent in a socket buffer or spends on its way to the leader.
+ *
+ * <p>One subject's such requests for one resource run one at a time. Otherwise all would read the same version, and
+ * each success would log a conflict for every other request.
  */
 final class ResourceWrites {
     private static final Duration CONFLICT_TIMEOUT = Duration.ofSeconds(5);
+
+    private record QueueKey(String subject, String resourceName) {}
+
+    /** Completes when the last request of each queue has ended. */
+    private final Map<QueueKey, CompletableFuture<?>> queueTails = new ConcurrentHashMap<>();
 
     private final Environment environment;
     private final ReplicaService replica;
@@ -35,10 +45,19 @@ final class ResourceWrites {
 
     /** {@code request} is valid. */
     CompletableFuture<CommandResult> put(Caller caller, PutResourceRequest request, ClientProbe client) {
-        return request.hasIfVersion()
-                ? submit(caller, request)
-                : putAtCurrentVersion(
-                        caller, request, client, environment.getMonotonicNanos() + CONFLICT_TIMEOUT.toNanos());
+        if (request.hasIfVersion()) {
+            return submit(caller, request);
+        }
+        long deadlineNanos = environment.getMonotonicNanos() + CONFLICT_TIMEOUT.toNanos();
+        var key = new QueueKey(caller.getSubject(), request.getName());
+        // Dependent stages complete iteratively. Callbacks would overflow the stack when a long queue times out.
+        var predecessor = new CompletableFuture<CompletableFuture<?>>();
+        CompletableFuture<CommandResult> result = predecessor
+                .thenCompose(previous -> previous.handle((_, _) -> true))
+                .thenCompose(_ -> putAtCurrentVersion(caller, request, client, deadlineNanos));
+        CompletableFuture<?> previousTail = queueTails.put(key, result);
+        predecessor.complete(previousTail == null ? CompletableFuture.completedFuture(true) : previousTail);
+        return result.whenComplete((_, _) -> queueTails.remove(key, result));
     }
 
     private CompletableFuture<CommandResult> putAtCurrentVersion(

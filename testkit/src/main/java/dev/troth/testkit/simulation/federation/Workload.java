@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 final class Workload {
     private static final double STAMPEDE_PROBABILITY = 0.0005;
     private static final Duration FLOOD_INTERVAL = Duration.ofMillis(2);
+    private static final int FLOOD_RESOURCE_COUNT = 256;
     private static final int STAMPEDE_BATCH_COUNT = 6;
     private static final int STAMPEDE_BATCH_SIZE = 1_000;
 
@@ -73,9 +74,10 @@ final class Workload {
     void floodBlocks() {
         OrganizationClient client = clients.getFirst();
         scheduleOperation(FLOOD_INTERVAL, () -> {
-            client.tryPutResource(
-                    "flood",
-                    ResourceTerms.newBuilder().setCapacityKw(++nameCount).build());
+            var terms = ResourceTerms.newBuilder().setCapacityKw(++nameCount).build();
+            // The puts of one resource wait for each other, so only those of many resources sustain the block rate.
+            client.tryPutResource("flood", terms);
+            client.tryPutResource("flood-" + nameCount % FLOOD_RESOURCE_COUNT, terms);
             floodBlocks();
         });
     }

@@ -334,6 +334,40 @@ class ApiScenarioTest extends TwoOrganizationScenario {
     }
 
     @Test
+    void concurrentPutsOfOneSubjectConflictAtMostOnceWithEachOtherReplica() {
+        int putCount = 60;
+        var puts = IntStream.rangeClosed(1, putCount)
+                .mapToObj(index -> send(
+                        getReplica(index % 3),
+                        putResource("plant", ResourceTerms.newBuilder().setCapacityKw(index))))
+                .toList();
+
+        assertThat(puts).extracting(put -> await(put).getVersion()).doesNotHaveDuplicates();
+        assertThat(context.getCounters().get("event.organization.COMMAND_REFUSED"))
+                .isLessThanOrEqualTo(2L * putCount);
+    }
+
+    @Test
+    void everyPutThatTimesOutInALongQueueIsAnswered() {
+        var first = PutResourceRequest.newBuilder()
+                .setName("plant")
+                .setTerms(ResourceTerms.newBuilder().setCapacityKw(40))
+                .build();
+        CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
+        var delayed = send(getReplica(0), service -> service.putResource(ADMIN, first, () -> confirmation));
+        var queued = IntStream.range(0, 10_000)
+                .mapToObj(_ -> send(getReplica(0), putResource("plant")))
+                .toList();
+        simulation.runFor(Duration.ofSeconds(6));
+
+        getReplica(0).execute(_ -> confirmation.complete(true));
+
+        assertThat(await(delayed).getVersion()).isEqualTo(2);
+        assertThat(call(getReplica(0), putResource("plant")).getVersion()).isEqualTo(3);
+        assertThat(queued).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    @Test
     void clientThatDoesNotReadIsRefusedAndOthersAreNot() {
         String secret = createToken("other");
         Caller other = call(getReplica(0), service -> service.authenticate(secret));
