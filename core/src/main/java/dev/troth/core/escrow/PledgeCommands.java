@@ -2,6 +2,7 @@ package dev.troth.core.escrow;
 
 import static dev.troth.proto.ErrorCode.ERROR_CODE_DEADLINE_PASSED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
@@ -9,6 +10,7 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.actor.Refusals;
+import dev.troth.core.clearing.ConditionReferences;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
@@ -62,6 +64,15 @@ public final class PledgeCommands {
         Participation round = rounds.find(request.getRoundId());
         if (round == null) {
             return new CommandResult.Refused(Refusals.createUnknownRoundError(request.getRoundId()));
+        }
+        for (String name : ConditionReferences.listOwnPledgeNames(terms)) {
+            NameBinding required = escrow.getNames().find(name, storedNames);
+            if (required != null && !required.roundId().equals(round.getId())) {
+                return Refusals.refuse(
+                        ERROR_CODE_INVALID_ARGUMENT,
+                        "requires_pledge must name a pledge of round " + round.getId() + ", but name=" + name
+                                + " is bound to another round");
+            }
         }
         if (escrow.getPendingBytes(round.getHomeId()) >= MAX_PENDING_BYTES_PER_HOME) {
             return Refusals.refuse(

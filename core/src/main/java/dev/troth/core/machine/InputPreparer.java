@@ -6,6 +6,7 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.clearing.ConditionReferences;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.validation.Defaults;
@@ -153,6 +154,10 @@ final class InputPreparer {
                 String replacedId = command.getSubmitPledge().getTerms().getReplaces();
                 if (!replacedId.isEmpty()) {
                     pledgeNames.add(Identifiers.getName(replacedId));
+                }
+                for (String name : ConditionReferences.listOwnPledgeNames(
+                        command.getSubmitPledge().getTerms())) {
+                    pledgeNames.add(name);
                 }
             }
             case WITHDRAW_PLEDGE -> pledgeNames.add(command.getWithdrawPledge().getName());

@@ -38,6 +38,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.troth.core.view.CommandResult;
+import dev.troth.proto.ApiError;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
@@ -60,6 +61,29 @@ class PledgeTest extends Scenario {
     void openRound() {
         putResources(40, PLANT);
         openRound(ROUND, createRoundTerms(10));
+    }
+
+    @Test
+    void refusesAReferenceToAnOwnPledgeOfAnotherRound() {
+        openRound("home:earlier", createRoundTerms(10));
+        submitAccepted("home:earlier", "stored", createFirm(PLANT, 10));
+        federation.storeCheckpoints();
+        submitAccepted("home:earlier", "recent", createFirm(PLANT, 10));
+
+        for (String name : List.of("recent", "stored")) {
+            Condition.Builder nested = Condition.newBuilder()
+                    .setAnyOf(ConditionList.newBuilder().addConditions(requirePledge("east:" + name)));
+            ApiError refusal = getRefusal(
+                    submitPledge(ROUND, "linked", createFirm(PLANT, 10).setCondition(nested)));
+            assertThat(refusal.getCode()).isEqualTo(ERROR_CODE_INVALID_ARGUMENT);
+            assertThat(refusal.getMessage()).contains("name=" + name + " is bound to another round");
+        }
+
+        // The refusal binds no name, and a repeat succeeds even if the required name has been bound since.
+        submitAccepted(ROUND, "linked", createFirm(PLANT, 1).setCondition(requirePledge("east:later")));
+        submitAccepted("home:earlier", "later", createFirm(PLANT, 1));
+        submitAccepted(ROUND, "linked", createFirm(PLANT, 1).setCondition(requirePledge("east:later")));
+        submitAccepted(ROUND, "foreign", createFirm(PLANT, 1).setCondition(requirePledge("west:stored")));
     }
 
     @Test
