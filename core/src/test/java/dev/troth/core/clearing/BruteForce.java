@@ -1,6 +1,7 @@
 package dev.troth.core.clearing;
 
 import dev.troth.proto.Condition;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ZoneTotal;
 import java.util.BitSet;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Evaluates conditions directly from their definition, and solves by trying every subset. */
-record BruteForce(List<Candidate> pledges, IntToLongFunction calledKw) {
+public record BruteForce(List<Candidate> pledges, IntToLongFunction calledKw) {
     BruteForce(List<Candidate> pledges) {
         this(pledges, index -> pledges.get(index).terms().getKw());
     }
@@ -26,14 +27,29 @@ record BruteForce(List<Candidate> pledges, IntToLongFunction calledKw) {
         return union;
     }
 
+    /** Equals {@link #solve}, in polynomial time. */
+    public BitSet removeFalseConditions(BitSet candidates) {
+        var members = (BitSet) candidates.clone();
+        while (!isConsistent(members)) {
+            members.clear(members.stream()
+                    .filter(index -> !isSatisfied(index, members))
+                    .findFirst()
+                    .orElseThrow());
+        }
+        return members;
+    }
+
     boolean isConsistent(BitSet members) {
-        return members.stream()
-                .mapToObj(index -> pledges.get(index).terms())
-                .allMatch(terms -> !terms.hasCondition() || isTrue(terms.getCondition(), members));
+        return members.stream().allMatch(index -> isSatisfied(index, members));
     }
 
     long getTotalKw(BitSet members) {
         return sumKw(members, _ -> true);
+    }
+
+    private boolean isSatisfied(int index, BitSet members) {
+        PledgeTerms terms = pledges.get(index).terms();
+        return !terms.hasCondition() || isTrue(terms.getCondition(), members);
     }
 
     private boolean isTrue(Condition condition, BitSet members) {

@@ -2,21 +2,14 @@ package dev.troth.core.machine;
 
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.START;
-import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
-import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
-import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
-import static dev.troth.proto.Escrow.ESCROW_FIRM;
-import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
-import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.troth.core.round.RoundReplay;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.CapacityStep;
-import dev.troth.proto.Condition;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.EscrowEvent;
@@ -35,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 
 /** Checks the promises against the event logs of a federation, with a brute-force oracle for conditions and capacity. */
 final class Promises {
@@ -48,7 +40,7 @@ final class Promises {
         assertThat(federation.isQuiescent()).as("quiescent").isTrue();
         for (TestOrganization organization : federation.getOrganizations()) {
             assertThat(organization.listInvalidMessageReasons()).isEmpty();
-            checkCapacity(organization);
+            EscrowOracle.checkResources(organization);
             checkNothingIsHeld(organization);
             for (Event event : organization.events) {
                 if (event.getRound().hasOpened()) {
@@ -59,7 +51,10 @@ final class Promises {
         }
     }
 
-    /** After each commitment, all of them fit. Declined ones are exempt only once the terms have changed. */
+    /**
+     * After each commitment, all of them fit. Declined ones are exempt only once the terms have changed. Requires that no
+     * terms change after a window has begun.
+     */
     static void checkCapacity(TestOrganization organization) {
         Map<String, Window> windowByRound = new HashMap<>();
         Map<String, Window> windowByPledge = new HashMap<>();
@@ -100,14 +95,9 @@ final class Promises {
                     .setStartMillis(START + hour * HOUR)
                     .setEndMillis(START + hour * HOUR + 1)
                     .build();
-            long capacityKw = terms.getScheduleList().stream()
-                    .filter(step -> getOverlapMillis(step.getWindow(), instant) > 0)
-                    .mapToLong(CapacityStep::getCapacityKw)
-                    .findFirst()
-                    .orElse(terms.getCapacityKw());
             assertThat(sumKwMillis(commitments, instant))
                     .as("kW committed of %s in hour %d", resourceId, hour)
-                    .isLessThanOrEqualTo(capacityKw);
+                    .isLessThanOrEqualTo(getCapacityKw(terms, instant));
         }
         for (EnergyBudget budget : terms.getEnergyBudgetsList()) {
             assertThat(sumKwMillis(commitments, budget.getPeriod()))
@@ -154,35 +144,7 @@ final class Promises {
                             .map(pledge -> tuple(pledge.getId(), pledge.getCommittedKw()))
                             .toList());
         }
-        checkDecision(round);
-    }
-
-    private static void checkDecision(Round round) {
-        List<Pledge> active = filter(round.getPledgesList(), pledge -> pledge.getStatus() == PLEDGE_STATUS_ACCEPTED);
-        List<Pledge> committed = filter(round.getPledgesList(), Promises::isCommitted);
-        ToLongFunction<Pledge> pledgedKw = pledge -> pledge.getTerms().getKw();
-        if (round.getStatus() == ROUND_STATUS_FINALIZED) {
-            assertThat(solve(round, committed, Pledge::getCommittedKw))
-                    .as("conditions in %s", round.getId())
-                    .isEqualTo(committed);
-            assertThat(committed.stream().mapToLong(Pledge::getCommittedKw).sum())
-                    .isEqualTo(round.getCommittedKw())
-                    .isGreaterThanOrEqualTo(round.getTerms().getTargetKw());
-            assertThat(solve(round, filter(active, pledge -> pledge.getTerms().getEscrow() == ESCROW_FIRM), pledgedKw))
-                    .as("firm pledges of %s", round.getId())
-                    .allMatch(pledge -> isCommitted(pledge) || pledge.getDisposition() == DISPOSITION_SURPLUS);
-            return;
-        }
-        assertThat(committed).isEmpty();
-        if (round.getAbortReason() == ABORT_REASON_TARGET_NOT_MET) {
-            List<Pledge> possible = solve(
-                    round, filter(active, pledge -> pledge.getDisposition() != DISPOSITION_CAPACITY_TAKEN), pledgedKw);
-            assertThat(round.getShortfallKw())
-                    .as("shortfall of %s", round.getId())
-                    .isPositive()
-                    .isEqualTo(round.getTerms().getTargetKw()
-                            - possible.stream().mapToLong(pledgedKw).sum());
-        }
+        new DecisionOracle(federation, round).checkDecision();
     }
 
     private static void checkReplay(TestFederation federation, TestOrganization home, String roundId)
@@ -204,27 +166,15 @@ final class Promises {
                                 && !InputPreparer.isAddressedToHome(message))));
     }
 
-    private static List<Pledge> solve(Round round, List<Pledge> members, ToLongFunction<Pledge> amount) {
-        List<Pledge> holding = filter(members, pledge -> {
-            Condition condition = pledge.getTerms().getCondition();
-            return condition.hasRequiresPledge()
-                    ? members.stream()
-                            .anyMatch(other ->
-                                    other.getId().equals(followReplacements(round, condition.getRequiresPledge())))
-                    : members.stream().mapToLong(amount).sum() >= condition.getTotalAtLeastKw();
-        });
-        return holding.size() == members.size() ? holding : solve(round, holding, amount);
-    }
-
-    private static String followReplacements(Round round, String pledgeId) {
-        return round.getPledgesList().stream()
-                .filter(pledge -> pledge.getTerms().getReplaces().equals(pledgeId))
+    static long getCapacityKw(ResourceTerms terms, Window instant) {
+        return terms.getScheduleList().stream()
+                .filter(step -> getOverlapMillis(step.getWindow(), instant) > 0)
+                .mapToLong(CapacityStep::getCapacityKw)
                 .findFirst()
-                .map(replacement -> followReplacements(round, replacement.getId()))
-                .orElse(pledgeId);
+                .orElse(terms.getCapacityKw());
     }
 
-    private static boolean isCommitted(Pledge pledge) {
+    static boolean isCommitted(Pledge pledge) {
         return pledge.getDisposition() == DISPOSITION_COMMITTED;
     }
 
@@ -234,14 +184,14 @@ final class Promises {
                 .sum();
     }
 
-    private static long getOverlapMillis(Window first, Window second) {
+    static long getOverlapMillis(Window first, Window second) {
         return Math.max(
                 0,
                 Math.min(first.getEndMillis(), second.getEndMillis())
                         - Math.max(first.getStartMillis(), second.getStartMillis()));
     }
 
-    private static <T> List<T> filter(List<T> elements, Predicate<T> predicate) {
+    static <T> List<T> filter(List<T> elements, Predicate<T> predicate) {
         return elements.stream().filter(predicate).toList();
     }
 }

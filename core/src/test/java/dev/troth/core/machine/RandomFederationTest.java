@@ -15,39 +15,32 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 /** Set {@code -Dtroth.core.seeds} for a longer run. Every run also compares each block with a restarted machine. */
 class RandomFederationTest {
-    private static final int SEED_COUNT = Integer.getInteger("troth.core.seeds", 150);
+    private static final int DEFAULT_SEED_COUNT = 150;
+    private static final int SEED_COUNT = Math.max(DEFAULT_SEED_COUNT, Integer.getInteger("troth.core.seeds", 0));
 
     @Test
     void keepsThePromisesAndDecidesEveryRoundAfterHealing() {
-        Set<Object> observed = new HashSet<>();
-        for (long seed = 0; seed < SEED_COUNT; seed++) {
+        checkSeeds(0x0816AC2BL, seed -> {
             RandomWorkload workload = new RandomWorkload(seed);
-            try {
-                workload.run();
-                Promises.checkAll(workload.federation);
-            } catch (AssertionError | RuntimeException | VerificationException e) {
-                throw new AssertionError("seed=" + seed, e);
-            }
-            workload.federation
-                    .getOrganizations()
-                    .forEach(organization -> organization.events.forEach(event -> observed.addAll(List.of(
-                            event.getRound().getKindCase(),
-                            event.getRound().getDecided().getSummary().getAbortReason(),
-                            event.getEscrow().getKindCase(),
-                            event.getEscrow().getLockChanged().getState(),
-                            event.getEscrow().getResolved().getDisposition()))));
-        }
-        assertThat(observed)
-                .as("the workload reaches every kind of event")
-                .contains((Object[]) RoundEvent.KindCase.values())
-                .contains((Object[]) EscrowEvent.KindCase.values())
-                .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
-                .containsAll(EnumSet.complementOf(EnumSet.of(LockState.UNRECOGNIZED)))
-                .containsAll(EnumSet.complementOf(EnumSet.of(Disposition.UNRECOGNIZED)));
+            workload.run();
+            workload.federation.getOrganizations().forEach(Promises::checkCapacity);
+            return workload.federation;
+        });
+    }
+
+    @Test
+    void keepsThePromisesAcrossEnergyPeriodsAndAtTheLimits() {
+        checkSeeds(0xEEDE684BL, seed -> {
+            IrregularWorkload workload = new IrregularWorkload(seed);
+            workload.run();
+            return workload.federation;
+        });
     }
 
     @Test
@@ -95,5 +88,44 @@ class RandomFederationTest {
                                 .get((int) location.getSequence())))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining("does not re-execute");
+    }
+
+    /** {@code releasedChecksum} covers the events that rules version 1 logs for the first seeds. */
+    private static void checkSeeds(long releasedChecksum, LongFunction<TestFederation> runSeed) {
+        CRC32C checksum = new CRC32C();
+        Set<Object> observed = new HashSet<>();
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            TestFederation federation;
+            try {
+                federation = runSeed.apply(seed);
+                Promises.checkAll(federation);
+            } catch (AssertionError | RuntimeException | VerificationException e) {
+                throw new AssertionError("seed=" + seed, e);
+            }
+            if (seed < DEFAULT_SEED_COUNT) {
+                federation
+                        .getOrganizations()
+                        .forEach(organization ->
+                                organization.events.forEach(event -> checksum.update(event.toByteArray())));
+            }
+            federation
+                    .getOrganizations()
+                    .forEach(organization -> organization.events.forEach(event -> observed.addAll(List.of(
+                            event.getRound().getKindCase(),
+                            event.getRound().getDecided().getSummary().getAbortReason(),
+                            event.getEscrow().getKindCase(),
+                            event.getEscrow().getLockChanged().getState(),
+                            event.getEscrow().getResolved().getDisposition()))));
+        }
+        assertThat(observed)
+                .as("the workload reaches every kind of event")
+                .contains((Object[]) RoundEvent.KindCase.values())
+                .contains((Object[]) EscrowEvent.KindCase.values())
+                .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
+                .containsAll(EnumSet.complementOf(EnumSet.of(LockState.UNRECOGNIZED)))
+                .containsAll(EnumSet.complementOf(EnumSet.of(Disposition.UNRECOGNIZED)));
+        assertThat(checksum.getValue())
+                .as("checksum of the events; other events for the same blocks need a new rules version")
+                .isEqualTo(releasedChecksum);
     }
 }

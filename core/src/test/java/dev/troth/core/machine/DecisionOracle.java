@@ -1,0 +1,154 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Promises.filter;
+import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
+import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
+import static dev.troth.proto.Escrow.ESCROW_FIRM;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.core.clearing.BruteForce;
+import dev.troth.core.clearing.Candidate;
+import dev.troth.proto.AbortReason;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
+import dev.troth.proto.Offer;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.Round;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
+/** Checks a settled round's outcome against the definition of its conditions. */
+final class DecisionOracle {
+    private static final ToLongFunction<Pledge> PLEDGED_KW =
+            pledge -> pledge.getTerms().getKw();
+
+    private final TestFederation federation;
+    private final Round round;
+    private final List<Candidate> candidates = new ArrayList<>();
+    private final Map<String, Integer> indexById = new HashMap<>();
+    private final Set<String> voterIds = new HashSet<>();
+
+    DecisionOracle(TestFederation federation, Round round) {
+        this.federation = federation;
+        this.round = round;
+        for (Event event : federation.getOwner(round.getId()).listRoundEvents(round.getId())) {
+            String senderId = event.getRound().getCause().getSender();
+            if (event.getRound().hasVotesReceived()) {
+                voterIds.add(senderId);
+            } else if (event.getRound().getOfferAnswered().hasNumber()) {
+                Offer offer = event.getRound().getOfferAnswered().getOffer();
+                String pledgeId = Identifiers.join(senderId, offer.getName());
+                indexById.put(pledgeId, candidates.size());
+                candidates.add(new Candidate(pledgeId, offer.getTerms(), offer.getProduct(), offer.getZone()));
+            }
+        }
+    }
+
+    void checkDecision() {
+        List<Pledge> available = filter(
+                round.getPledgesList(),
+                pledge -> pledge.getStatus() == PLEDGE_STATUS_ACCEPTED
+                        && (pledge.getTerms().getEscrow() == ESCROW_FIRM
+                                || (pledge.getDisposition() != DISPOSITION_CAPACITY_TAKEN
+                                        && pledge.getDisposition() != DISPOSITION_UNCONFIRMED)));
+        List<Pledge> holding = solve(available, PLEDGED_KW);
+        List<Pledge> committed = filter(round.getPledgesList(), Promises::isCommitted);
+        if (round.getStatus() == ROUND_STATUS_FINALIZED) {
+            checkSelection(holding, committed);
+            if (round.getTerms().getConfirmFirmPledges()) {
+                checkEffectOrder(committed);
+            }
+            return;
+        }
+        assertThat(committed).isEmpty();
+        assertThat(round.getPledgesList()).noneMatch(pledge -> pledge.getDisposition() == DISPOSITION_UNCONFIRMED);
+        if (round.getAbortReason() == AbortReason.ABORT_REASON_TARGET_NOT_MET) {
+            assertThat(round.getShortfallKw())
+                    .as("shortfall of %s", round.getId())
+                    .isPositive()
+                    .isEqualTo(round.getTerms().getTargetKw() - sumKw(holding, PLEDGED_KW));
+        }
+    }
+
+    private void checkSelection(List<Pledge> holding, List<Pledge> committed) {
+        assertThat(filter(
+                        round.getPledgesList(),
+                        pledge -> Promises.isCommitted(pledge) || pledge.getDisposition() == DISPOSITION_SURPLUS))
+                .as("committed and surplus pledges of %s", round.getId())
+                .isEqualTo(holding);
+        assertThat(solve(committed, Pledge::getCommittedKw))
+                .as("conditions in %s", round.getId())
+                .isEqualTo(committed);
+        assertThat(sumKw(committed, Pledge::getCommittedKw))
+                .isEqualTo(round.getCommittedKw())
+                .isGreaterThanOrEqualTo(round.getTerms().getTargetKw());
+        long capKw = round.getTerms().getCapKw();
+        boolean exceedsCap = capKw != 0 && sumKw(holding, PLEDGED_KW) > capKw;
+        for (Pledge pledge : exceedsCap ? committed : holding) {
+            PledgeTerms terms = pledge.getTerms();
+            assertThat(pledge.getCommittedKw())
+                    .as("committed kW of %s", pledge.getId())
+                    .isBetween(exceedsCap && terms.getMinKw() != 0 ? terms.getMinKw() : terms.getKw(), terms.getKw());
+        }
+    }
+
+    /** When an effect is issued, its condition holds among the organizations that have voted or applied the outcome. */
+    private void checkEffectOrder(List<Pledge> committed) {
+        Map<String, Long> resolvedMillisById = new HashMap<>();
+        Map<String, Long> issuedMillisById = new HashMap<>();
+        for (TestOrganization organization : federation.getOrganizations()) {
+            for (Event event : organization.events) {
+                EscrowEvent escrow = event.getEscrow();
+                if (escrow.hasResolved() || escrow.hasEffectIssued()) {
+                    (escrow.hasResolved() ? resolvedMillisById : issuedMillisById)
+                            .put(Identifiers.join(organization.id, escrow.getPledgeName()), event.getTimeMillis());
+                }
+            }
+        }
+        for (Pledge pledge : filter(committed, candidate -> candidate.getTerms().hasCondition())) {
+            List<Pledge> confirmed = filter(
+                    committed,
+                    other -> voterIds.contains(Identifiers.getOrganizationId(other.getId()))
+                            || resolvedMillisById.get(other.getId()) <= issuedMillisById.get(pledge.getId()));
+            assertThat(solve(confirmed, Pledge::getCommittedKw))
+                    .as("confirmed at the effect of %s", pledge.getId())
+                    .contains(pledge);
+        }
+    }
+
+    private List<Pledge> solve(List<Pledge> pledges, ToLongFunction<Pledge> amount) {
+        long[] amounts = new long[candidates.size()];
+        BitSet indexes = new BitSet();
+        for (Pledge pledge : pledges) {
+            amounts[getIndex(pledge)] = amount.applyAsLong(pledge);
+            indexes.set(getIndex(pledge));
+        }
+        BitSet members = new BruteForce(candidates, index -> amounts[index]).removeFalseConditions(indexes);
+        return filter(pledges, pledge -> members.get(getIndex(pledge)));
+    }
+
+    private long sumKw(List<Pledge> pledges, ToLongFunction<Pledge> amount) {
+        return pledges.stream()
+                .filter(pledge -> candidates
+                        .get(getIndex(pledge))
+                        .product()
+                        .equals(round.getTerms().getProduct()))
+                .mapToLong(amount)
+                .sum();
+    }
+
+    private int getIndex(Pledge pledge) {
+        return indexById.get(pledge.getId());
+    }
+}

@@ -1,0 +1,240 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Promises.getOverlapMillis;
+import static dev.troth.core.machine.Requests.HOUR;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
+import static dev.troth.proto.Escrow.ESCROW_SHARED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.Window;
+import dev.troth.protocol.Identifiers;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Checks each admission, refusal, lock and TAKEN vote of one resource against the capacity rules, by summing all of its
+ * pledges. It forgets no commitment, so it requires that the periods of the energy budgets do not change after one has ended.
+ */
+final class EscrowOracle {
+    private static final class PledgeModel {
+        String roundId;
+        Window window;
+        PledgeTerms terms;
+        PledgeModel replaced;
+        long heldKw;
+        long lockedKw;
+        long committedKw;
+        boolean precommitted;
+        boolean declined;
+
+        boolean isShared() {
+            return terms.getEscrow() == ESCROW_SHARED;
+        }
+
+        long getReservedKw() {
+            return committedKw + (isShared() ? 0 : heldKw);
+        }
+
+        long getUsedKw() {
+            return getReservedKw() + lockedKw;
+        }
+    }
+
+    private record Load(Window window, long kw) {}
+
+    private final Map<String, Window> windowByRound;
+    private final Map<String, PledgeModel> pledgesByName = new LinkedHashMap<>();
+    private ResourceTerms terms;
+
+    private EscrowOracle(Map<String, Window> windowByRound) {
+        this.windowByRound = windowByRound;
+    }
+
+    static void checkResources(TestOrganization organization) {
+        Map<String, Window> windowByRound = new HashMap<>();
+        Map<String, EscrowOracle> oracles = new HashMap<>();
+        for (Event event : organization.events) {
+            if (event.getParticipation().hasAnnounced()) {
+                windowByRound.put(
+                        event.getActorId(),
+                        event.getParticipation().getAnnounced().getWindow());
+            } else if (event.hasEscrow()) {
+                EscrowOracle oracle = oracles.computeIfAbsent(event.getActorId(), _ -> new EscrowOracle(windowByRound));
+                assertThat(event).matches(oracle::isJustified, "follows from the capacity rules");
+                oracle.applyEvent(event.getEscrow());
+            }
+        }
+    }
+
+    private boolean isJustified(Event logged) {
+        EscrowEvent event = logged.getEscrow();
+        PledgeModel pledge = pledgesByName.get(event.getPledgeName());
+        return switch (event.getKindCase()) {
+            case RESOURCE_PUT ->
+                allowsTerms(event.getResourcePut().getTerms(), logged.getTimeMillis(), logged.getTimeMillis());
+            case RESOURCE_PUT_REFUSED ->
+                !allowsTerms(event.getResourcePutRefused().getTerms(), logged.getTimeMillis(), 0);
+            case RECORDED ->
+                isAdmissible(createPledge(event, event.getRecorded().getTerms()));
+            case REFUSED ->
+                event.getRefused().getRefusal().getCode() != ERROR_CODE_INSUFFICIENT_CAPACITY
+                        || !isAdmissible(createPledge(event, event.getRefused().getTerms()));
+            case RESOLVED -> event.getResolved().getCommittedKw() <= pledge.getUsedKw();
+            case LOCK_CHANGED ->
+                switch (event.getLockChanged().getState()) {
+                    case LOCK_STATE_LOCKED -> fitsBeside(pledge, listLoads(PledgeModel::getUsedKw));
+                    case LOCK_STATE_TAKEN ->
+                        !fitsBeside(
+                                pledge,
+                                listLoads(other -> other.precommitted || other.roundId.equals(pledge.roundId)
+                                        ? other.getUsedKw()
+                                        : other.getReservedKw()));
+                    default -> true;
+                };
+            default -> true;
+        };
+    }
+
+    private void applyEvent(EscrowEvent event) {
+        PledgeModel pledge = pledgesByName.get(event.getPledgeName());
+        switch (event.getKindCase()) {
+            case RESOURCE_PUT -> terms = event.getResourcePut().getTerms();
+            case RECORDED ->
+                pledgesByName.put(
+                        event.getPledgeName(),
+                        createPledge(event, event.getRecorded().getTerms()));
+            case ANSWERED -> {
+                pledge.heldKw = event.getAnswered().hasRefusal() ? 0 : pledge.terms.getKw();
+                if (pledge.heldKw > 0 && pledge.replaced != null) {
+                    pledge.replaced.heldKw = 0;
+                }
+            }
+            case WITHDRAW_ANSWERED ->
+                pledge.heldKw = event.getWithdrawAnswered().hasRefusal() ? pledge.heldKw : 0;
+            case LOCK_CHANGED -> {
+                switch (event.getLockChanged().getState()) {
+                    case LOCK_STATE_LOCKED, LOCK_STATE_RECALLED -> pledge.lockedKw = pledge.heldKw;
+                    case LOCK_STATE_PRECOMMITTED -> pledge.precommitted = true;
+                    case LOCK_STATE_TAKEN -> pledge.heldKw = 0;
+                    default -> pledge.lockedKw = 0;
+                }
+            }
+            case RESOLVED -> {
+                pledge.heldKw = 0;
+                pledge.lockedKw = 0;
+                pledge.committedKw = event.getResolved().getCommittedKw();
+            }
+            case EFFECT_RESPONDED ->
+                pledge.declined = event.getEffectResponded().getResponse() == EFFECT_RESPONSE_DECLINED;
+            default -> {}
+        }
+    }
+
+    private PledgeModel createPledge(EscrowEvent event, PledgeTerms pledgeTerms) {
+        PledgeModel pledge = new PledgeModel();
+        pledge.roundId = event.getRoundId();
+        pledge.window = windowByRound.get(event.getRoundId());
+        pledge.terms = pledgeTerms;
+        pledge.heldKw = pledgeTerms.getKw();
+        if (!pledgeTerms.getReplaces().isEmpty()) {
+            pledge.replaced = pledgesByName.get(Identifiers.getName(pledgeTerms.getReplaces()));
+            pledge.heldKw = Math.max(0, pledgeTerms.getKw() - pledge.replaced.terms.getKw());
+        }
+        return pledge;
+    }
+
+    private boolean isAdmissible(PledgeModel pledge) {
+        if (pledge.heldKw == 0) {
+            return true;
+        }
+        if (pledge.isShared()) {
+            return fitsBeside(pledge, listLoads(PledgeModel::getReservedKw, computeFittingClaim(pledge.roundId)));
+        }
+        Load hold = new Load(pledge.window, pledge.heldKw);
+        return fitsBeside(pledge, listLoads(PledgeModel::getUsedKw))
+                && windowByRound.keySet().stream()
+                        .map(this::computeFittingClaim)
+                        .filter(claim -> claim.kw() > 0)
+                        .allMatch(claim ->
+                                fitsLimits(terms, claim.window(), listLoads(PledgeModel::getReservedKw, hold, claim)));
+    }
+
+    /** Sums a round's shared pledges in the order of their arrival, without those that can no longer fit. */
+    private Load computeFittingClaim(String roundId) {
+        Load claim = new Load(windowByRound.get(roundId), 0);
+        for (PledgeModel pledge : pledgesByName.values()) {
+            if (pledge.isShared()
+                    && pledge.heldKw > 0
+                    && pledge.roundId.equals(roundId)
+                    && fitsBeside(pledge, listLoads(PledgeModel::getReservedKw, claim))) {
+                claim = new Load(claim.window(), claim.kw() + pledge.heldKw);
+            }
+        }
+        return claim;
+    }
+
+    /** Ignores the part of a window before {@code fromMillis}, where commitments may have been forgotten. */
+    private boolean allowsTerms(ResourceTerms newTerms, long nowMillis, long fromMillis) {
+        List<Load> loads = listLoads(pledge -> pledge.declined ? 0 : pledge.getUsedKw());
+        return pledgesByName.values().stream()
+                .filter(pledge -> !pledge.declined && pledge.getUsedKw() > 0)
+                .filter(pledge -> pledge.window.getEndMillis() > (pledge.committedKw > 0 ? nowMillis : fromMillis))
+                .map(pledge -> pledge.window.toBuilder()
+                        .setStartMillis(Math.max(fromMillis, pledge.window.getStartMillis()))
+                        .build())
+                .allMatch(window -> fitsLimits(newTerms, window, loads));
+    }
+
+    private List<Load> listLoads(ToLongFunction<PledgeModel> amount, Load... additional) {
+        return Stream.concat(
+                        pledgesByName.values().stream()
+                                .map(pledge -> new Load(pledge.window, amount.applyAsLong(pledge))),
+                        Stream.of(additional))
+                .filter(load -> load.kw() > 0)
+                .toList();
+    }
+
+    private boolean fitsBeside(PledgeModel pledge, List<Load> others) {
+        List<Load> loads = new ArrayList<>(others);
+        loads.add(new Load(pledge.window, pledge.heldKw));
+        return fitsLimits(terms, pledge.window, loads);
+    }
+
+    /** Tests the power wherever it or its limit steps in {@code window}, and each energy budget that overlaps it. */
+    private static boolean fitsLimits(ResourceTerms limits, Window window, List<Load> loads) {
+        return Stream.of(
+                                Stream.of(window),
+                                loads.stream().map(Load::window),
+                                limits.getScheduleList().stream().map(CapacityStep::getWindow))
+                        .flatMap(windows -> windows)
+                        .flatMap(other -> Stream.of(other.getStartMillis(), other.getEndMillis()))
+                        .map(millis -> Window.newBuilder()
+                                .setStartMillis(millis)
+                                .setEndMillis(millis + 1)
+                                .build())
+                        .filter(instant -> getOverlapMillis(window, instant) > 0)
+                        .allMatch(instant -> isEnergyAtMost(loads, instant, Promises.getCapacityKw(limits, instant)))
+                && limits.getEnergyBudgetsList().stream()
+                        .filter(budget -> getOverlapMillis(window, budget.getPeriod()) > 0)
+                        .allMatch(budget -> isEnergyAtMost(loads, budget.getPeriod(), budget.getEnergyKwh() * HOUR));
+    }
+
+    private static boolean isEnergyAtMost(List<Load> loads, Window period, long maxKwMillis) {
+        BigInteger kwMillis = loads.stream()
+                .map(load -> BigInteger.valueOf(load.kw() * getOverlapMillis(load.window(), period)))
+                .reduce(BigInteger.ZERO, BigInteger::add);
+        return kwMillis.compareTo(BigInteger.valueOf(maxKwMillis)) <= 0;
+    }
+}
