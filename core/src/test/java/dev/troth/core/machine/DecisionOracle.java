@@ -30,9 +30,6 @@ import java.util.function.ToLongFunction;
 
 /** Checks a settled round's outcome against the definition of its conditions. */
 final class DecisionOracle {
-    private static final ToLongFunction<Pledge> PLEDGED_KW =
-            pledge -> pledge.getTerms().getKw();
-
     private final TestFederation federation;
     private final Round round;
     private final List<Candidate> candidates = new ArrayList<>();
@@ -62,7 +59,7 @@ final class DecisionOracle {
                         && (pledge.getTerms().getEscrow() == ESCROW_FIRM
                                 || (pledge.getDisposition() != DISPOSITION_CAPACITY_TAKEN
                                         && pledge.getDisposition() != DISPOSITION_UNCONFIRMED)));
-        List<Pledge> holding = solve(available, PLEDGED_KW);
+        List<Pledge> holding = solve(available, DecisionOracle::getPledgedKw);
         List<Pledge> committed = filter(round.getPledgesList(), Promises::isCommitted);
         if (round.getStatus() == ROUND_STATUS_FINALIZED) {
             checkSelection(holding, committed);
@@ -77,7 +74,7 @@ final class DecisionOracle {
             assertThat(round.getShortfallKw())
                     .as("shortfall of %s", round.getId())
                     .isPositive()
-                    .isEqualTo(round.getTerms().getTargetKw() - sumKw(holding, PLEDGED_KW));
+                    .isEqualTo(round.getTerms().getTargetKw() - sumKw(holding, DecisionOracle::getPledgedKw));
         }
     }
 
@@ -94,7 +91,7 @@ final class DecisionOracle {
                 .isEqualTo(round.getCommittedKw())
                 .isGreaterThanOrEqualTo(round.getTerms().getTargetKw());
         long capKw = round.getTerms().getCapKw();
-        boolean exceedsCap = capKw != 0 && sumKw(holding, PLEDGED_KW) > capKw;
+        boolean exceedsCap = capKw != 0 && sumKw(holding, DecisionOracle::getPledgedKw) > capKw;
         for (Pledge pledge : exceedsCap ? committed : holding) {
             PledgeTerms terms = pledge.getTerms();
             assertThat(pledge.getCommittedKw())
@@ -146,6 +143,10 @@ final class DecisionOracle {
                         .equals(round.getTerms().getProduct()))
                 .mapToLong(amount)
                 .sum();
+    }
+
+    private static long getPledgedKw(Pledge pledge) {
+        return pledge.getTerms().getKw();
     }
 
     private int getIndex(Pledge pledge) {

@@ -3,8 +3,10 @@ package dev.troth.testkit.simulation;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.LocalDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A machine's data directory and state store, with the faults that they can suffer. */
 public final class SimulatedStorage {
@@ -30,6 +33,9 @@ public final class SimulatedStorage {
     private long totalSyncNanos;
     private int mutationsUntilPowerLoss;
     private boolean full;
+    private @Nullable Mount mount;
+
+    private record Mount(Path dataDirectory, StateStore stateStore) {}
 
     SimulatedStorage(Simulation simulation, Runnable powerSwitch) {
         this.simulation = simulation;
@@ -40,6 +46,11 @@ public final class SimulatedStorage {
     /** Opens a directory from outside any process, to inspect or damage it. */
     public Disk openDisk(String name) {
         return openDisk(name, () -> {});
+    }
+
+    /** Gives later processes real files, which no disk fault affects. The caller closes {@code stateStore}. */
+    public void mountDirectory(Path dataDirectory, StateStore stateStore) {
+        mount = new Mount(dataDirectory, stateStore);
     }
 
     /** While the disk is full, a write that would grow a file stores a random prefix and throws. */
@@ -88,10 +99,15 @@ public final class SimulatedStorage {
     }
 
     Disk openDisk(String name, Runnable beforeMutation) {
-        return new SimulatedDisk(this, getDirectory(name), beforeMutation);
+        return mount != null
+                ? new LocalDisk(mount.dataDirectory().resolve(name))
+                : new SimulatedDisk(this, getDirectory(name), beforeMutation);
     }
 
     StateStore openStateStore(Runnable beforeMutation) {
+        if (mount != null) {
+            return mount.stateStore();
+        }
         return new SimulatedStateStore(stateBatches, batch -> {
             beforeMutation.run();
             requireFreeSpace();
