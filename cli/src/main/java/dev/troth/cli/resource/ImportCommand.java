@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description = "Create or update resources from a CSV file. Terms that the file has no column for are kept.")
 final class ImportCommand extends ClientCommand {
-    private static final int MAX_CONCURRENT_REQUEST_COUNT = 200;
+    private static final int MAX_CONCURRENT_REQUEST_COUNT = 2_000;
 
     @Parameters(paramLabel = "FILE", description = "Columns: name, capacity_kw; optionally zone, product, agents.")
     Path file = Path.of("");
