@@ -13,10 +13,12 @@ import dev.troth.protocol.json.InputErrors;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,6 +26,9 @@ import java.util.regex.Pattern;
 final class EffectReads {
     /** Signalled for every effect. No resource has this id. */
     private static final String ANY_RESOURCE = "";
+
+    /** A larger scope waits for any effect, because registering its keys would delay the API executor's pledges. */
+    private static final int MAX_WAIT_KEY_COUNT = 1_000;
 
     private final ReplicaService replica;
     private final EffectFeed feed;
@@ -98,13 +103,16 @@ final class EffectReads {
     }
 
     private CompletableFuture<Boolean> waitForEffect(long start, ResourceScope scope, Duration timeout) {
+        Set<String> resourceIds = scope.resourceIds();
         Collection<String> keys =
-                Objects.<Collection<String>>requireNonNullElse(scope.resourceIds(), List.of(ANY_RESOURCE));
-        return waiters.waitUntil(
-                keys,
-                timeout,
-                () -> readPage(start, new FeedView(scope, Long.MAX_VALUE), 1)
-                        .thenApply(page -> page.getEffectsCount() > 0));
+                resourceIds == null || resourceIds.size() > MAX_WAIT_KEY_COUNT ? List.of(ANY_RESOURCE) : resourceIds;
+        AtomicLong position = new AtomicLong(start);
+        Supplier<Boolean> hasEffect = () -> {
+            EffectFeed.Page page = feed.read(position.get(), Long.MAX_VALUE, resourceIds, 1);
+            position.set(page.nextSequence());
+            return !page.effects().isEmpty();
+        };
+        return waiters.waitUntil(keys, timeout, () -> CompletableFuture.supplyAsync(hasEffect, queryExecutor));
     }
 
     private CompletableFuture<ListEffectsResponse> readPage(long start, FeedView view, int limit) {

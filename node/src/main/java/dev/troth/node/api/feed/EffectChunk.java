@@ -3,10 +3,10 @@ package dev.troth.node.api.feed;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.core.actor.WireWriter;
 import dev.troth.core.view.IssuedEffect;
-import dev.troth.proto.Effect;
 import dev.troth.proto.StoredEffect;
 import dev.troth.proto.StoredEffects;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -31,26 +31,20 @@ final class EffectChunk {
         return bytes;
     }
 
-    /** Adds the effects with {@code sequences}, which this chunk holds and which ascend, to {@code output}. */
-    void decodeEffects(List<Long> sequences, List<Effect> output) {
-        List<StoredEffect> effects = parseEffects();
-        long firstSequence = lastSequence + 1 - effects.size();
+    List<IssuedEffect> decodeEffects() {
+        List<IssuedEffect> effects = new ArrayList<>(MAX_EFFECT_COUNT);
         StoredEffect round = StoredEffect.getDefaultInstance();
-        int nextIndex = 0;
-        for (long sequence : sequences) {
-            for (; nextIndex <= sequence - firstSequence; nextIndex++) {
-                round = effects.get(nextIndex).hasWindow() ? effects.get(nextIndex) : round;
-            }
-            StoredEffect effect = effects.get(nextIndex - 1);
-            output.add(new IssuedEffect(
-                            round.getRoundId(),
-                            effect.getResourceId(),
-                            effect.getPledgeName(),
-                            effect.getKw(),
-                            round.getWindow(),
-                            effect.getLate())
-                    .toProto());
+        for (StoredEffect effect : parseEffects()) {
+            round = effect.hasWindow() ? effect : round;
+            effects.add(new IssuedEffect(
+                    round.getRoundId(),
+                    effect.getResourceId(),
+                    effect.getPledgeName(),
+                    effect.getKw(),
+                    round.getWindow(),
+                    effect.getLate()));
         }
+        return effects;
     }
 
     private List<StoredEffect> parseEffects() {

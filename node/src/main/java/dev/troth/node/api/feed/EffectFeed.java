@@ -8,10 +8,10 @@ import dev.troth.node.history.Projection;
 import dev.troth.proto.Effect;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class EffectFeed implements Projection {
     /** The next read starts at {@code nextSequence}, which skips the effects that the filter left out. */
     public record Page(List<Effect> effects, long nextSequence) {}
+
+    /** An index lookup for one resource takes about as long as scanning this many effects. */
+    private static final int SCANNED_EFFECTS_PER_RESOURCE = 16;
 
     private final EffectRows rows;
     /** Consecutive, and never empty. Only the last one grows. */
@@ -43,29 +46,24 @@ public final class EffectFeed implements Projection {
      *
      * @param resourceIds null for every resource
      */
-    public Page read(long start, long end, @Nullable Collection<String> resourceIds, int limit) {
-        SequenceSelection selection = new SequenceSelection(limit);
-        long storedCount;
-        long count;
-        synchronized (this) {
-            storedCount = segments.getFirst().getFirstSequence();
-            count = Math.min(end, getCount());
-            if (resourceIds != null) {
-                segments.forEach(segment -> resourceIds.forEach(id -> segment.select(id, start, selection)));
-            }
-        }
-        List<Long> sequences;
+    public Page read(long start, long end, @Nullable Set<String> resourceIds, int limit) {
+        long count = Math.min(end, getCount());
         if (resourceIds == null) {
-            sequences = LongStream.range(start, Math.min(count, start + limit))
-                    .boxed()
-                    .toList();
-        } else {
-            resourceIds.forEach(id -> rows.select(id, start, storedCount, selection));
-            sequences = selection.getSequences().stream()
-                    .filter(sequence -> sequence < count)
-                    .toList();
+            return scan(start, count, _ -> true, limit);
         }
-        return new Page(load(sequences), sequences.size() == limit ? sequences.getLast() + 1 : Math.max(start, count));
+        // The index costs a lookup for each resource, however short the range. A scan for that long often makes it
+        // unnecessary, and at worst doubles the time.
+        long scanLength = (long) resourceIds.size() * SCANNED_EFFECTS_PER_RESOURCE;
+        long scanEnd = scanLength < EffectChunk.MAX_EFFECT_COUNT ? start : start + scanLength;
+        Page scanned = scan(start, Math.min(count, scanEnd), resourceIds::contains, limit);
+        int missingCount = limit - scanned.effects().size();
+        if (missingCount == 0 || scanned.nextSequence() >= count) {
+            return scanned;
+        }
+        List<Long> sequences = selectSequences(scanned.nextSequence(), count, resourceIds, missingCount);
+        List<Effect> effects = new ArrayList<>(scanned.effects());
+        effects.addAll(load(sequences));
+        return new Page(effects, sequences.size() == missingCount ? sequences.getLast() + 1 : count);
     }
 
     @Override
@@ -93,19 +91,37 @@ public final class EffectFeed implements Projection {
         }
     }
 
-    private List<Effect> load(List<Long> sequences) {
-        List<Effect> effects = new ArrayList<>(sequences.size());
-        while (effects.size() < sequences.size()) {
-            int start = effects.size();
-            EffectChunk found = findInMemory(sequences.get(start));
-            EffectChunk chunk = found != null ? found : rows.readChunk(sequences.get(start));
-            int end = start + 1;
-            while (end < sequences.size() && sequences.get(end) <= chunk.getLastSequence()) {
-                end++;
+    private Page scan(long start, long end, Predicate<String> resourceFilter, int limit) {
+        List<Effect> effects = new ArrayList<>();
+        Reader reader = new Reader();
+        long sequence = start;
+        for (; sequence < end && effects.size() < limit; sequence++) {
+            IssuedEffect effect = reader.readEffect(sequence);
+            if (resourceFilter.test(effect.resourceId())) {
+                effects.add(effect.toProto());
             }
-            chunk.decodeEffects(sequences.subList(start, end), effects);
         }
-        return effects;
+        return new Page(effects, sequence);
+    }
+
+    private List<Long> selectSequences(long start, long end, Set<String> resourceIds, int limit) {
+        SequenceSelection selection = new SequenceSelection(limit);
+        long storedCount;
+        synchronized (this) {
+            storedCount = segments.getFirst().getFirstSequence();
+            segments.forEach(segment -> resourceIds.forEach(id -> segment.select(id, start, selection)));
+        }
+        resourceIds.forEach(id -> rows.select(id, start, storedCount, selection));
+        return selection.getSequences().stream()
+                .filter(sequence -> sequence < end)
+                .toList();
+    }
+
+    private List<Effect> load(List<Long> sequences) {
+        Reader reader = new Reader();
+        return sequences.stream()
+                .map(sequence -> reader.readEffect(sequence).toProto())
+                .toList();
     }
 
     private synchronized @Nullable EffectChunk findInMemory(long sequence) {
@@ -115,5 +131,21 @@ public final class EffectFeed implements Projection {
             }
         }
         return null;
+    }
+
+    /** Reads effects in ascending order, and decodes each chunk once. */
+    private final class Reader {
+        private List<IssuedEffect> chunkEffects = List.of();
+        private long chunkEndSequence;
+
+        IssuedEffect readEffect(long sequence) {
+            if (sequence >= chunkEndSequence) {
+                EffectChunk found = findInMemory(sequence);
+                EffectChunk chunk = found != null ? found : rows.readChunk(sequence);
+                chunkEffects = chunk.decodeEffects();
+                chunkEndSequence = chunk.getLastSequence() + 1;
+            }
+            return chunkEffects.get(chunkEffects.size() - (int) (chunkEndSequence - sequence));
+        }
     }
 }

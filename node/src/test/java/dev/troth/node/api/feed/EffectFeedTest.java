@@ -13,8 +13,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -80,10 +83,37 @@ class EffectFeedTest {
         assertThat(encode(feed.captureChanges())).hasSize(64_000 / EffectChunk.MAX_EFFECT_COUNT + 1_000 + 1);
     }
 
+    @Test
+    void readsAShortRangeForALargeScopeWithoutTheIndex() {
+        EffectFeed feed = new EffectFeed(store);
+        List<IssuedEffect> effects = IntStream.range(0, 200)
+                .mapToObj(index -> createEffect("p" + index, "org:r" + 10 * index))
+                .toList();
+        feed.append(1, effects);
+        byte indexPrefix = 0x63;
+        store.write(encode(feed.captureChanges()).stream()
+                .filter(row -> row.key()[0] != indexPrefix)
+                .toList());
+
+        EffectFeed.Page page = new EffectFeed(store).read(0, Long.MAX_VALUE, createResourceIds(1_000), 500);
+
+        assertThat(page)
+                .isEqualTo(new EffectFeed.Page(
+                        effects.stream().limit(100).map(IssuedEffect::toProto).toList(), 200));
+    }
+
+    private static Set<String> createResourceIds(int count) {
+        return IntStream.range(0, count).mapToObj(index -> "org:r" + index).collect(Collectors.toSet());
+    }
+
     private static void assertReadMatches(EffectFeed feed, List<Effect> issued, Random random) {
-        List<String> filter = random.nextInt(4) == 0
+        // Resources without effects lengthen the scan that precedes the index lookups.
+        Set<String> filter = random.nextInt(4) == 0
                 ? null
-                : RESOURCES.stream().filter(_ -> random.nextBoolean()).toList();
+                : Stream.concat(
+                                RESOURCES.stream().filter(_ -> random.nextBoolean()),
+                                createResourceIds(random.nextInt(8)).stream())
+                        .collect(Collectors.toSet());
         int start = random.nextInt(issued.size() + 1);
         int limit = 1 + random.nextInt(random.nextBoolean() ? 5 : 500);
         int end = random.nextBoolean() ? issued.size() : random.nextInt(start, issued.size() + 1);
