@@ -1,22 +1,21 @@
 """One generator of violations for each further promise in docs/api.md, docs/conditions.md and docs/audit.md."""
 
+import math
 from collections import Counter
+from collections.abc import Iterator
 
 import bundles
-from checks import (
+from client import UNKNOWN_RESULT_STATUSES, get_error_code, is_name_bound
+from history import History, group_by
+from probes import STALE_TOKEN_SECONDS
+from views import (
     CLOCK_TOLERANCE_SECONDS,
     SUMMARY_FIELDS,
-    create_members,
-    get_grace_seconds,
     get_summary,
     get_terms,
-    get_waited_seconds,
     parse_window,
     select_fields,
 )
-from client import UNKNOWN_RESULT_STATUSES, get_error_code, is_name_bound
-from history import group_by
-from oracle import Bid, select_by_merit, solve_conditions
 from workload import is_decided
 
 # A view of a resource leaves out its later intervals.
@@ -82,6 +81,19 @@ def check_tokens(history):
                 yield f"{key} got HTTP {use['status']} at {use['replica']} after {last['operation']}"
 
 
+def check_stale_tokens(history: History) -> Iterator[str]:
+    """Even a replica that is cut off refuses a token's stale reads from STALE_TOKEN_SECONDS after its revocation."""
+    revocation_times = {
+        (each["organization"], each["token_name"]): each["received_at"]
+        for each in history.get_successes("revoke_token")
+    }
+    for use in get_known_results(history, "use_token_stale"):
+        key = (use["organization"], use["token_name"])
+        elapsed_seconds = use["sent_at"] - revocation_times.get(key, math.inf)
+        if use["status"] != 401 and elapsed_seconds >= STALE_TOKEN_SECONDS:
+            yield f"{key} got HTTP {use['status']} at {use['replica']} {elapsed_seconds:.3f} s after its revocation"
+
+
 def check_cancellations(history):
     """A cancellation is refused only by a round that is decided otherwise, or that is closing and then finalizes."""
     reads = group_by(history.get_successes("read_round"), lambda entry: (entry["round"], entry["organization"]))
@@ -97,31 +109,6 @@ def check_cancellations(history):
         )
         if was_undecided and outcome.get("status") != "FINALIZED":
             yield f"{round_id} refused a cancellation while it was undecided, and is {outcome.get('status')}"
-
-
-def get_expected_calls(history, outcome):
-    """Returns the kW by pledge id that a capped round must call, or None if the client's view does not determine it."""
-    terms = history.round_terms[outcome["id"]]
-    # Once grace has elapsed, a firm pledge may be unconfirmed, which no response shows.
-    is_confirmed = get_waited_seconds(history, outcome) < get_grace_seconds(history, outcome)
-    if "cap_kw" not in terms or outcome["status"] != "FINALIZED" or not is_confirmed:
-        return None
-    holding = solve_conditions(create_members(history, outcome, ("WITHDRAWN", "CAPACITY_TAKEN", "UNCONFIRMED")))
-    bids = [
-        Bid(each["id"], each["kw"], each.get("min_kw", each["kw"]), each.get("price_per_mwh", 0))
-        for each in outcome["pledges"]
-        if each["id"] in holding
-    ]
-    return select_by_merit(holding, bids, terms["target_kw"], terms["cap_kw"])
-
-
-def check_merit_order(history):
-    """A capped round calls the pledges and amounts that the rule in docs/conditions.md selects."""
-    for round_id, outcome in history.outcomes.items():
-        expected = get_expected_calls(history, outcome)
-        called = {each["id"]: each["committed_kw"] for each in outcome["pledges"] if "committed_kw" in each}
-        if expected is not None and called != expected:
-            yield f"{round_id} called {called}, expected {expected}"
 
 
 def check_final_views(history):
@@ -172,14 +159,3 @@ def check_bundles(history):
         for pledge_id, terms, _ in (pledges[number] for number in bundles.get_precommitted_numbers(events)):
             if history.listed_pledges.get(pledge_id, {}).get("committed_kw") != terms["kw"]:
                 yield f"{pledge_id} was precommitted, but is not committed in full"
-
-
-API_CHECKS = [
-    check_names,
-    check_resource_writes,
-    check_tokens,
-    check_cancellations,
-    check_merit_order,
-    check_final_views,
-    check_bundles,
-]

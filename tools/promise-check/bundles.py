@@ -1,5 +1,6 @@
 """A bundle verifier, written from docs/formats.md and the schemas. It leaves step 6, re-execution, to `troth audit`."""
 
+import itertools
 from base64 import b64decode
 
 from receipts import compute_leaf_root, require
@@ -7,6 +8,7 @@ from wire import (
     create_decoder,
     decode_batch_proof,
     decode_certificate,
+    decode_header,
     decode_message_proof,
     decode_outcome_summary,
     decode_packed_varints,
@@ -33,19 +35,34 @@ decode_block = create_decoder(
         4: ("batches", [decode_batch_proof]),
     }
 )
-decode_bundle = create_decoder({1: ("round_id", bytes.decode), 2: ("blocks", [decode_block])})
+decode_key_history = create_decoder({1: ("organization_id", bytes.decode), 2: ("epoch_ends", [decode_certificate])})
+decode_bundle = create_decoder(
+    {1: ("round_id", bytes.decode), 2: ("blocks", [decode_block]), 3: ("key_histories", [decode_key_history])}
+)
+decode_numbers = create_decoder({1: ("numbers", decode_packed_varints)})
 decode_offer = create_decoder({1: ("name", bytes.decode), 2: ("terms", decode_pledge_terms)})
-decode_dispositions = create_decoder({1: ("numbers", decode_packed_varints), 2: ("codes", decode_packed_varints)})
+decode_dispositions = create_decoder(
+    {
+        1: ("numbers", decode_packed_varints),
+        2: ("codes", decode_packed_varints),
+        3: ("details", [create_decoder({1: ("number", int), 3: ("deferred", bool)})]),
+    }
+)
 decode_event = create_decoder(
     {
         1: ("cause", create_decoder({1: ("sender", bytes.decode), 2: ("sequence", int)})),
         3: ("offer_answered", create_decoder({1: ("offer", decode_offer), 2: ("number", int)})),
+        7: ("votes_received", create_decoder({1: ("ready", decode_packed_varints)})),
+        8: ("locks_released", decode_numbers),
+        11: ("parked", bytes),
         12: (
             "decided",
             create_decoder({1: ("summary", decode_outcome_summary), 2: ("dispositions", decode_dispositions)}),
         ),
+        13: ("applied", bytes),
+        14: ("activated", decode_numbers),
         15: ("settled", bytes),
-        18: ("precommitted", create_decoder({1: ("numbers", decode_packed_varints)})),
+        18: ("precommitted", decode_numbers),
     }
 )
 decode_run = create_decoder(
@@ -58,10 +75,21 @@ decode_run = create_decoder(
 )
 
 
-def verify_causes(receipt_verifier, block, events, home_id):
+def select_key_history(key_histories: dict[str, list[dict]], certificate: dict) -> list[dict]:
+    """Returns the ends of the epochs before that of `certificate`."""
+    header = decode_header(certificate)
+    key_history, epoch = key_histories.get(header[2].decode(), []), header.get(3, 0)
+    if epoch < len(key_history):
+        require(header[4] <= decode_header(key_history[epoch])[4], f"height={header[4]} is after key_epoch={epoch}")
+    return key_history[:epoch]
+
+
+def verify_causes(receipt_verifier, key_histories, block, events, home_id):
     locations = [event["cause"] for event in events if "cause" in event]
     for location, cause in zip(locations, block.get("causes", []), strict=True):
-        receipt = {"message": cause["message"], "batch": block["batches"][cause.get("batch_index", 0)]}
+        batch = block["batches"][cause.get("batch_index", 0)]
+        key_history = select_key_history(key_histories, batch["certificate"])
+        receipt = {"message": cause["message"], "batch": {**batch, "key_history": key_history}}
         certified = receipt_verifier.verify_receipt(receipt)
         proven = (certified.sender, certified.receiver, certified.sequence)
         claimed = (location["sender"], home_id, location.get("sequence", 0))
@@ -74,9 +102,13 @@ def verify_bundle(receipt_verifier, round_id, content):
     bundle = decode_bundle(content[len(FILE_PREFIX) :])
     require(bundle["round_id"] == round_id, f"round_id={bundle['round_id']}")
     home_id = round_id.split(":")[0]
+    key_histories = {each["organization_id"]: each["epoch_ends"] for each in bundle.get("key_histories", [])}
+    for organization_id, key_history in key_histories.items():
+        receipt_verifier.verify_key_history(organization_id, key_history)
     events, previous_height = [], 0
     for block in reversed(bundle["blocks"]):
-        _, header = receipt_verifier.verify_certificate(block["certificate"])
+        certificate = block["certificate"]
+        _, header = receipt_verifier.verify_certificate(certificate, select_key_history(key_histories, certificate))
         require(header[2].decode() == home_id, f"organization_id={header[2]}, expected {home_id}")
         require(header[4] > previous_height, f"height={header[4]} follows height={previous_height}")
         first_event_index = len(events)
@@ -89,9 +121,9 @@ def verify_bundle(receipt_verifier, round_id, content):
             require(
                 position == expected, f"(actor_id, first_sequence, previous_height)={position}, expected {expected}"
             )
-            events += run["events"]
+            events += [{**event, "block_time": header[6] / 1000} for event in run["events"]]
             previous_height = header[4]
-        verify_causes(receipt_verifier, block, events[first_event_index:], home_id)
+        verify_causes(receipt_verifier, key_histories, block, events[first_event_index:], home_id)
     sequences = {}
     for cause in (event["cause"] for event in events if "cause" in event):
         require(cause.get("sequence", 0) > sequences.get(cause["sender"], -1), f"cause={cause} is out of order")
@@ -100,9 +132,14 @@ def verify_bundle(receipt_verifier, round_id, content):
     return events
 
 
+def get_decided_event(events: list[dict]) -> dict:
+    [decided] = [event["decided"] for event in events if "decided" in event]
+    return decided
+
+
 def get_decision(events):
     """Returns the summary, and (id, terms, disposition) of each accepted pledge by its number."""
-    [decided] = [event["decided"] for event in events if "decided" in event]
+    decided = get_decided_event(events)
     dispositions = decided.get("dispositions", {})
     codes = dict(zip(dispositions.get("numbers", []), dispositions.get("codes", []), strict=True))
     pledges = {}
@@ -115,3 +152,23 @@ def get_decision(events):
 
 def get_precommitted_numbers(events):
     return [number for event in events if "precommitted" in event for number in event["precommitted"]["numbers"]]
+
+
+def get_pledge_ids(events: list[dict]) -> dict[int, str]:
+    return {number: pledge_id for number, (pledge_id, _, _) in get_decision(events)[1].items()}
+
+
+def get_deferred_numbers(events: list[dict]) -> list[int]:
+    details = get_decided_event(events).get("dispositions", {}).get("details", [])
+    return [each["number"] for each in details if each.get("deferred")]
+
+
+def get_ready_numbers(events: list[dict]) -> set[int]:
+    """Returns the pledges whose vote was READY at the decision."""
+    numbers: set[int] = set()
+    for event in itertools.takewhile(lambda each: "decided" not in each, events):
+        numbers.update(event.get("votes_received", {}).get("ready", []))
+        numbers.difference_update(event.get("locks_released", {}).get("numbers", []))
+        if "parked" in event:
+            numbers.clear()
+    return numbers

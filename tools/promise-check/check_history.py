@@ -6,15 +6,43 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from api_checks import API_CHECKS, get_expected_calls
+import api_checks
+import capacity_checks
+import checks
+import clearing_checks
+import key_set_checks
+import planted_errors  # noqa: F401 (importing it registers the errors)
 from bundles import get_precommitted_numbers
-from checks import CHECKS
-from client import get_error_code
+from client import get_error_code, parse_time
 from history import History, load_entries
-from planted_errors import run_planted_errors
+from planting import run_planted_errors
 from receipts import ReceiptVerifier
+from views import CLOCK_TOLERANCE_SECONDS
 
 MAX_PRINTED_VIOLATIONS = 8
+CHECKS = [
+    checks.check_one_outcome,
+    checks.check_durability,
+    checks.check_atomic_effects,
+    checks.check_no_double_count,
+    checks.check_acknowledged_is_counted,
+    checks.check_exactly_once,
+    checks.check_verifiable,
+    checks.check_liveness,
+    clearing_checks.check_right_answers,
+    clearing_checks.check_merit_order,
+    clearing_checks.check_deferred_effects,
+    capacity_checks.check_admissions,
+    capacity_checks.check_capacity_changes,
+    key_set_checks.check_key_sets,
+    api_checks.check_names,
+    api_checks.check_resource_writes,
+    api_checks.check_tokens,
+    api_checks.check_stale_tokens,
+    api_checks.check_cancellations,
+    api_checks.check_final_views,
+    api_checks.check_bundles,
+]
 
 
 def count_results(entries):
@@ -23,10 +51,21 @@ def count_results(entries):
 
 def print_coverage(history, entry_count):
     requests = history.get_entries("submit_pledge", "withdraw_pledge", "cancel_round")
-    probes = history.get_entries("repeat_pledge", "repeat_round", "write_resource", "use_token")
+    probes = history.get_entries(
+        "repeat_pledge", "repeat_round", "write_resource", "change_capacity", "use_token", "use_token_stale"
+    )
     counters = {
         "faults": Counter(entry["kind"] for entry in history.get_entries("fault")),
-        "halts": Counter(entry["operation"] for entry in history.get_entries("full_disk_exit", "corrupt_index_exit")),
+        "halts": Counter(entry["operation"] for entry in history.get_entries("full_disk_exit", "unexpected_exit")),
+        "key set changes": Counter(
+            f"{each['command']} exit {each['exit_status']}" for each in history.get_entries("change_key_set")
+        ),
+        "key epochs": Counter(
+            {
+                each["organization"]: each["response"]["key_set"]["epoch"]
+                for each in history.get_successes("read_status")
+            }
+        ),
         "requests": count_results(requests),
         "probes": count_results(probes),
         "outcomes": Counter(each.get("abort_reason", each["status"]) for each in history.outcomes.values()),
@@ -34,10 +73,18 @@ def print_coverage(history, entry_count):
         "audits": Counter(" ".join(entry["command"][:2]) for entry in history.get_entries("audit")),
     }
     print(f"{entry_count} entries, {len(history.effects)} effects, {len(history.receipts)} receipts")
-    bundles = [events for events in history.bundles.values() if not isinstance(events, Exception)]
+    bundles = history.valid_bundles.values()
     precommit_count = sum(bool(get_precommitted_numbers(events)) for events in bundles)
-    selection_count = sum(get_expected_calls(history, each) is not None for each in history.outcomes.values())
+    selection_count = sum(
+        clearing_checks.get_expected_calls(history, each) is not None for each in history.outcomes.values()
+    )
     print(f"{len(bundles)} bundles, {precommit_count} with a precommit; {selection_count} recomputed cap selections")
+    delays = [
+        activated_at - parse_time(history.outcomes[history.listed_pledges[pledge_id]["round_id"]]["decided_at"])
+        for pledge_id, activated_at in history.activation_times.items()
+    ]
+    long_delay_count = sum(each > CLOCK_TOLERANCE_SECONDS for each in delays)
+    print(f"{len(delays)} deferred effects, {long_delay_count} for more than {CLOCK_TOLERANCE_SECONDS} s")
     for title, counter in counters.items():
         print(f"{title}: {counter.total()} ({', '.join(f'{key}: {count}' for key, count in sorted(counter.items()))})")
 
@@ -53,7 +100,7 @@ def main():
     history = History(entries, ReceiptVerifier(options.federation))
     print_coverage(history, len(entries))
     failure_count, known_violations = 0, set()
-    for check in CHECKS + API_CHECKS:
+    for check in CHECKS:
         violations = list(check(history))
         failure_count += len(violations)
         known_violations.update(violations)

@@ -1,53 +1,22 @@
 """One generator of violations for each promise in docs/guarantees.md."""
 
 from collections import Counter
-from dataclasses import replace
 
 from client import get_error_code, parse_time
 from history import PLEDGE_OPERATIONS, ROUND_OPERATIONS, group_by
 from identifiers import get_organization_id
-from oracle import Member, get_total_kw, solve_conditions
+from views import (
+    ACKNOWLEDGED_STATUSES,
+    CLOCK_TOLERANCE_SECONDS,
+    SUMMARY_FIELDS,
+    compute_overlap_seconds,
+    get_summary,
+    get_terms,
+    parse_window,
+    select_fields,
+)
 from wire import decode_outcome_summary, decode_pledge_terms, decode_protobuf
 from workload import is_decided
-
-# How far a home's block time may be from the recording host's clock. A replica further off is an outlier.
-CLOCK_TOLERANCE_SECONDS = 1
-SUMMARY_FIELDS = ("status", "committed_kw", "abort_reason", "shortfall_kw", "decided_at")
-TERMS_FIELDS = ("resource", "kw", "escrow", "condition", "replaces", "min_kw", "price_per_mwh")
-ACKNOWLEDGED_STATUSES = ("ACCEPTED", "WITHDRAWN")
-
-
-def select_fields(view, fields):
-    return {field: view.get(field) for field in fields}
-
-
-def parse_window(window):
-    return parse_time(window["start"]), parse_time(window["end"])
-
-
-def compute_overlap_seconds(first_window, second_window):
-    (first_start, first_end), (second_start, second_end) = parse_window(first_window), parse_window(second_window)
-    return max(0, min(first_end, second_end) - max(first_start, second_start))
-
-
-def get_terms(pledge):
-    """Returns the terms of a request or a response, in canonical form."""
-    terms = {field: pledge[field] for field in TERMS_FIELDS if pledge.get(field)}
-    return {field: value for field, value in terms.items() if (field, value) != ("min_kw", pledge["kw"])}
-
-
-def get_summary(view):
-    """Returns a decided round's OutcomeSummary."""
-    summary = {field: view[field] for field in SUMMARY_FIELDS if view.get(field) and field != "decided_at"}
-    return {**summary, "decided_at_millis": round(1000 * parse_time(view["decided_at"]))}
-
-
-def get_grace_seconds(history, outcome):
-    return float(history.round_terms[outcome["id"]].get("grace", "PT3S")[2:-1])
-
-
-def get_waited_seconds(history, outcome):
-    return round(parse_time(outcome["decided_at"]) - history.get_deadline(outcome["id"]), 3)
 
 
 def check_one_outcome(history):
@@ -258,79 +227,6 @@ def check_verifiable(history):
             yield f"{entry['command']} exited with {entry['exit_status']}: {entry['output']}"
 
 
-def create_members(history, outcome, excluded_dispositions):
-    members = {}
-    for pledge in (each for each in outcome["pledges"] if each.get("disposition") not in excluded_dispositions):
-        resource = history.resource_terms[pledge["resource"]]
-        ids = frozenset({pledge["id"], pledge.get("replaces")})
-        counted_kw = pledge["kw"] if resource["product"] == "shed" else 0
-        members[pledge["id"]] = Member(ids, pledge["resource"], resource["zone"], counted_kw, pledge.get("condition"))
-    return members
-
-
-def find_outcome_errors(history, round_id, outcome):
-    terms = history.round_terms[round_id]
-    pledges = {pledge["id"]: pledge for pledge in outcome["pledges"]}
-    if outcome.get("abort_reason") == "TARGET_NOT_MET":
-        possible_kw = get_total_kw(solve_conditions(create_members(history, outcome, ("WITHDRAWN", "CAPACITY_TAKEN"))))
-        if not 0 < terms["target_kw"] - possible_kw == outcome.get("shortfall_kw"):
-            yield f"shortfall_kw={outcome.get('shortfall_kw')}, but {possible_kw} of {terms['target_kw']} kW held"
-    if outcome["status"] != "FINALIZED":
-        return
-    holding = solve_conditions(create_members(history, outcome, ("WITHDRAWN", "CAPACITY_TAKEN", "UNCONFIRMED")))
-    selected = ("COMMITTED", "SURPLUS") if "cap_kw" in terms else ("COMMITTED",)
-    if holding.keys() != {key for key, pledge in pledges.items() if pledge.get("disposition") in selected}:
-        yield f"the pledges that are {selected} are not the greatest fixed point {sorted(holding)}"
-    called = {}
-    for key, pledge in pledges.items():
-        if key in holding and pledge.get("disposition") == "COMMITTED":
-            called[key] = replace(holding[key], counted_kw=min(holding[key].counted_kw, pledge["committed_kw"]))
-            if not pledge.get("min_kw", pledge["kw"]) <= pledge["committed_kw"] <= pledge["kw"]:
-                yield f"{key} has committed_kw={pledge['committed_kw']}, outside its limits"
-    if solve_conditions(called) != called:
-        yield "a condition is false at the called amounts"
-    if not terms["target_kw"] <= outcome["committed_kw"] == get_total_kw(called):
-        yield f"committed_kw={outcome['committed_kw']}, but {get_total_kw(called)} of {terms['target_kw']} kW is called"
-
-
-def could_be_taken(history, pledge, rival_requests):
-    """An upper bound, because clients cannot see when a hold began: every firm request counts as held."""
-    resource = history.resource_terms[pledge["resource"]]
-    window = history.round_terms[pledge["round_id"]]["window"]
-    budgets = [each for each in resource.get("energy_budgets", []) if compute_overlap_seconds(each["period"], window)]
-    span = budgets[0]["period"] if budgets else window
-    demand_kw = 0
-    for entry in rival_requests:
-        is_committed = history.listed_pledges.get(entry["pledge"], {}).get("disposition") == "COMMITTED"
-        may_compete = is_committed or entry["request"]["escrow"] == "FIRM" or entry["round"] == pledge["round_id"]
-        if may_compete and compute_overlap_seconds(history.round_terms[entry["round"]]["window"], span):
-            demand_kw += entry["request"]["kw"]
-    return demand_kw > resource["capacity_kw"]
-
-
-def check_right_answers(history):
-    """Promise 8: whatever failed, each outcome follows from its pledges, and no abort was avoidable."""
-    for round_id, outcome in history.outcomes.items():
-        for error in find_outcome_errors(history, round_id, outcome):
-            yield f"{round_id}: {error}"
-    largest_requests = [
-        max(each, key=lambda entry: entry["request"]["kw"]) for each in history.submissions.values() if each
-    ]
-    requests_by_resource = group_by(largest_requests, lambda entry: entry["request"]["resource"])
-    for pledge_id, pledge in history.listed_pledges.items():
-        disposition = pledge.get("disposition")
-        if not disposition or (disposition in ("CAPACITY_TAKEN", "UNCONFIRMED") and pledge["escrow"] != "SHARED"):
-            yield f"{pledge['escrow']} pledge {pledge_id} has disposition={disposition}"
-        if disposition == "CAPACITY_TAKEN" and not could_be_taken(
-            history, pledge, requests_by_resource[pledge["resource"]]
-        ):
-            yield f"{pledge_id} is CAPACITY_TAKEN, but its capacity was free"
-        outcome = history.outcomes[pledge["round_id"]]
-        grace_seconds, waited_seconds = get_grace_seconds(history, outcome), get_waited_seconds(history, outcome)
-        if disposition == "UNCONFIRMED" and waited_seconds < grace_seconds:
-            yield f"{pledge_id} is UNCONFIRMED after {waited_seconds} s of a grace of {grace_seconds} s"
-
-
 def check_liveness(history):
     """Promise 8: faults only delay. Afterwards every round is settled, no escrow is left, and no replica has halted."""
     if not history.effects:
@@ -357,22 +253,10 @@ def check_liveness(history):
         "read_feed",
         "read_resource",
         "write_resource",
+        "change_capacity",
         "revoke_token",
     ):
         # An outage can delay an open_round past its own deadline.
         is_late_opening = entry["operation"] == "open_round" and entry["status"] == 400
         if entry["status"] in (400, 401, 403, 500) and not is_late_opening:
             yield f"a valid {entry['operation']} at {entry['organization']} returned {entry['response']}"
-
-
-CHECKS = [
-    check_one_outcome,
-    check_durability,
-    check_atomic_effects,
-    check_no_double_count,
-    check_acknowledged_is_counted,
-    check_exactly_once,
-    check_verifiable,
-    check_right_answers,
-    check_liveness,
-]

@@ -1,6 +1,7 @@
 """An HTTP/JSON client that records every attempt."""
 
 import contextlib
+import functools
 import http.client
 import json
 import random
@@ -22,6 +23,7 @@ def format_time(epoch_seconds):
     return datetime.fromtimestamp(epoch_seconds, UTC).isoformat(timespec="milliseconds")
 
 
+@functools.cache
 def parse_time(text):
     return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
 
@@ -102,6 +104,10 @@ class Cluster:
         if not response.will_close:
             self._idle_connections[url].append(connection)
         return response.status, content
+
+    def fetch_status(self, organization: Organization, replica_id: str) -> dict:
+        url = organization.replica_urls[replica_id]
+        return json.loads(self.send_request(url, organization.admin_token, "GET", "/v1/status", None, 0.5)[1])
 
 
 class Recorder:

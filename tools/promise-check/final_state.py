@@ -41,9 +41,9 @@ def read_final_state(workload):
         arguments = ("read_pledge", get_organization_id(pledge_id), "GET", get_pledge_path(round_id, pledge_id))
         client.call(*arguments, round=round_id, pledge=pledge_id, final=True)
 
-    def read_resource(resource_id):
-        organization_id, name = resource_id.split(":")
-        client.call("read_resource", organization_id, "GET", f"/v1/resources/{name}", resource=resource_id, final=True)
+    def read_status(replica: tuple[str, str]) -> None:
+        organization_id, replica_id = replica
+        client.call("read_status", organization_id, "GET", "/v1/status", replica_id=replica_id)
 
     def read_feed(replica):
         organization_id, replica_id = replica
@@ -93,14 +93,16 @@ def read_final_state(workload):
     settled_round_ids = [round_id for round_id, is_settled in zip(round_ids, settled_flags, strict=True) if is_settled]
     organizations = client.cluster.organizations.values()
     replicas = [(each.id, replica_id) for each in organizations for replica_id in each.replica_urls]
+    resource_ids = workload.dedicated_resource_ids + workload.resource_ids
     run_in_parallel(read_round, round_ids)
     run_in_parallel(read_pledge, list(workload.pledge_rounds))
-    run_in_parallel(read_resource, workload.resource_ids)
+    run_in_parallel(partial(workload.read_resource, client.call, final=True), resource_ids)
     run_in_parallel(read_feed, replicas)
-    run_in_parallel(read_filtered_feed, workload.resource_ids)
+    run_in_parallel(read_filtered_feed, resource_ids)
     run_in_parallel(list_rounds, replicas)
     run_in_parallel(repeat_name_at, replicas * REPEATED_NAMES_PER_REPLICA)
     run_in_parallel(export_round, settled_round_ids)
+    run_in_parallel(read_status, replicas)
     return settled_round_ids
 
 

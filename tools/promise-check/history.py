@@ -5,7 +5,7 @@ import json
 from base64 import b64decode
 from collections import defaultdict
 
-from bundles import verify_bundle
+from bundles import get_pledge_ids, verify_bundle
 from client import parse_time
 from identifiers import get_organization_id
 from receipts import InvalidReceipt
@@ -33,6 +33,11 @@ class History:
         self._entries = group_by(entries, lambda entry: entry["operation"])
         self.round_terms = {entry["round"]: entry["request"] for entry in self.get_entries("open_round")}
         self.resource_terms = {entry["resource"]: entry["request"] for entry in self.get_entries("put_resource")}
+        # The PUTs that may have set the terms of each resource that has pledges.
+        self.resource_writes = group_by(
+            (each for each in self.get_entries("put_resource", "change_capacity") if each["status"] != 409),
+            lambda entry: entry["resource"],
+        )
         self.organization_ids = sorted({get_organization_id(each) for each in self.resource_terms})
         self.submissions = group_by(self.get_entries("submit_pledge"), lambda entry: entry["pledge"])
 
@@ -90,6 +95,20 @@ class History:
                 return error
 
         return {entry["round"]: verify_entry(entry) for entry in self.get_successes("export_round")}
+
+    @functools.cached_property
+    def valid_bundles(self) -> dict[str, list[dict]]:
+        return {round_id: events for round_id, events in self.bundles.items() if not isinstance(events, Exception)}
+
+    @functools.cached_property
+    def activation_times(self) -> dict[str, float]:
+        """The home's block time when it activated each deferred effect, by pledge id."""
+        return {
+            get_pledge_ids(events)[number]: event["block_time"]
+            for events in self.valid_bundles.values()
+            for event in events
+            for number in event.get("activated", {}).get("numbers", [])
+        }
 
     def get_certified_messages(self):
         return [(entry, result) for entry, result in self.receipts if not isinstance(result, Exception)]

@@ -14,10 +14,12 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
 from client import Cluster, Recorder
+from launcher import run_replica_command, start_replica
 
 FAULT_KINDS = ["kill", "pause", "empty_disk", "old_disk", "corrupt_disk", "full_disk", "clock_step"]
 DISK_FAILURE_EXIT_STATUS = 70
@@ -36,8 +38,6 @@ class FaultInjector:
         self.snapshot_directory = self.replica_directory / "data.snapshot"
         self.filler_file = self.replica_directory / "filler"
         self.log_file = options.output / "node.log"
-        self.damaged_indexes_file = options.output / "damaged-indexes.txt"
-        self.damaged_indexes_file.touch()
         self.recorder = Recorder(options.output / "faults.jsonl")
         self.process = None
 
@@ -55,6 +55,7 @@ class FaultInjector:
         if "clock_step" in self.options.kinds and abs(time.time() - self.get_true_time()) > 60:
             self.set_clock(0)
         self.start_replica()
+        threading.Thread(target=self.rotate_keys, daemon=True).start()
         schedule = random.Random(f"{self.options.seed}:{self.organization.id}")
         first_fault_at = self.origin["start"] + self.options.delay + schedule.uniform(0, self.options.interval)
         for index in range(int(self.options.seconds / self.options.interval)):
@@ -71,6 +72,17 @@ class FaultInjector:
                 kind = "pause"
             getattr(self, f"inject_{kind}")(duration_seconds)
         self.supervise_until(float("inf"))
+
+    def rotate_keys(self) -> None:
+        """Follows a schedule of its own, so that a rotation can overlap any fault, or another replica's rotation."""
+        options = self.options
+        schedule = random.Random(f"{options.seed}:{options.replica}:rotate-key")
+        for offset_seconds in sorted(schedule.uniform(0, options.seconds) for _ in range(options.key_rotations)):
+            remaining_seconds = self.origin["start"] + options.delay + offset_seconds - self.get_true_time()
+            if remaining_seconds > 0:
+                time.sleep(remaining_seconds)
+                result = run_replica_command(options, "rotate-key", str(self.replica_directory))
+                self.record_event("change_key_set", **result)
 
     def is_target(self, target):
         if target == "leader":
@@ -89,10 +101,7 @@ class FaultInjector:
         return are_clocks_right and self.is_target("leader")
 
     def fetch_status(self, replica_id):
-        url = self.organization.replica_urls[replica_id]
-        return json.loads(
-            self.cluster.send_request(url, self.organization.admin_token, "GET", "/v1/status", None, 0.5)[1]
-        )
+        return self.cluster.fetch_status(self.organization, replica_id)
 
     def is_group_ready(self):
         """Losing a disk before the previous loss is repaired would be outside the fault model."""
@@ -104,9 +113,7 @@ class FaultInjector:
         )
 
     def start_replica(self):
-        with open(self.log_file, "ab") as log_file:
-            command = [self.options.troth, "node", "--config", self.replica_directory / "node.json"]
-            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
+        self.process = start_replica(self.options, self.replica_directory, self.log_file)
 
     def kill_replica(self):
         self.process.kill()
@@ -118,17 +125,9 @@ class FaultInjector:
                 exit_status = self.process.wait(min(remaining_seconds, 1))
                 # SIGKILL comes from outside, such as a simulated power loss.
                 if exit_status != -signal.SIGKILL:
-                    is_expected = exit_status == DISK_FAILURE_EXIT_STATUS and self.has_logged_damaged_index()
-                    self.record_event(
-                        "corrupt_index_exit" if is_expected else "unexpected_exit", exit_status=exit_status
-                    )
+                    self.record_event("unexpected_exit", exit_status=exit_status)
                 time.sleep(1)
                 self.start_replica()
-
-    def has_logged_damaged_index(self):
-        """A replica halts when it reads a damaged page of the name index, and its last log line names the file."""
-        last_line = self.log_file.read_text(errors="replace").splitlines()[-1]
-        return any(f"{name} is corrupt" in last_line for name in self.damaged_indexes_file.read_text().split())
 
     def set_clock(self, error_seconds):
         time.clock_settime(time.CLOCK_REALTIME, self.get_true_time() + error_seconds)
@@ -194,8 +193,6 @@ class FaultInjector:
         self.kill_replica()
         segments = [max((self.data_directory / name).glob("*.log")) for name in ("raft", "archive")]
         indexes = list(self.data_directory.rglob("packs-*"))
-        with open(self.damaged_indexes_file, "a") as file:
-            file.writelines(f"{path.name}\n" for path in indexes)
         for path in segments + indexes:
             with open(path, "r+b") as file:
                 file.seek(random.randint(0, path.stat().st_size))
@@ -240,6 +237,7 @@ def parse_options():
     parser.add_argument("--delay", type=float, default=30, help="seconds before the first fault")
     parser.add_argument("--seconds", type=float, default=300, help="the length of the schedule")
     parser.add_argument("--interval", type=float, default=8, help="seconds between an organization's faults")
+    parser.add_argument("--key-rotations", type=int, default=3, help="attempts to rotate this replica's signing key")
     return parser.parse_args()
 
 

@@ -1,29 +1,18 @@
-"""Alters a correct history in one way at a time, to show that each check can fail."""
+"""The errors that `check_history.py --plant-errors` must catch."""
 
-import copy
 from base64 import b64decode, b64encode
+from collections.abc import Callable
 
 import api_checks
+import capacity_checks
 import checks
-from bundles import get_precommitted_numbers
-from client import get_error_code
+import clearing_checks
+import key_set_checks
+from bundles import get_decided_event, get_pledge_ids, get_precommitted_numbers
 from history import History
 from identifiers import get_organization_id
-
-PLANTED_ERRORS = []
-
-
-def plant_error(expected_check, is_candidate, is_round_suitable=None):
-    """Registers a function that alters the last entry that satisfies `is_candidate`.
-
-    `is_round_suitable(history, outcome)` restricts it to the rounds in which the alteration is a detectable error.
-    """
-
-    def register(alter_entry):
-        PLANTED_ERRORS.append((alter_entry, expected_check, is_candidate, is_round_suitable))
-        return alter_entry
-
-    return register
+from planting import has_result, plant_error
+from workload import CAPACITY_KW
 
 
 def find_pledge(entry, disposition, escrow="FIRM"):
@@ -67,11 +56,6 @@ def has_precommit(history, outcome):
 
 def has_effects(operation):
     return lambda entry: entry["operation"] == operation and entry["response"].get("effects")
-
-
-def has_result(operation, result):
-    """`result` is an error code or an HTTP status."""
-    return lambda entry: entry["operation"] == operation and result in (entry["status"], get_error_code(entry))
 
 
 @plant_error(checks.check_one_outcome, is_finalized_elsewhere)
@@ -206,17 +190,19 @@ def fail_audit(entry):
     entry["exit_status"] = 1
 
 
-@plant_error(checks.check_right_answers, is_finalized_at_home)
+@plant_error(clearing_checks.check_right_answers, is_finalized_at_home)
 def abort_avoidably(entry):
     entry["response"].update(status="ABORTED", abort_reason="TARGET_NOT_MET", shortfall_kw=1)
 
 
-@plant_error(checks.check_right_answers, is_finalized_at_home)
+@plant_error(clearing_checks.check_right_answers, is_finalized_at_home)
 def drop_pledge_whose_condition_holds(entry):
     find_pledge(entry, "COMMITTED")["disposition"] = "CONDITION_UNMET"
 
 
-@plant_error(checks.check_right_answers, lambda entry: is_home_read(entry) and find_pledge(entry, "ROUND_ABORTED"))
+@plant_error(
+    clearing_checks.check_right_answers, lambda entry: is_home_read(entry) and find_pledge(entry, "ROUND_ABORTED")
+)
 def leave_out_firm_pledge(entry):
     find_pledge(entry, "ROUND_ABORTED")["disposition"] = "UNCONFIRMED"
 
@@ -288,9 +274,9 @@ def abort_after_precommit(entry):
 
 
 @plant_error(
-    api_checks.check_merit_order,
+    clearing_checks.check_merit_order,
     lambda entry: is_home_read(entry) and find_pledge(entry, "SURPLUS"),
-    api_checks.get_expected_calls,
+    clearing_checks.get_expected_calls,
 )
 def call_surplus_pledge(entry):
     surplus = find_pledge(entry, "SURPLUS")
@@ -335,26 +321,118 @@ def release_precommitted_lock(entry):
         pledge.pop("committed_kw", None)
 
 
-def find_candidate_index(history, entries, is_candidate, is_round_suitable):
-    for index in reversed(range(len(entries))):
-        entry = {"response": {}, **entries[index]}
-        outcome = history.outcomes.get(entry.get("round"))
-        if is_candidate(entry) and (not is_round_suitable or (outcome and is_round_suitable(history, outcome))):
-            return index
-    return None
+def has_deferred_effect(history: History, outcome: dict) -> bool:
+    return any(pledge["id"] in history.activation_times for pledge in outcome["pledges"])
 
 
-def run_planted_errors(history, entries, known_violations):
-    """Yields each planted error's name, its check, and whether that check reports a violation that is new.
+plant_deferral_error = plant_error(
+    clearing_checks.check_deferred_effects, is_home_read, has_deferred_effect, alters_events=True
+)
 
-    An error for which the history has no candidate counts as missed, because the run did not cover its case.
-    """
-    for alter_entry, expected_check, *predicates in PLANTED_ERRORS:
-        index = find_candidate_index(history, entries, *predicates)
-        violations = []
-        if index is not None:
-            altered_entries = list(entries)
-            altered_entries[index] = copy.deepcopy(entries[index])
-            alter_entry(altered_entries[index])
-            violations = expected_check(History(altered_entries, history.receipt_verifier))
-        yield alter_entry.__name__, expected_check.__name__, any(each not in known_violations for each in violations)
+
+@plant_deferral_error
+def omit_deferral(events: list[dict]) -> None:
+    del get_decided_event(events)["dispositions"]["details"]
+
+
+@plant_deferral_error
+def defer_confirmed_effect(events: list[dict]) -> None:
+    events[:] = [event for event in events if "parked" not in event and "locks_released" not in event]
+    events.insert(0, {"votes_received": {"ready": list(get_pledge_ids(events))}})
+
+
+@plant_deferral_error
+def activate_before_applied(events: list[dict]) -> None:
+    events.sort(key=lambda event: "applied" in event)
+
+
+@plant_deferral_error
+def issue_effect_before_activation(events: list[dict]) -> None:
+    for event in (each for each in events if "activated" in each):
+        event["block_time"] += 30
+
+
+def is_dependent_pledge(entry: dict) -> bool:
+    """Its resource has at most 20 of 100 kW in escrow."""
+    return is_acknowledgement(entry) and entry["request"]["resource"].endswith("dependent")
+
+
+@plant_error(capacity_checks.check_admissions, is_dependent_pledge)
+def refuse_pledge_that_fits(entry: dict) -> None:
+    entry.update(status=409, response={"code": "INSUFFICIENT_CAPACITY"})
+
+
+@plant_error(capacity_checks.check_admissions, is_dependent_pledge)
+def accept_pledge_above_capacity(entry: dict) -> None:
+    entry["request"]["kw"] = CAPACITY_KW + 1
+
+
+@plant_error(
+    capacity_checks.check_admissions,
+    lambda entry: entry["operation"] == "put_resource" and entry["resource"].endswith("3"),
+)
+def hold_capacity_twice(entry: dict) -> None:
+    entry["request"]["capacity_kw"] -= 20
+
+
+@plant_error(capacity_checks.check_capacity_changes, has_result("change_capacity", "CAPACITY_IN_USE"))
+def refuse_capacity_above_escrow(entry: dict) -> None:
+    entry["request"]["schedule"][0]["capacity_kw"] = 10 * CAPACITY_KW
+
+
+@plant_error(
+    capacity_checks.check_capacity_changes,
+    lambda entry: entry.get("final") and entry["response"].get("escrow") and entry["resource"].endswith("variable"),
+)
+def lower_capacity_below_escrow(entry: dict) -> None:
+    interval = entry["response"]["escrow"][0]
+    step = {"window": interval["window"], "capacity_kw": interval["committed_kw"] - 1}
+    entry.update(operation="change_capacity", request={"capacity_kw": CAPACITY_KW, "schedule": [step]})
+
+
+def has_key_history(entry: dict) -> bool:
+    return is_acknowledgement(entry) and "key_history" in entry["response"]["receipt"]["batch"]
+
+
+def is_key_set_change(command: str) -> Callable[[dict], bool]:
+    return lambda entry: entry.get("command") == command and "key_set" in entry
+
+
+@plant_error(checks.check_verifiable, has_key_history)
+def omit_key_history_entry(entry: dict) -> None:
+    entry["response"]["receipt"]["batch"]["key_history"].pop()
+
+
+@plant_error(checks.check_verifiable, has_key_history)
+def end_epoch_with_minority(entry: dict) -> None:
+    del entry["response"]["receipt"]["batch"]["key_history"][0]["signatures"][1:]
+
+
+@plant_error(key_set_checks.check_key_sets, has_result("read_status", 200))
+def forget_key_rotation(entry: dict) -> None:
+    entry["response"]["key_set"]["epoch"] = 0
+
+
+@plant_error(key_set_checks.check_key_sets, has_result("read_status", 200))
+def keep_former_voter(entry: dict) -> None:
+    entry["response"]["voter_ids"].append("added-0")
+
+
+@plant_error(key_set_checks.check_key_sets, is_key_set_change("rotate-key"))
+def fork_key_epoch(entry: dict) -> None:
+    entry["key_set"]["members"].reverse()
+
+
+@plant_error(key_set_checks.check_key_sets, is_key_set_change("rotate-key"))
+def sign_with_retired_key(entry: dict) -> None:
+    entry["time"] -= 3600
+
+
+@plant_error(key_set_checks.check_key_sets, is_key_set_change("add"))
+def keep_replaced_member(entry: dict) -> None:
+    entry["removed_id"] = entry["key_set"]["members"][0]["id"]
+
+
+@plant_error(api_checks.check_stale_tokens, has_result("use_token_stale", 401))
+def answer_stale_read_after_revocation(entry: dict) -> None:
+    entry["status"] = 200

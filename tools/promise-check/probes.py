@@ -3,17 +3,29 @@
 import itertools
 import random
 import secrets
+import time
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from threading import Event
 
+from client import RecordingClient
 from identifiers import get_organization_id, get_pledge_path
 
 ABANDON_TIMEOUTS_SECONDS = [0.005, 0.3, 0.3]
+# For how long after a revocation a replica that is cut off may still answer stale reads.
+STALE_TOKEN_SECONDS = 5
+LIVE_TOKEN_COUNT = 10
 
 
 def create_probes(workload):
     """Returns functions that each run until their argument, an Event, is set."""
     organizations = workload.client.cluster.organizations.values()
-    probes = [partial(probe, workload, each.id) for each in organizations for probe in (repeat_names, revoke_tokens)]
+    probes = [
+        partial(probe, workload, each.id)
+        for each in organizations
+        for probe in (repeat_names, revoke_tokens, read_stale_after_revocation)
+    ]
     return probes + [
         partial(write_resource, workload, each.id, replica_id)
         for each in organizations
@@ -76,6 +88,17 @@ def write_resource(workload, organization_id, replica_id, is_finished):
         put(body={"capacity_kw": next(capacities), **condition}, replica_id=random.choice(other_replica_ids))
 
 
+def create_token(client: RecordingClient, organization_id: str, name: str) -> str:
+    """Returns the secret."""
+    body = {"role": "AUDITOR", "secret": secrets.token_hex(24)}
+    client.call("create_token", organization_id, "PUT", f"/v1/tokens/{name}", body, token_name=name)
+    return body["secret"]
+
+
+def revoke_token(client: RecordingClient, organization_id: str, name: str) -> None:
+    client.call("revoke_token", organization_id, "DELETE", f"/v1/tokens/{name}", token_name=name)
+
+
 def revoke_tokens(workload, organization_id, is_finished):
     """Creates and revokes tokens, and reads with the newest one and with older ones."""
     client = workload.client
@@ -87,10 +110,31 @@ def revoke_tokens(workload, organization_id, is_finished):
 
     while not is_finished.wait(0.5):
         name = f"{workload.prefix}-token-{len(token_secrets)}"
-        token_secrets[name] = secrets.token_hex(24)
-        body = {"role": "AUDITOR", "secret": token_secrets[name]}
-        client.call("create_token", organization_id, "PUT", f"/v1/tokens/{name}", body, token_name=name)
+        token_secrets[name] = create_token(client, organization_id, name)
         use_token(name)
-        client.call("revoke_token", organization_id, "DELETE", f"/v1/tokens/{name}", token_name=name)
+        revoke_token(client, organization_id, name)
         use_token(name)
         use_token(random.choice(list(token_secrets)))
+
+
+def read_stale_after_revocation(workload, organization_id: str, is_finished: Event) -> None:
+    """Revokes tokens some seconds after their creation, so that a replica can be cut off in between."""
+    client, path = workload.client, f"/v1/resources/{workload.prefix}-written-replica-1?stale=true"
+
+    def read_stale(name: str, secret: str, replica_id: str) -> None:
+        time.sleep(STALE_TOKEN_SECONDS)
+        client.call_once("use_token_stale", organization_id, "GET", path, None, secret, replica_id, token_name=name)
+
+    live_tokens: deque[tuple[str, str]] = deque()
+    futures = []
+    with ThreadPoolExecutor(max_workers=100) as executor:
+        for index in itertools.takewhile(lambda _: not is_finished.wait(1), itertools.count()):
+            name = f"{workload.prefix}-stale-token-{index}"
+            live_tokens.append((name, create_token(client, organization_id, name)))
+            if len(live_tokens) > LIVE_TOKEN_COUNT:
+                name, secret = live_tokens.popleft()
+                revoke_token(client, organization_id, name)
+                replica_ids = client.cluster.organizations[organization_id].replica_urls
+                futures += [executor.submit(read_stale, name, secret, each) for each in replica_ids]
+    for future in futures:
+        future.result()

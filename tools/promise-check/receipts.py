@@ -1,4 +1,4 @@
-"""A receipt verifier, written from docs/formats.md alone. It supports key epoch 0, and calls OpenSSL for Ed25519."""
+"""A receipt verifier, written from docs/formats.md alone. It calls OpenSSL for Ed25519."""
 
 import functools
 import hashlib
@@ -9,7 +9,7 @@ from ctypes.util import find_library
 from dataclasses import dataclass
 from pathlib import Path
 
-from wire import decode_protobuf
+from wire import decode_key_set, decode_protobuf
 
 NID_ED25519 = 1087
 SALT_SIZE = 16
@@ -26,6 +26,7 @@ class CertifiedMessage:
     sender: str
     receiver: str
     sequence: int
+    key_set: dict
     height: int
     header: bytes
     block_time: float
@@ -82,17 +83,37 @@ class ReceiptVerifier:
     def __init__(self, federation_file):
         federation = json.loads(Path(federation_file).read_text())
         self.federation_id = federation["id"]
-        self.public_keys = {
-            organization["id"]: [b64decode(member["public_key"]) for member in organization["key_set"]["members"]]
-            for organization in federation["organizations"]
-        }
+        self.initial_key_sets = {each["id"]: each["key_set"] for each in federation["organizations"]}
+        # (key history, its result) by (organization id, epoch). Every receipt of an epoch repeats the same history.
+        self._verified_histories: dict[tuple[str, int], tuple[list[dict], tuple[dict, int]]] = {}
 
-    def verify_certificate(self, certificate):
+    def verify_key_history(self, organization_id: str, key_history: list[dict]) -> tuple[dict, int]:
+        """Returns the key set that follows `key_history`, and the last height of the epoch before it."""
+        if not key_history:
+            return self.initial_key_sets[organization_id], 0
+        epoch = len(key_history)
+        cached = self._verified_histories.get((organization_id, epoch))
+        if cached and cached[0] == key_history:
+            return cached[1]
+        _, header = self.verify_certificate(key_history[-1], key_history[:-1])
+        require(header[2].decode() == organization_id, f"organization_id={header[2]}, expected {organization_id}")
+        key_set = decode_key_set(header[12])
+        members = key_set["members"]
+        require(key_set["epoch"] == epoch, f"next_key_set has epoch={key_set['epoch']}, expected {epoch}")
+        require(3 <= len(members) <= 5, f"next_key_set has {len(members)} members")
+        for field in ("id", "public_key"):
+            require(len({each[field] for each in members}) == len(members), f"next_key_set repeats a member's {field}")
+        self._verified_histories[organization_id, epoch] = key_history, (key_set, header[4])
+        return key_set, header[4]
+
+    def verify_certificate(self, certificate, key_history):
         header_bytes = b64decode(certificate["header"])
         header = decode_protobuf(header_bytes)
         require(header[1].decode() == self.federation_id, f"federation_id={header[1]}")
-        require(3 not in header, f"key_epoch={header.get(3)}, expected 0")
-        public_keys = self.public_keys[header[2].decode()]
+        require(header.get(3, 0) == len(key_history), f"key_epoch={header.get(3, 0)}, expected {len(key_history)}")
+        key_set, previous_height = self.verify_key_history(header[2].decode(), key_history)
+        require(header[4] > previous_height, f"height={header[4]}, but the epoch begins after {previous_height}")
+        public_keys = [b64decode(member["public_key"]) for member in key_set["members"]]
         signatures = {each.get("member_index", 0): b64decode(each["signature"]) for each in certificate["signatures"]}
         require(len(signatures) == len(certificate["signatures"]), "a member_index is repeated")
         require(2 * len(signatures) > len(public_keys), f"{len(signatures)} distinct signers of {len(public_keys)}")
@@ -103,7 +124,7 @@ class ReceiptVerifier:
 
     def verify_receipt(self, receipt):
         batch, proof = receipt["batch"], receipt["message"]
-        header_bytes, header = self.verify_certificate(batch["certificate"])
+        header_bytes, header = self.verify_certificate(batch["certificate"], batch.get("key_history", []))
         first_sequence = sequence = batch.get("first_sequence", 0)
         chain_hash = b64decode(batch["previous_hash"])
         for digest in batch["batches"]:
@@ -123,6 +144,7 @@ class ReceiptVerifier:
             sender=header[2].decode(),
             receiver=batch["receiver"],
             sequence=first_sequence + proof["proof"].get("leaf_index", 0),
+            key_set=self.verify_key_history(header[2].decode(), batch.get("key_history", []))[0],
             height=header[4],
             header=header_bytes,
             block_time=header[6] / 1000,

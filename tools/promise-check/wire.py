@@ -1,6 +1,6 @@
 """Decodes Protocol Buffers messages by field number, and converts those of docs/formats.md to their JSON form."""
 
-from base64 import b64encode
+from base64 import b64decode, b64encode
 
 
 def read_varint(data, position):
@@ -32,6 +32,10 @@ def iterate_fields(data):
 def decode_protobuf(data):
     """Returns the last value of each field, by field number."""
     return dict(iterate_fields(data))
+
+
+def decode_header(certificate: dict) -> dict:
+    return decode_protobuf(b64decode(certificate["header"]))
 
 
 def decode_packed_varints(data):
@@ -103,6 +107,15 @@ decode_outcome_summary = create_decoder(
         5: ("decided_at_millis", int),
     }
 )
+decode_member = create_decoder(
+    {
+        1: ("id", bytes.decode),
+        2: ("public_key", encode_base64),
+        3: ("peer_address", bytes.decode),
+        4: ("url", bytes.decode),
+    }
+)
+decode_key_set = create_decoder({1: ("epoch", int), 2: ("members", [decode_member])})
 decode_merkle_proof = create_decoder({1: ("leaf_index", int), 2: ("leaf_count", int), 3: ("path", encode_base64)})
 decode_signature = create_decoder({1: ("member_index", int), 2: ("signature", encode_base64)})
 decode_certificate = create_decoder({1: ("header", encode_base64), 2: ("signatures", [decode_signature])})

@@ -1,8 +1,10 @@
 """Opens rounds and sends their pledges, as operators and agents would. It judges no response."""
 
+import itertools
 import random
 import secrets
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -18,6 +20,8 @@ ROUNDS_PER_PERIOD = 8
 PERIOD_SECONDS = 3 * HOUR_SECONDS
 # One period of contended rounds is added for this many ordinary rounds.
 ROUNDS_PER_CONTENDED_PERIOD = 24
+# Likewise, one round whose pledges depend on those of other organizations.
+ROUNDS_PER_DEPENDENT_ROUND = 6
 ZONES = ["north", "south"]
 
 
@@ -49,6 +53,10 @@ class Workload:
             for organization_id in self.organization_ids
             for index in range(RESOURCES_PER_ORGANIZATION)
         ]
+        # Used only by run_dependent_round and run_capacity_changes.
+        self.dedicated_resource_ids = [
+            f"{each}:{self.prefix}-{suffix}" for each in self.organization_ids for suffix in ("dependent", "variable")
+        ]
         self.audiences = {}
         self.pledge_rounds = {}
         # The entries that bound the name of a round or a pledge, by organization.
@@ -64,9 +72,15 @@ class Workload:
         followers = [self._executor.submit(self.follow_feed, each, is_finished) for each in self.organization_ids]
         followers += [self._executor.submit(probe, is_finished) for probe in create_probes(self)]
         started_at = time.time()
+        for organization_id in self.organization_ids:
+            self.spawn_task(
+                self.run_capacity_changes, organization_id, started_at + self.round_count / self.rounds_per_second
+            )
         for round_index in range(self.round_count):
             sleep_until(started_at + round_index / self.rounds_per_second)
             self.spawn_task(self.run_round, round_index)
+            if round_index % ROUNDS_PER_DEPENDENT_ROUND == 0:
+                self.spawn_task(self.run_dependent_round, round_index)
             if round_index % ROUNDS_PER_CONTENDED_PERIOD == 0:
                 period_index = self.first_contended_period + round_index // ROUNDS_PER_CONTENDED_PERIOD
                 for offset in range(ROUNDS_PER_PERIOD):
@@ -88,7 +102,7 @@ class Workload:
             body = {"role": "AGENT", "secret": secret}
             self.client.call("create_token", organization_id, "PUT", f"/v1/tokens/{self.prefix}", body)
         for index, resource_id in enumerate(self.resource_ids):
-            terms = {"capacity_kw": CAPACITY_KW, "zone": ZONES[index % 2], "agents": [self.prefix], "product": "shed"}
+            terms = self.create_resource_terms(ZONES[index % 2])
             if index % RESOURCES_PER_ORGANIZATION == 4:
                 terms["energy_budgets"] = [
                     {"period": self.create_window(period_index, 0, PERIOD_SECONDS), "energy_kwh": 110}
@@ -96,10 +110,20 @@ class Workload:
                 ]
             if index % RESOURCES_PER_ORGANIZATION == 5:
                 terms["product"] = "line"
-            organization_id, name = resource_id.split(":")
-            self.client.call(
-                "put_resource", organization_id, "PUT", f"/v1/resources/{name}", terms, resource=resource_id
-            )
+            self.put_resource(self.client.call, "put_resource", resource_id, terms)
+        for resource_id in self.dedicated_resource_ids:
+            self.put_resource(self.client.call, "put_resource", resource_id, self.create_resource_terms())
+
+    def create_resource_terms(self, zone: str = ZONES[0]) -> dict:
+        return {"capacity_kw": CAPACITY_KW, "zone": zone, "agents": [self.prefix], "product": "shed"}
+
+    def put_resource(self, call: Callable[..., dict], operation: str, resource_id: str, terms: dict) -> dict:
+        organization_id, name = resource_id.split(":")
+        return call(operation, organization_id, "PUT", f"/v1/resources/{name}", terms, resource=resource_id)
+
+    def read_resource(self, call: Callable[..., dict], resource_id: str, **labels: bool) -> dict:
+        organization_id, name = resource_id.split(":")
+        return call("read_resource", organization_id, "GET", f"/v1/resources/{name}", resource=resource_id, **labels)
 
     def create_window(self, period_index, offset_seconds, length_seconds):
         start = self.first_period_start + period_index * PERIOD_SECONDS + offset_seconds
@@ -186,6 +210,60 @@ class Workload:
             sleep_until(deadline + generator.uniform(0.02, 0.2))
             self.cancel_round(round_id)
 
+    def run_dependent_round(self, round_index: int) -> None:
+        """The home meets the target alone, so a pledge that depends on an organization that votes late is deferred."""
+        generator = random.Random(f"{self.seed}:dependent:{round_index}")
+        name = f"{self.prefix}-dependent-round-{round_index}"
+        round_id, deadline = f"{generator.choice(self.organization_ids)}:{name}", choose_deadline()
+        terms = {
+            "target_kw": 10,
+            "deadline": format_time(deadline),
+            "window": self.create_window(round_index, 0, HOUR_SECONDS),
+            "grace": generator.choice(["PT0.001S", "PT0.2S", "PT0.2S"]),
+        }
+        if not self.open_round(round_id, terms):
+            return
+
+        def submit_and_observe(pledge_id: str, pledge: dict) -> None:
+            self.submit_pledge(round_id, deadline, pledge_id, pledge)
+            self.wait_for_outcome(round_id, deadline, get_organization_id(pledge_id))
+            self.read_pledge(round_id, pledge_id)
+
+        for organization_id in self.organization_ids:
+            pledge = {"resource": f"{organization_id}:{self.prefix}-dependent", "escrow": "FIRM", "kw": 10}
+            other_id = generator.choice([each for each in self.organization_ids if each != organization_id])
+            condition = {"requires_pledge": f"{other_id}:{name}-{generator.choice([0, 0, 1])}"}
+            self.spawn_task(self.submit_pledge, round_id, deadline, f"{organization_id}:{name}-0", pledge)
+            self.spawn_task(submit_and_observe, f"{organization_id}:{name}-1", {**pledge, "condition": condition})
+
+    def run_capacity_changes(self, organization_id: str, end_time: float) -> None:
+        """In each period, 3 rounds take pledges of one resource while its capacity for their window changes."""
+        generator = random.Random(f"{self.seed}:variable:{organization_id}")
+        resource_id = f"{organization_id}:{self.prefix}-variable"
+        for period_index in itertools.takewhile(lambda _: time.time() < end_time, itertools.count()):
+            deadline, window = choose_deadline(), self.create_window(period_index, 0, HOUR_SECONDS)
+            round_ids = []
+            for round_index in range(3 * period_index, 3 * period_index + 3):
+                name = f"{self.prefix}-variable-{organization_id}-round-{round_index}"
+                home_id = generator.choice(self.organization_ids)
+                round_id, audience = f"{home_id}:{name}", sorted({home_id, organization_id})
+                terms = {"target_kw": 20, "deadline": format_time(deadline), "window": window, "audience": audience}
+                if not self.open_round(round_id, terms):
+                    continue
+                round_ids.append(round_id)
+                for index, escrow in enumerate(["FIRM", "SHARED"]):
+                    pledge = {"resource": resource_id, "escrow": escrow, "kw": generator.randrange(10, 35)}
+                    self.spawn_task(self.run_pledge, round_id, deadline, f"{organization_id}:{name}-{index}", pledge)
+            while time.time() < deadline + 1:
+                version = self.read_resource(self.client.call, resource_id)["response"]["version"]
+                schedule = [{"window": window, "capacity_kw": generator.randrange(10, CAPACITY_KW)}]
+                changed_terms = {**self.create_resource_terms(), "schedule": schedule, "if_version": version}
+                self.put_resource(self.client.call_once, "change_capacity", resource_id, changed_terms)
+                time.sleep(random.uniform(0, 0.8))
+            # The next period's schedule restores this window's capacity, so the rounds must close first.
+            for round_id in round_ids:
+                self.wait_for_outcome(round_id, deadline, organization_id)
+
     def run_round(self, round_index):
         generator = random.Random(f"{self.seed}:{round_index}")
         home_id = generator.choice(self.organization_ids)
@@ -266,19 +344,22 @@ class Workload:
     def read_pledge(self, round_id, pledge_id):
         self.call_as_agent(self.client.call_once, "read_pledge", "GET", round_id, pledge_id)
 
+    def wait_for_outcome(self, round_id: str, deadline: float, organization_id: str) -> None:
+        sleep_until(deadline - 1)
+        path = f"/v1/rounds/{round_id}?wait=PT4S"
+        self.client.call_until(is_decided, "read_round", organization_id, "GET", path, round=round_id)
+
     def observe_round(self, round_id, deadline, organization_id):
         """Waits for the outcome, then asks other replicas, whose reads must be at least as new."""
         path = f"/v1/rounds/{round_id}"
-        sleep_until(deadline - 1)
-        self.client.call_until(is_decided, "read_round", organization_id, "GET", f"{path}?wait=PT4S", round=round_id)
+        self.wait_for_outcome(round_id, deadline, organization_id)
         self.client.call_once("read_round", organization_id, "GET", path, round=round_id)
         self.client.call_once("read_round", organization_id, "GET", f"{path}?stale=true", round=round_id, stale=True)
         resource_id = random.choice(
             [each for each in self.resource_ids if get_organization_id(each) == organization_id]
         )
         if random.random() < 0.2:
-            path = f"/v1/resources/{resource_id.split(':')[1]}"
-            self.client.call_once("read_resource", organization_id, "GET", path, resource=resource_id)
+            self.read_resource(self.client.call_once, resource_id)
 
     def read_feed_page(self, call, operation, organization_id, cursor, **options):
         path = f"/v1/effects?after={cursor}" if cursor else "/v1/effects"
@@ -290,6 +371,6 @@ class Workload:
         cursor = ""
         while not is_finished.wait(0.1):
             effects, cursor = self.read_feed_page(self.client.call_once, "follow_feed", organization_id, cursor)
-            for effect in (each for each in effects if random.random() < 0.1):
+            for effect in (each for each in effects if each["resource"] in self.resource_ids and random.random() < 0.1):
                 path = f"/v1/effects/{effect['id']}/response"
                 self.client.call_once("decline_effect", organization_id, "PUT", path, {"response": "DECLINED"})

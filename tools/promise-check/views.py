@@ -1,0 +1,52 @@
+"""Reads terms, times and summaries from requests and responses."""
+
+from client import parse_time
+
+# How far a home's block time may be from the recording host's clock. A replica further off is an outlier.
+CLOCK_TOLERANCE_SECONDS = 1
+SUMMARY_FIELDS = ("status", "committed_kw", "abort_reason", "shortfall_kw", "decided_at")
+TERMS_FIELDS = ("resource", "kw", "escrow", "condition", "replaces", "min_kw", "price_per_mwh")
+ACKNOWLEDGED_STATUSES = ("ACCEPTED", "WITHDRAWN")
+
+
+def select_fields(view, fields):
+    return {field: view.get(field) for field in fields}
+
+
+def parse_window(window):
+    return parse_time(window["start"]), parse_time(window["end"])
+
+
+def contains_instant(window: dict, instant: float) -> bool:
+    start, end = parse_window(window)
+    return start <= instant < end
+
+
+def compute_overlap_seconds(first_window, second_window):
+    (first_start, first_end), (second_start, second_end) = parse_window(first_window), parse_window(second_window)
+    return max(0, min(first_end, second_end) - max(first_start, second_start))
+
+
+def get_capacity_kw(terms: dict, instant: float) -> int:
+    steps = (each for each in terms.get("schedule", []) if contains_instant(each["window"], instant))
+    return next(steps, terms)["capacity_kw"]
+
+
+def get_terms(pledge):
+    """Returns the terms of a request or a response, in canonical form."""
+    terms = {field: pledge[field] for field in TERMS_FIELDS if pledge.get(field)}
+    return {field: value for field, value in terms.items() if (field, value) != ("min_kw", pledge["kw"])}
+
+
+def get_summary(view):
+    """Returns a decided round's OutcomeSummary."""
+    summary = {field: view[field] for field in SUMMARY_FIELDS if view.get(field) and field != "decided_at"}
+    return {**summary, "decided_at_millis": round(1000 * parse_time(view["decided_at"]))}
+
+
+def get_grace_seconds(history, outcome):
+    return float(history.round_terms[outcome["id"]].get("grace", "PT3S")[2:-1])
+
+
+def get_waited_seconds(history, outcome):
+    return round(parse_time(outcome["decided_at"]) - history.get_deadline(outcome["id"]), 3)
