@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 
 /**
  * Connects the replicas of one organization. Each replica sends on the connections that it opens, and a frame is one
@@ -38,6 +39,7 @@ public final class GroupMesh implements GroupLinks {
     private final Map<String, Connection> inboundConnections = new ConcurrentHashMap<>();
 
     private volatile KeySet keySet;
+    private volatile Consumer<String> disconnectListener = _ -> {};
     private boolean started;
 
     public GroupMesh(Environment environment, String organizationId, String replicaId, KeySet members) {
@@ -94,6 +96,11 @@ public final class GroupMesh implements GroupLinks {
                 .filter(link -> link.getValue().isOpen())
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** {@code listener} gets the ID of a replica whose inbound connection has closed without a replacement, on an I/O thread. */
+    public void setDisconnectListener(Consumer<String> listener) {
+        disconnectListener = listener;
     }
 
     /** Takes over a connection that another replica of this organization opened. */
@@ -221,7 +228,9 @@ public final class GroupMesh implements GroupLinks {
 
         @Override
         public void onClosed(Connection connection) {
-            inboundConnections.remove(connection.getRemoteReplicaId(), connection);
+            if (inboundConnections.remove(connection.getRemoteReplicaId(), connection)) {
+                disconnectListener.accept(connection.getRemoteReplicaId());
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ import dev.troth.ledger.stream.InboxState;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.Organization;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,14 @@ final class PeerContext {
     private final String replicaId;
     private final InboxState initialInboxState;
     private final KeySet initialKeySet;
+    private final SpareConnections spareConnections;
     private volatile @Nullable ChainState chainState;
 
     PeerContext(Environment environment, String organizationId, String replicaId, Federation federation) {
         this.environment = environment;
         this.organizationId = organizationId;
         this.replicaId = replicaId;
+        this.spareConnections = new SpareConnections(environment.getNetwork());
         this.initialInboxState = InboxState.create(federation, organizationId);
         this.initialKeySet = Objects.requireNonNull(
                 KeySets.findInitialKeySet(federation, organizationId), "the federation lacks " + organizationId);
@@ -71,6 +74,18 @@ final class PeerContext {
     long getSentCount(String receiver) {
         ChainState state = chainState;
         return state == null ? 0 : state.getSentCount(receiver);
+    }
+
+    /** Returns this organization's index in the federation. It selects the replica of each peer to subscribe to first. */
+    int getOrdinal() {
+        return getFederation().getOrganizationsList().stream()
+                .map(Organization::getId)
+                .toList()
+                .indexOf(organizationId);
+    }
+
+    SpareConnections getSpareConnections() {
+        return spareConnections;
     }
 
     LinkSettings getSettings() {

@@ -19,6 +19,7 @@ import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GroupReport;
+import dev.troth.proto.Member;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Slice;
@@ -46,6 +47,7 @@ public final class PeerStreams implements Projection {
     private final StreamServer server;
     private final CertificatePrefetcher prefetcher;
     private final AtomicReference<@Nullable StreamReceiver> receiver = new AtomicReference<>();
+    private int sparePeerIndex;
 
     /** Registers with {@code links}, so call it before they start. {@code signingKeys} sign relay grants. */
     public PeerStreams(
@@ -180,7 +182,23 @@ public final class PeerStreams implements Projection {
         broadcastReport(List.of());
         group.onTick();
         server.onTick(intervalMillis);
+        openNextSpareConnection();
         sendExecutor.schedule(Duration.ofMillis(intervalMillis), this::onTick);
+    }
+
+    /** Takes one peer a tick, so that a start causes no burst of handshakes. */
+    private void openNextSpareConnection() {
+        InboxState state = context.getInboxState();
+        int organizationCount = state.getFederation().getOrganizationsCount();
+        int ordinal = context.getOrdinal();
+        sparePeerIndex = (sparePeerIndex + 1) % organizationCount;
+        String peerId = state.getFederation()
+                .getOrganizations((ordinal + sparePeerIndex) % organizationCount)
+                .getId();
+        if (receiver.get() == null && state.hasPeer(peerId)) {
+            List<Member> members = state.getKeySet(peerId).getMembersList();
+            context.getSpareConnections().openSpare(peerId, members.get(ordinal % members.size()));
+        }
     }
 
     private void publishStatuses(List<PeerStatus> peerStatuses) {

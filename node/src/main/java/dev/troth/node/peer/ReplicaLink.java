@@ -91,10 +91,7 @@ final class ReplicaLink {
         OpenConnection() {
             var listener = new FrameListener<>(
                     receiver.getExecutor(), StreamResponse.parser(), MAX_PENDING_RESPONSE_BYTES, this);
-            connection = receiver.getContext()
-                    .getEnvironment()
-                    .getNetwork()
-                    .connect(organizationId, member.getId(), member.getPeerAddress(), listener);
+            connection = receiver.getContext().getSpareConnections().takeConnection(organizationId, member, listener);
         }
 
         @Override

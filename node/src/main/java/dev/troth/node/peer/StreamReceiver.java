@@ -176,7 +176,7 @@ final class StreamReceiver {
         if (streams.size() + 1 >= organizations.size()) {
             return;
         }
-        int ordinal = organizations.stream().map(Organization::getId).toList().indexOf(context.getOrganizationId());
+        int ordinal = context.getOrdinal();
         for (Organization organization : organizations) {
             String sender = organization.getId();
             if (state.hasPeer(sender) && !streams.containsKey(sender)) {

@@ -35,6 +35,7 @@ final class RaftParticipant {
     private final BlockStateMachine stateMachine;
     private final RaftTimers timers;
     private final RaftNodeImpl node;
+    private final ElectionTrigger electionTrigger;
     private @Nullable Leadership leadership;
 
     RaftParticipant(
@@ -67,6 +68,7 @@ final class RaftParticipant {
                 .build();
         // The executor runs the start inline, so this does not block; it throws if the start failed.
         node.start().join();
+        electionTrigger = new ElectionTrigger(executor, node, timers);
     }
 
     int getTerm() {
@@ -105,6 +107,11 @@ final class RaftParticipant {
 
     void receive(String senderId, RaftEnvelope envelope) {
         messenger.receive(senderId, envelope);
+        electionTrigger.onMessage(senderId);
+    }
+
+    void onDisconnected(String senderId) {
+        electionTrigger.onDisconnected(senderId);
     }
 
     /** Only a replica that takes part in Raft replies to a read probe, so a reply shows that it can become a voter. */

@@ -61,6 +61,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         this.options = options;
         executor = new ObservedExecutor(environment.createGroupIoExecutor("raft"), this::reportChanges);
         readHeights = new ReadHeights(environment, executor, mesh, replicaId, this::describeState);
+        mesh.setDisconnectListener(senderId ->
+                executor.execute(() -> runIfParticipating(participant -> participant.onDisconnected(senderId))));
         register(GroupChannel.RAFT, RaftEnvelope.parser(), this::receiveEnvelope);
         register(GroupChannel.READ_INDEX, StateProbe.parser(), this::receiveReadProbe);
         register(GroupChannel.RECOVERY, StateProbe.parser(), (senderId, probe) -> {

@@ -21,6 +21,7 @@ import java.util.function.LongSupplier;
  */
 final class RaftTimers implements RaftNodeExecutor, InstantSource {
     private static final int TIME_SCALE = 10;
+    private static final Duration SCALED_HEARTBEAT_TIMEOUT = Duration.ofSeconds(4);
 
     /** A longer gap between readings is a pause of this process, which is no evidence that another replica failed. */
     private static final long MAX_CLOCK_STEP_NANOS = Duration.ofMillis(150).toNanos();
@@ -32,6 +33,7 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
     private final SerialExecutor executor;
     private final LongSupplier syncMicros;
     private long lastReadNanos;
+    private long heartbeatTaskResumeNanos;
 
     // MicroRaft takes time 0 for its last heartbeat until it receives one; that must already have timed out.
     private Instant now = Instant.EPOCH.plus(Duration.ofHours(1));
@@ -41,12 +43,13 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
         this.executor = executor;
         this.syncMicros = syncMicros;
         this.lastReadNanos = environment.getMonotonicNanos();
+        this.heartbeatTaskResumeNanos = lastReadNanos;
     }
 
     static RaftConfig createConfig(LogOptions options) {
         return RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(1)
-                .setLeaderHeartbeatTimeoutSecs(4)
+                .setLeaderHeartbeatTimeoutSecs(SCALED_HEARTBEAT_TIMEOUT.toSeconds())
                 .setLeaderElectionTimeoutMillis(1000)
                 .setCommitCountToTakeSnapshot(options.snapshotInterval())
                 .setMaxPendingLogEntryCount(16 * ReplicatedLog.MAX_UNCERTIFIED_BLOCKS)
@@ -66,6 +69,17 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
         long stepNanos = TIME_SCALE * Math.min(nanos - lastReadNanos, MAX_CLOCK_STEP_NANOS);
         now = now.plusNanos(stepNanos * FAST_SYNC_MICROS / Math.max(FAST_SYNC_MICROS, syncMicros.getAsLong()));
         lastReadNanos = nanos;
+    }
+
+    /** Advances the clock so far that every heartbeat received until now has timed out. */
+    void expireHeartbeatTimeout() {
+        now = now.plus(SCALED_HEARTBEAT_TIMEOUT);
+    }
+
+    /** Returns the least real time until a heartbeat that this clock stamped with {@code received} times out. */
+    Duration getRemainingTimeout(Instant received) {
+        return Duration.between(instant(), received.plus(SCALED_HEARTBEAT_TIMEOUT))
+                .dividedBy(TIME_SCALE);
     }
 
     @Override
@@ -92,11 +106,28 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
             // Followers check for a timeout in this task. Without jitter, those that started together split their
             // votes.
             nanos -= environment.getRandom().nextLong(nanos / 4);
-        } else if (task instanceof LeaderElectionTimeoutTask || task instanceof PreVoteTimeoutTask) {
+            executor.schedule(Duration.ofNanos(nanos), () -> runHeartbeatTask(task));
+            return;
+        }
+        if (task instanceof LeaderElectionTimeoutTask || task instanceof PreVoteTimeoutTask) {
             // A vote takes a sync, so an election on slow disks needs a longer timeout to finish.
             nanos += 2 * TimeUnit.MICROSECONDS.toNanos(syncMicros.getAsLong());
             nanos += environment.getRandom().nextLong(nanos);
         }
         executor.schedule(Duration.ofNanos(nanos), task);
+    }
+
+    /** Keeps MicroRaft's periodic check from starting a pre-vote for {@code duration}. */
+    void postponeHeartbeatTask(Duration duration) {
+        heartbeatTaskResumeNanos = environment.getMonotonicNanos() + duration.toNanos();
+    }
+
+    private void runHeartbeatTask(Runnable task) {
+        long remainingNanos = heartbeatTaskResumeNanos - environment.getMonotonicNanos();
+        if (remainingNanos > 0) {
+            executor.schedule(Duration.ofNanos(remainingNanos), task);
+        } else {
+            task.run();
+        }
     }
 }

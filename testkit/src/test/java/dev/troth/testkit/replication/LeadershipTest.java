@@ -24,6 +24,26 @@ class LeadershipTest {
         assertThat(group.findLeader()).isPresent();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void electsAnotherLeaderWithin100MillisOfACrash(int size) {
+        var group = SimulatedGroup.start(size, size);
+        group.getLeader().getMachine().crash();
+        group.runFor(ofMillis(100));
+        assertThat(group.findLeader()).isPresent();
+    }
+
+    @Test
+    void keepsItsLeaderWhenTheConnectionsOfOneFollowerAreReset() {
+        var group = SimulatedGroup.start(9, 3);
+        for (int round = 0; round < 10; round++) {
+            group.getNetwork()
+                    .resetConnections(group.getFollowers().get(round % 2).getMachine());
+            group.runFor(ofSeconds(1));
+        }
+        assertThat(group.getChecker().getLeaderCount()).isEqualTo(1);
+    }
+
     @Test
     void keepsItsLeaderThroughShortLeaderPausesAndLongFollowerPauses() {
         var group = SimulatedGroup.start(1, 3);
