@@ -18,7 +18,7 @@ from typing import Any
 from unittest import mock
 
 from troth import ApiError, Client, EffectFeed, Federation, VerificationError, verify_outcome
-from troth.models import Condition, PledgeTerms, ResourceTerms
+from troth.models import Condition, EscrowHolder, PledgeTerms, ResourceTerms
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 TIMEOUT_SECONDS = 60
@@ -116,10 +116,27 @@ class ClientTest(unittest.TestCase):
 
         feed = EffectFeed(self.agent, self.resource_id)
         self.assertEqual([(effect["id"], effect["kw"]) for effect in feed.poll(wait=30)], [(pledge["id"], 40)])
+        (commitment,) = self.agent.get_resource(self.name)["holders"]
+        self.assertLessEqual(EscrowHolder.__required_keys__, set(commitment))
         other_replica = self.create_agent(urls=[self.participant["replicas"][2]["url"]])
         self.assertEqual(EffectFeed(other_replica, self.resource_id, feed.cursor).poll(), [])
         self.agent.respond_to_effect(pledge["id"], "DECLINED", "inverter fault")
         self.assertEqual(self.agent.get_pledge(round_id, self.name)["effect_response"], "DECLINED")
+
+    def test_refuses_name_that_addresses_another_route(self) -> None:
+        for name in ("", ".", ".."):
+            with self.subTest(name), self.assertRaisesRegex(ValueError, "not a valid name"):
+                self.admin.get_resource(name)
+
+    def test_names_constructor_argument_of_wrong_type(self) -> None:
+        with self.assertRaisesRegex(TypeError, "Federation.load"):
+            Client(self.federation_file, self.participant["id"], self.token)
+        with self.assertRaisesRegex(TypeError, "token must be a str"):
+            Client(self.federation, self.participant["id"], None)  # type: ignore[arg-type]
+
+    def test_accepts_token_with_byte_order_mark(self) -> None:
+        agent = Client(self.federation, self.participant["id"], f"\ufeff{self.token}\r\n")
+        self.assertEqual(agent.get_resource(self.name)["id"], self.resource_id)
 
     def test_verifies_every_kind_of_term_and_abort(self) -> None:
         round_id = self.open_round()

@@ -32,7 +32,9 @@ class Transport:
         for url in urls:
             if urlsplit(url).scheme != "https" or not urlsplit(url).hostname:
                 raise ValueError(f"urls must have the form https://host:port, but one is {url!r}")
-        token = token.strip()
+        if not isinstance(token, str):
+            raise TypeError(f"token must be a str, but is a {type(token).__name__}")
+        token = token.removeprefix("\ufeff").strip()
         # http.client would put the rejected value in its own error message.
         if not (token and token.isascii() and token.isprintable()):
             raise ValueError("token must be one line of printable ASCII characters")

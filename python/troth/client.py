@@ -35,6 +35,8 @@ class Client:
         timeout: float = 30.0,
         failover_timeout: float = 1.0,
     ) -> None:
+        if not isinstance(federation, Federation):
+            raise TypeError(f"federation must come from Federation.load(path), but is a {type(federation).__name__}")
         if timeout <= 0 or failover_timeout <= 0:
             raise ValueError(f"timeout={timeout} and failover_timeout={failover_timeout} must be positive")
         ssl_context = ssl.create_default_context(cadata=federation.get_ca_certificate(organization_id))
@@ -182,6 +184,9 @@ class EffectFeed:
 
 
 def _build_target(segments: list[str], query: Mapping[str, str]) -> str:
+    # The server normalizes a path, so these would address the parent collection.
+    if invalid_segments := {"", ".", ".."}.intersection(segments):
+        raise ValueError(f"{invalid_segments.pop()!r} is not a valid name or id")
     path = "/v1/" + "/".join(quote(segment, safe=":") for segment in segments)
     encoded_query = urlencode({name: value for name, value in query.items() if value})
     return f"{path}?{encoded_query}" if encoded_query else path

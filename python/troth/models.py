@@ -73,11 +73,13 @@ class EscrowInterval(TypedDict, total=False):
 
 
 class EscrowHolder(TypedDict):
-    round_id: str
-    pledge_id: str
+    """A commitment has no `pledge_id` or `escrow`."""
+
+    round_id: NotRequired[str]
+    pledge_id: NotRequired[str]
     kw: int
     window: Window
-    escrow: Escrow
+    escrow: NotRequired[Escrow]
     locked: NotRequired[bool]
     committed: NotRequired[bool]
 

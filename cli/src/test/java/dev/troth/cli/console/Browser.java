@@ -20,6 +20,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -78,6 +79,11 @@ final class Browser implements AutoCloseable {
     void clickControl(String text) {
         By control = By.xpath("(//a | //button)[normalize-space() = '" + text + "']");
         retryUntilPassing(() -> driver.findElement(control).click());
+    }
+
+    /** Types into the focused element. */
+    void pressKeys(CharSequence... keys) {
+        new Actions(driver).sendKeys(keys).perform();
     }
 
     /** Compares the element's visible text, with each run of white space as one space. */

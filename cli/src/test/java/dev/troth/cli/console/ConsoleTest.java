@@ -44,6 +44,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.Keys;
 
 /** Uses the console in a real browser, against two organizations of real processes. */
 class ConsoleTest {
@@ -111,6 +112,61 @@ class ConsoleTest {
         fillRoundForm("from-console", "1", "2099-07-01 14:05", "2099-07-01 14:15", "2099-07-01 15:15");
         browser.clickControl("Open the round");
         browser.waitForText("#review .notice", "Refused:", "from-console");
+    }
+
+    @Test
+    void opensAndKeepsARoundWithTheKeyboard() {
+        browser.setFragment("#/open");
+        browser.waitForElementCount("#name:focus", 1);
+        browser.pressKeys("keyboard", Keys.ENTER);
+        browser.waitForElementCount("#target[aria-invalid]:focus", 1);
+        browser.pressKeys("60", Keys.ENTER);
+        browser.waitForElementCount("h1:focus, #review", 2);
+        browser.pressKeys(Keys.TAB, Keys.TAB, Keys.ENTER);
+        browser.waitForText("h1:focus", "org-01:keyboard Open");
+
+        browser.pressKeys(Keys.TAB, Keys.ENTER);
+        browser.waitForText(":focus", "Keep the round");
+        browser.pressKeys(Keys.ESCAPE);
+        browser.waitForText("h1:focus", "org-01:keyboard Open");
+        browser.waitForElementCount(".destructive", 0);
+    }
+
+    @Test
+    void followsADependencyWithTheKeyboardAndReportsOtherProducts() {
+        putResource(home, "mill");
+        await(participant.putResource(PutResourceRequest.newBuilder()
+                .setName("tie-line")
+                .setTerms(ResourceTerms.newBuilder().setCapacityKw(100_000).setProduct("line"))
+                .build()));
+        String roundId = openRound("with-line", Duration.ofHours(1));
+        submitPledge(home, roundId, "org-01:mill", 40_000, "{'requires_resource': 'org-02:tie-line'}");
+        submitPledge(participant, roundId, "org-02:tie-line", 25_000, "{'participants_at_least': 1}");
+        browser.setFragment("#/rounds/org-01%3Awith-line");
+        browser.waitForText("#pledged", "40 MW");
+        browser.waitForText("#participants", "org-02 Pledging Direct 1 25 MW", "25 MW of products other than shed");
+
+        browser.clickControl("org-01:mill");
+        browser.waitForText(".node:focus", "org-01:mill");
+        browser.pressKeys(Keys.TAB, Keys.ENTER);
+        browser.waitForText("#graph .properties", "Pledge org-02:tie-line");
+        browser.waitForText(".node:focus", "org-02:tie-line");
+    }
+
+    @Test
+    void drawsEveryFailedConditionDespiteALargeComponent() {
+        Object ids = browser.runScript("""
+                const { DependencyGraph } = await import('/console/dependency-graph.js');
+                const createPledge = (id, requiredId, disposition) =>
+                  ({ id, resource: id, condition: { requires_pledge: requiredId }, disposition });
+                const { nodes } = new DependencyGraph([
+                  createPledge('a:first', 'a:p0', 'CONDITION_UNMET'),
+                  ...Array.from({ length: 100 }, (_, index) => createPledge(`a:p${index}`, 'a:p0', 'COMMITTED')),
+                  createPledge('a:last', 'b:absent', 'CONDITION_UNMET'),
+                ]).getSubgraph();
+                return nodes.map((node) => (node.pledge ?? node.missing).id);""");
+
+        assertThat(ids).isEqualTo(List.of("a:first", "a:p0", "a:last", "b:absent"));
     }
 
     @Test
@@ -322,6 +378,7 @@ class ConsoleTest {
     void keepsTheTokenInTheTabUntilItIsRevoked() {
         signIn(HOME, "not-a-token");
         browser.waitForText("main", "Token refused:");
+        browser.waitForElementCount("#token:focus", 1);
 
         String secret = await(home.createToken(CreateTokenRequest.newBuilder()
                         .setName("analyst")

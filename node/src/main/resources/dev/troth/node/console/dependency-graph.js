@@ -43,49 +43,39 @@ export class DependencyGraph {
   }
 
   /**
-   * Returns `{nodes, edges, isTruncated}` for the nodes nearest to a pledge. Without `pledgeId`, it starts from the
-   * pledges that did not count.
+   * Returns `{nodes, edges, isTruncated, isOfExcluded}` for a pledge and its neighbors. Without `pledgeId`, it covers
+   * the dependents that did not count, or the whole graph if there are none. A pledge that did not count always brings
+   * its targets, because they explain why.
    */
   getSubgraph(pledgeId) {
     if (!this.#lastSubgraph || this.#lastSubgraph.pledgeId !== pledgeId) {
-      const reached = this.#collectNodes(this.#listRoots(pledgeId));
+      const { reached, isOfExcluded } = this.#traverseGraph(this.#nodeByPledgeId.get(pledgeId));
       const nodes = reached.slice(0, MAX_NODE_COUNT);
-      this.#lastSubgraph = { pledgeId, nodes, edges: listEdges(nodes), isTruncated: reached.length > nodes.length };
+      const isTruncated = reached.length > nodes.length;
+      this.#lastSubgraph = { pledgeId, nodes, edges: listEdges(nodes), isTruncated, isOfExcluded };
     }
     return this.#lastSubgraph;
   }
 
-  #listRoots(pledgeId) {
-    if (this.#nodeByPledgeId.has(pledgeId)) {
-      return [this.#nodeByPledgeId.get(pledgeId)];
+  #traverseGraph(selected) {
+    const listNeighbors = (node) => [...this.#listTargets(node), ...this.#listDependents(node)];
+    const listCauses = (node) => (node.pledge && isExcluded(node.pledge) ? this.#listTargets(node) : []);
+    if (selected) {
+      return { reached: collectNodes([selected, ...listNeighbors(selected)], listCauses) };
     }
     const dependents = [...this.#nodeByPledgeId.values()].filter((node) => node.references.length > 0);
-    return dependents.sort((left, right) => isExcluded(right.pledge) - isExcluded(left.pledge));
+    const excluded = dependents.filter((node) => isExcluded(node.pledge));
+    return excluded.length > 0
+      ? { reached: collectNodes(excluded, listCauses), isOfExcluded: true }
+      : { reached: collectNodes(dependents, listNeighbors) };
   }
 
-  /** Searches breadth-first from each root in turn, and stops at one node more than the maximum. */
-  #collectNodes(roots) {
-    const reached = new Set();
-    for (const root of roots) {
-      const queue = [root];
-      for (const node of queue) {
-        if (!reached.has(node)) {
-          if (reached.add(node).size > MAX_NODE_COUNT) {
-            return [...reached];
-          }
-          queue.push(...this.#listNeighbors(node));
-        }
-      }
-    }
-    return [...reached];
+  #listTargets(node) {
+    return node.references.flatMap((reference) => this.#resolveTargets(reference).slice(0, MAX_NODE_COUNT + 1));
   }
 
-  #listNeighbors(node) {
-    const lists = [
-      ...node.references.map((reference) => this.#resolveTargets(reference)),
-      ...node.keys.map((key) => this.#dependentsByKey.get(key) ?? []),
-    ];
-    return lists.flatMap((neighbors) => neighbors.slice(0, MAX_NODE_COUNT + 1));
+  #listDependents(node) {
+    return node.keys.flatMap((key) => this.#dependentsByKey.get(key)?.slice(0, MAX_NODE_COUNT + 1) ?? []);
   }
 
   #resolveTargets(reference) {
@@ -94,6 +84,23 @@ export class DependencyGraph {
     }
     return this.#targetsByKey.get(reference.key);
   }
+}
+
+/** Searches breadth-first from each root in turn, and stops at one node more than the maximum. */
+function collectNodes(roots, listNeighbors) {
+  const reached = new Set();
+  for (const root of roots) {
+    const queue = [root];
+    for (const node of queue) {
+      if (!reached.has(node)) {
+        if (reached.add(node).size > MAX_NODE_COUNT) {
+          return [...reached];
+        }
+        queue.push(...listNeighbors(node));
+      }
+    }
+  }
+  return [...reached];
 }
 
 function appendValue(listsByKey, key, value) {

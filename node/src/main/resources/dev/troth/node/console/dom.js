@@ -1,6 +1,6 @@
 // Builds and updates DOM nodes. A string child always becomes a text node, so no value is parsed as markup.
 
-const EVENT_PROPERTIES = ['onclick', 'oninput', 'onsubmit'];
+const EVENT_PROPERTIES = ['onclick', 'oninput', 'onkeydown', 'onsubmit'];
 
 /** `html.a({href}, 'text')` creates an element. The attributes are optional, and arrays of children are flattened. */
 export const html = createFactories('http://www.w3.org/1999/xhtml');
@@ -30,6 +30,16 @@ function createElement(namespace, tagName, children) {
   }
   element.append(...toNodes(children));
   return element;
+}
+
+/** Returns a `keydown` handler that runs `action` in place of the default action of `keys`. */
+export function createKeyHandler(keys, action) {
+  return (event) => {
+    if (keys.includes(event.key)) {
+      event.preventDefault();
+      action();
+    }
+  };
 }
 
 function isPresent(value) {

@@ -56,7 +56,7 @@ export function renderEscrowChart(intervals, nowMillis) {
       svg.text({ x: toX(nowMillis), y: PLOT.top - 6, 'text-anchor': 'middle' }, 'Now'),
     ],
   );
-  return [chart, renderLegend()];
+  return [html.div({ class: 'scroller' }, chart), renderLegend()];
 }
 
 /** A tick has a date only where the date changes. */

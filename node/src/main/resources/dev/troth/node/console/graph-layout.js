@@ -65,7 +65,7 @@ function assignColumns(component, edges) {
       .map((edge) => columnByNode.get(edge.source) ?? -1);
     const column = Math.max(-1, ...sourceColumns) + 1;
     columnByNode.set(node, column);
-    (columns[column] ??= []).push(node);
+    (columns[column] ??= []).unshift(node);
   }
   return columns;
 }

@@ -1,37 +1,37 @@
 // Draws the dependency graph around the selected pledge.
 
 import { formatCondition } from './conditions.js';
-import { html, svg } from './dom.js';
+import { createKeyHandler, html, svg } from './dom.js';
 import { layOutGraph } from './graph-layout.js';
 import { describePledge } from './pledge-state.js';
 import { formatPower } from './quantities.js';
-import { renderButton, renderEmptyState, renderPanel, renderProperties } from './widgets.js';
+import { renderButton, renderPanel, renderProperties } from './widgets.js';
 
-const NODE_WIDTH = 190;
-const NODE_HEIGHT = 48;
+const NODE_WIDTH = 206;
+const NODE_HEIGHT = 66;
 const COLUMN_GAP = 52;
 const ROW_GAP = 22;
 const MARGIN = 20;
-const MAX_LABEL_LENGTH = 24;
 
-/** `selection.selectedPledgeId` is read, and changed by a click. */
+/** `selection.selectedPledgeId` is read, and changed when the user selects a node. */
 export function renderGraphPanel(index, selection) {
   const selected = index.graph.findPledge(selection.selectedPledgeId);
   const subgraph = index.graph.getSubgraph(selection.selectedPledgeId);
+  if (subgraph.nodes.length === 0) {
+    return null;
+  }
   const selectPledge = (pledgeId) => (selection.selectedPledgeId = pledgeId);
   const controls = [
-    subgraph.isTruncated && 'This is part of the graph. Select a pledge to see its neighbors.',
+    subgraph.isOfExcluded && 'Pledges that did not count, and what they require. ',
+    subgraph.isTruncated && 'This is part of the graph. ',
+    subgraph.edges.length > 0 && 'Select a pledge to see its neighbors.',
     selected && renderButton('Clear selection', () => selectPledge(undefined)),
   ];
   return renderPanel(
     { id: 'graph', title: 'Dependencies', controls },
     selected && renderPledgeDetails(selected),
-    subgraph.nodes.length === 0
-      ? renderEmptyState('No condition names another pledge or resource.')
-      : [
-          html.div({ class: 'scroller' }, renderGraph(subgraph, index.isComplete, selected, selectPledge)),
-          html.footer('An arrow points to what a pledge requires. A dashed arrow is one of several alternatives.'),
-        ],
+    html.div({ class: 'scroller' }, renderGraph(subgraph, index.isComplete, selected, selectPledge)),
+    html.footer('An arrow points to what a pledge requires. A dashed arrow is one of several alternatives.'),
   );
 }
 
@@ -86,7 +86,7 @@ function renderGraph({ nodes, edges }, isComplete, selected, selectPledge) {
             getOrigin(node),
             { class: 'node missing' },
             node.missing.id,
-            isComplete ? 'No pledge' : 'Not visible here',
+            html.div(isComplete ? 'No pledge' : 'Not visible here'),
           ),
     ),
   );
@@ -95,23 +95,27 @@ function renderGraph({ nodes, edges }, isComplete, selected, selectPledge) {
 function renderPledgeNode(pledge, origin, isSelected, selectPledge) {
   const { tone, label } = describePledge(pledge);
   const attributes = {
+    id: isSelected && `node-${pledge.id}`,
     class: `node ${tone}`,
+    role: 'button',
+    tabindex: 0,
     'aria-current': isSelected && 'true',
+    'data-focus': isSelected,
     onclick: () => selectPledge(pledge.id),
+    onkeydown: createKeyHandler(['Enter', ' '], () => selectPledge(pledge.id)),
   };
-  return renderNode(origin, attributes, pledge.id, `${formatPower(pledge.committed_kw ?? pledge.kw)} · ${label}`);
+  const state = `${formatPower(pledge.committed_kw ?? pledge.kw)} · ${label}`;
+  return renderNode(origin, attributes, pledge.id, html.div({ class: 'neutral' }, pledge.resource), html.div(state));
 }
 
-function renderNode({ x, y }, attributes, id, description) {
+/** The text is HTML, because SVG text has no ellipsis. */
+function renderNode({ x, y }, attributes, id, ...lines) {
+  const size = { width: NODE_WIDTH, height: NODE_HEIGHT };
   return svg.g(
     { ...attributes, transform: `translate(${x} ${y})` },
     svg.title(id),
-    svg.rect({ width: NODE_WIDTH, height: NODE_HEIGHT, rx: 5 }),
-    svg.text(
-      { class: 'name', x: 10, y: 20 },
-      id.length > MAX_LABEL_LENGTH ? `${id.slice(0, MAX_LABEL_LENGTH - 1)}…` : id,
-    ),
-    svg.text({ x: 10, y: 37 }, description),
+    svg.rect({ ...size, rx: 5 }),
+    svg.foreignObject(size, html.div({ class: 'name' }, id), lines),
   );
 }
 

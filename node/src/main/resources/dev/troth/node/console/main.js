@@ -16,6 +16,7 @@ const pageElement = document.getElementById('page');
 let session;
 let page;
 let animationFrame;
+let focusTarget;
 
 function requestRender() {
   animationFrame ??= requestAnimationFrame(() => {
@@ -34,6 +35,16 @@ function renderConsole() {
   patchChildren(pageElement, page ? page.render() : renderLoaded(session.statusPoller));
   pageElement.classList.toggle('stale', alerts.isStale === true);
   document.title = page ? `${page.title} · Troth` : 'Troth';
+  updateFocus();
+}
+
+/** Focuses the page's last `data-focus` element when it changes. Native `autofocus` acts only once per document. */
+function updateFocus() {
+  const target = [...pageElement.querySelectorAll('[data-focus]')].at(-1);
+  if (target !== focusTarget) {
+    focusTarget = target;
+    target?.focus({ preventScroll: target.tabIndex < 0 });
+  }
 }
 
 function setPage(nextPage) {
@@ -70,7 +81,7 @@ function initializeTimeZones() {
 
 initializeTimeZones();
 // Event handlers only change state; the render that follows each event shows it.
-for (const eventType of ['click', 'input', 'change', 'submit']) {
+for (const eventType of ['click', 'keydown', 'input', 'change', 'submit']) {
   addEventListener(eventType, requestRender);
 }
 addEventListener('submit', (event) => event.preventDefault());

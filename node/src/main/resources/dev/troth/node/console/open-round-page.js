@@ -52,19 +52,21 @@ export class OpenRoundPage {
   }
 
   #renderForm() {
+    const allFields = Object.values(FIELD_GROUPS).flat();
+    const focusedField = allFields.find(({ id }) => this.#parsed.errors[id]) ?? allFields[0];
     return form(
       { class: 'panel', onsubmit: () => (this.#parsed = parseDraft(this.#draft, this.#session.getClockMillis())) },
       Object.entries(FIELD_GROUPS).map(([title, fields]) =>
         fieldset(
           legend(title),
-          fields.map((field) => this.#renderField(field)),
+          fields.map((field) => this.#renderField(field, field === focusedField)),
         ),
       ),
       footer({ class: 'toolbar' }, button({ class: 'primary' }, 'Review')),
     );
   }
 
-  #renderField({ id, title, hint, list }) {
+  #renderField({ id, title, hint, list }, isFocused) {
     const error = this.#parsed.errors[id];
     return div(
       label({ for: id }, title),
@@ -73,6 +75,7 @@ export class OpenRoundPage {
         list,
         value: this.#draft[id],
         autocomplete: 'off',
+        'data-focus': isFocused,
         'aria-invalid': error && 'true',
         'aria-describedby': `${id}-note`,
         oninput: (event) => (this.#draft[id] = event.target.value),

@@ -1,5 +1,5 @@
 import { html } from './dom.js';
-import { formatInteger } from './quantities.js';
+import { formatInteger, formatPower } from './quantities.js';
 import { isDecided } from './round-state.js';
 import { renderBadge, renderLinkState, renderPanel, renderTable } from './widgets.js';
 
@@ -16,10 +16,11 @@ export function renderParticipantPanel(session, round, index) {
     { title: isDecided(round) ? 'Outcome' : 'Progress', render: ({ id }) => renderProgress(round, id) },
     { title: 'Link', render: ({ id }) => renderLinkState(session.findPeer(id)) },
     createCountColumn('All'),
+    { title: 'Pledged', isNumeric: true, render: ({ pledgedKw }) => formatPower(pledgedKw) },
   ];
   if (round.status === 'FINALIZED') {
     columns.push(
-      createCountColumn('Committed'),
+      { title: 'Committed', isNumeric: true, render: ({ committedKw }) => formatPower(committedKw) },
       createCountColumn('Acknowledged'),
       createCountColumn('No response', 'warning'),
       createCountColumn('Declined', 'critical'),
@@ -31,6 +32,11 @@ export function renderParticipantPanel(session, round, index) {
   return renderPanel(
     { id: 'participants', title: 'Organizations', controls },
     renderTable(columns, index.organizations),
+    index.otherProductKw > 0 &&
+      html.footer(
+        `The pledges include ${formatPower(index.otherProductKw)} of products other than ${round.product}, `,
+        "which the round's totals omit.",
+      ),
   );
 }
 

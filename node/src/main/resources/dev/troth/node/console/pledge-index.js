@@ -1,6 +1,6 @@
 import { getOrganizationId } from './api.js';
 import { DependencyGraph } from './dependency-graph.js';
-import { isCommitted, isExcluded } from './pledge-state.js';
+import { isCommitted, isExcluded, sumCommittedKw, sumPledgedKw } from './pledge-state.js';
 
 const FILTERS = {
   All: () => true,
@@ -16,16 +16,23 @@ export class PledgeIndex {
   #lastSearch = {};
 
   /** `isComplete` is false if the round may have pledges that are truncated, or that this user cannot see. */
-  constructor(pledges, { hasOutcome, isTruncated, isComplete }) {
+  constructor(pledges, { hasOutcome, isTruncated, isComplete, pledgedKw }) {
     this.pledges = pledges;
     this.hasOutcome = hasOutcome;
     this.isTruncated = isTruncated;
     this.isComplete = isComplete;
+    /** The API does not give a pledge's product, but `pledgedKw` covers only the round's. */
+    this.otherProductKw = isComplete && pledgedKw !== undefined ? sumPledgedKw(pledges) - pledgedKw : 0;
     this.graph = new DependencyGraph(pledges);
     this.pledgesByFilter = applyFilters(pledges);
-    /** `{id, pledgesByFilter}` in id order. */
+    /** `{id, pledgesByFilter, pledgedKw, committedKw}` in id order. */
     this.organizations = [...Map.groupBy(pledges, (pledge) => getOrganizationId(pledge.id))]
-      .map(([id, ownPledges]) => ({ id, pledgesByFilter: applyFilters(ownPledges) }))
+      .map(([id, ownPledges]) => ({
+        id,
+        pledgesByFilter: applyFilters(ownPledges),
+        pledgedKw: sumPledgedKw(ownPledges),
+        committedKw: sumCommittedKw(ownPledges),
+      }))
       .sort((left, right) => left.id.localeCompare(right.id, 'en'));
   }
 

@@ -66,7 +66,7 @@ export class PledgePanel {
 
   #selectPledge(pledgeId) {
     this.selectedPledgeId = pledgeId;
-    document.getElementById('graph').scrollIntoView();
+    document.getElementById('graph')?.scrollIntoView();
   }
 
   #listColumns(session, round) {
@@ -74,9 +74,13 @@ export class PledgePanel {
     const toBadge = ({ tone, label }) => renderBadge(tone, label);
     const renderClipped = (text) => html.div({ class: 'clipped', title: text }, text);
     return [
-      { title: 'Pledge', render: ({ id }) => renderButton(id, () => this.#selectPledge(id), { class: 'link' }) },
+      {
+        title: 'Pledge',
+        render: ({ id }) => renderButton(id, () => this.#selectPledge(id), { class: 'link clipped', title: id }),
+      },
       { title: 'Resource', render: ({ resource }) => (isOwn(resource) ? renderResourceLink(resource) : resource) },
       { title: 'Pledged', isNumeric: true, render: ({ kw }) => formatPower(kw) },
+      round.cap_kw && { title: 'Price', isNumeric: true, render: (pledge) => formatInteger(pledge.price_per_mwh ?? 0) },
       { title: 'Escrow', render: ({ escrow }) => (escrow === 'SHARED' ? 'Shared' : 'Firm') },
       { title: 'Condition', render: ({ condition }) => (condition ? renderClipped(formatCondition(condition)) : '–') },
       { title: 'Result', render: (pledge) => toBadge(describePledge(pledge)) },

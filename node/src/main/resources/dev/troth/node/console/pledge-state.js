@@ -31,6 +31,14 @@ export function isCommitted(pledge) {
   return pledge.disposition === 'COMMITTED';
 }
 
+export function sumPledgedKw(pledges) {
+  return pledges.reduce((kw, pledge) => kw + (pledge.status === 'ACCEPTED' ? pledge.kw : 0), 0);
+}
+
+export function sumCommittedKw(pledges) {
+  return pledges.reduce((kw, pledge) => kw + (pledge.committed_kw ?? 0), 0);
+}
+
 /** Returns whether the pledge was left out for a cause of its own, and not only because its round aborted. */
 export function isExcluded(pledge) {
   return ![undefined, 'COMMITTED', 'ROUND_ABORTED'].includes(getDisposition(pledge));

@@ -81,10 +81,11 @@ export class ResourcePage {
       renderPanel(
         { id: 'escrow', title: 'Escrow over time' },
         intervals.length === 0
-          ? renderEmptyState('Nothing is held. The whole capacity is free.')
+          ? renderEmptyState('Nothing is held.')
           : [
               renderEscrowChart(intervals, this.#session.getClockMillis()),
               this.#intervalTable.render(INTERVAL_COLUMNS, intervals),
+              budgets && html.footer('Free power is also limited by the energy that remains in the budgets.'),
             ],
       ),
       holders.length > 0 &&

@@ -1,9 +1,10 @@
 import { encodeUrl, getOrganizationId } from './api.js';
-import { html } from './dom.js';
+import { createKeyHandler, html } from './dom.js';
 import { renderGraphPanel } from './graph-panel.js';
 import { renderParticipantPanel } from './participant-panel.js';
 import { PledgeIndex } from './pledge-index.js';
 import { PledgePanel } from './pledge-panel.js';
+import { sumCommittedKw } from './pledge-state.js';
 import { formatCount, formatPower } from './quantities.js';
 import { isDecided, isHome, renderRoundStatus } from './round-state.js';
 import { renderRoundSummary } from './round-summary.js';
@@ -70,18 +71,19 @@ export class RoundPage {
         ),
       isHome(this.#session, round) && index.pledges.length > 0 && renderParticipantPanel(this.#session, round, index),
       this.#pledgePanel.render(this.#session, round, index),
-      index.pledges.length > 0 && renderGraphPanel(index, this.#pledgePanel),
+      renderGraphPanel(index, this.#pledgePanel),
     ];
   }
 
   #renderCancelConfirmation() {
+    const keepRound = () => (this.#isConfirmingCancel = false);
     return renderNotice(
       'warning',
       `Cancel ${this.#roundId}?`,
       'Every pledge is released, and the round cannot be reopened.',
       html.span(
-        { class: 'toolbar' },
-        renderButton('Keep the round', () => (this.#isConfirmingCancel = false)),
+        { class: 'toolbar', onkeydown: createKeyHandler(['Escape'], keepRound) },
+        renderButton('Keep the round', keepRound, { 'data-focus': true }),
         renderButton('Cancel the round', () => this.#cancelRound(), { class: 'destructive' }),
       ),
     );
@@ -115,15 +117,19 @@ export class RoundPage {
     const pledges = [];
     let cursor = '';
     let hasOutcome = true;
+    let pledgedKw;
     do {
       const page = await this.#readRound(PLEDGES_PER_REQUEST, cursor);
       pledges.push(...page.pledges);
       hasOutcome &&= isDecided(page);
+      // The pages of an undecided round are not one snapshot, so their pledges match no total.
+      pledgedKw = hasOutcome || !cursor ? page.pledged_kw : undefined;
       cursor = page.next_cursor;
     } while (cursor && pledges.length < this.#pledgeLimit);
     const { organization_id: organizationId, caller } = this.#session.status;
     const canSeeAll = getOrganizationId(this.#roundId) === organizationId && caller.role !== 'AGENT';
-    return new PledgeIndex(pledges, { hasOutcome, isTruncated: Boolean(cursor), isComplete: canSeeAll && !cursor });
+    const isTruncated = Boolean(cursor);
+    return new PledgeIndex(pledges, { hasOutcome, isTruncated, isComplete: canSeeAll && !isTruncated, pledgedKw });
   }
 
   #readRound(limit, cursor) {
@@ -137,8 +143,7 @@ function isOutcomeMissing(round, index) {
 }
 
 function renderDeclineNotice(declined) {
-  const declinedKw = declined.reduce((kw, pledge) => kw + pledge.committed_kw, 0);
-  const title = `${formatPower(declinedKw)} declined, in ${formatCount(declined.length, 'pledge')}.`;
+  const title = `${formatPower(sumCommittedKw(declined))} declined, in ${formatCount(declined.length, 'pledge')}.`;
   return declined.length > 0 && renderNotice('critical', title, 'A decline does not lower the committed total.');
 }
 

@@ -19,7 +19,7 @@ const ROUTES = [
 /** Returns the page for a URL fragment. */
 export function createPage(session, hash) {
   for (const [pattern, create] of ROUTES) {
-    const match = pattern.exec(hash);
+    const match = pattern.exec(hash.replace(/%3A/i, ':'));
     if (match) {
       return create(session, match[1]);
     }

@@ -19,7 +19,7 @@ export class SignInPage {
       h1('Sign in'),
       this.#errorMessage && renderNotice('critical', 'Token refused:', this.#errorMessage),
       label({ for: 'token' }, 'Token'),
-      input({ id: 'token', type: 'password', autocomplete: 'off', required: true, autofocus: true }),
+      input({ id: 'token', type: 'password', autocomplete: 'off', required: true, 'data-focus': true }),
       p(
         { class: 'note' },
         'An admin of this organization creates tokens. This tab keeps yours until you sign out or close it.',

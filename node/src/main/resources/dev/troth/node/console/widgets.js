@@ -7,7 +7,11 @@ import { formatInteger } from './quantities.js';
 const { a, button, dd, div, dl, dt, h1, h2, header, p, section, span, strong, table, tbody, td, th, thead, tr } = html;
 
 export function renderPageHeader(title, ...controls) {
-  return header({ class: 'page-header' }, h1(title), div({ class: 'toolbar' }, controls));
+  return header(
+    { class: 'page-header' },
+    h1({ tabindex: -1, 'data-focus': true }, title),
+    div({ class: 'toolbar' }, controls),
+  );
 }
 
 export function renderPanel({ id, title, controls }, ...content) {
