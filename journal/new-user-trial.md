@@ -3,6 +3,8 @@
 The manual's examples run as tests, but a test makes no mistakes. So a model that had not seen the source used Troth at `d65143e`
 with only the README and `docs/`, and made the mistakes that users make.
 
+It was [repeated](#the-second-trial) after the core had been rewritten for speed.
+
 ## What was done
 
 - From a `file://` clone, with Java 17 as the default: the first `./troth` built in 23 s, and the README's round finalized.
@@ -57,3 +59,38 @@ heap limited to 1 GB, mapped one and cleared a round. `strace` saw no system cal
   from other rows would make one cell's meaning depend on the rest of the file, and a wrong guess is a factor of 1,000.
 - The console refuses `60,5` and `07.01.2027`, and shows the accepted form beside the field.
 - At the very first start, a replica that waits for the others suggests `declare-disk-intact`. It cannot tell a first start from a lost disk.
+
+## The second trial
+
+A model repeated the trial from the release archive, with three organizations that exchanged only `organization.json`. A capped
+round was opened in Chromium, the Python agent pledged a battery with an energy budget, OpenLEADR opted in, and the bundle verified.
+So did backup, restore, revocation, grpcurl and a Prometheus server with the manual's configuration. Every outcome and amount was right.
+
+It then saved CSV, federation, organization, replica, adapter, token and receipt files in 307 other ways, such as with other
+separators, encodings and line endings. None was misread. The faults were elsewhere:
+
+| Action | What happened | Now |
+| --- | --- | --- |
+| Renaming the first admin token to `Jane Doe` in `node.json` | **It worked, and could never be revoked**, because a revocation validates the name | The replica refuses to start |
+| A mistyped resource in the effect feed's filter, with any token but an agent's | **Empty pages forever**, so the plant would never be told to act | 404 |
+| `troth show` or `rounds` away from the home | The organization's own pledges appeared as the round's total | `40 MW pledged by south` |
+| `troth show` or `audit explain` of a capped round | No cap, `decide_by` or audience | They are printed |
+| `--window 2027-01-09T15:00/16:00` | The end was read as today's 16:00 | It has the start's date, as in ISO 8601 |
+| `curl -I` on a health check | An HTTP/2 protocol error, from a 405 with a body | 200 |
+| An empty token file, a missing output directory, a bundle with CRLF, `NaN` in JSON, another federation id | No file name, a Java class, "format version", a parser option, only one of the two ids | Each names its cause |
+| Python: an empty name; a path in place of a `Federation` | The whole listing came back as one resource; `AttributeError` | `ValueError`; `TypeError` |
+| The console's graph of 300 pledges | The first failed pledge's component filled all 24 nodes, and hid the other 10 failures | It shows failed pledges and their causes |
+| A round with a pledge on a line | The committed rows added up to 125 MW under a total of 100 MW | A note gives the difference |
+| A round that waits for an organization | Nothing said how many MW depended on it | The table of organizations has MW |
+| The console by keyboard | Focus was lost at each step, and the graph was unreachable | [Focus follows the task](../docs/console.md#keyboard) |
+| A window of 390 px | Five rows of top bar, and chart labels too small to read | Three rows, and a chart that scrolls |
+
+The first fix for a selected pledge dimmed the unrelated edges. The screenshot still had 24 nodes, mostly siblings, with the
+selected one at the bottom. Drawing only its neighbors made the dimming unnecessary.
+
+Left as it is:
+
+- A condition may name an organization that does not exist, such as `eats:line-2`. The pledger's organization need not know every
+  organization that the home knows, and the outcome names the false condition.
+- The API does not give a pledge's product, so the console cannot mark which row is a line. Nor does it give a budget's remaining energy.
+- `promtool check metrics` objects to two of Micrometer's names, `process_cpu_time_ns_total` and `system_cpu_count`.

@@ -1,15 +1,19 @@
 package dev.troth.node.deployment;
 
+import dev.troth.core.validation.Validation;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.key.TlsKeys;
 import dev.troth.node.tls.FederationTrustManager;
 import dev.troth.node.tls.ReplicaName;
 import dev.troth.node.tls.TlsIdentity;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Command;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.NodeConfig;
 import dev.troth.proto.Organization;
+import dev.troth.proto.Role;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +39,7 @@ public final class ReplicaFiles {
         this.configFile = configFile;
         this.config = Json.readFile(configFile, NodeConfig.newBuilder()).build();
         requireField("replica_id", config.getReplicaId());
+        validateAdminToken();
         this.federationFile = resolvePath("federation_file", config.getFederationFile());
         this.federation = Json.readFile(federationFile, Federation.newBuilder()).build();
         KeySet keySet = KeySets.findInitialKeySet(federation, config.getOrganizationId());
@@ -124,6 +129,18 @@ public final class ReplicaFiles {
                             ? " with other initial members than in " + federationFile
                             : ", not to " + describeOwner(expected))
                     + "; correct the configuration, or use an empty directory");
+        }
+    }
+
+    /** The first block records the token unchecked. One with an invalid name could never be revoked. */
+    private void validateAdminToken() {
+        ApiError error = Validation.validateCommand(
+                Command.newBuilder().setRegisterToken(config.getAdminToken()).build(), config.getOrganizationId());
+        if (error != null) {
+            throw new DeploymentException(configFile + ": admin_token: " + error.getMessage());
+        }
+        if (config.getAdminToken().getHolder().getRole() != Role.ROLE_ADMIN) {
+            throw new DeploymentException(configFile + ": admin_token: role must be ADMIN");
         }
     }
 

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaFilesTest {
     @TempDir
@@ -103,6 +105,15 @@ class ReplicaFilesTest {
     void refusesTheTemplateAsAConfiguration() {
         assertThatThrownBy(() -> new ReplicaFiles(directory.resolve("north/node-template.json")))
                 .hasMessageContaining("has no replica_id");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"admin, Jane Doe, name must have", "ADMIN, OPERATOR, role must be ADMIN"})
+    void refusesAnInvalidAdminToken(String value, String replacement, String expectedCause) throws IOException {
+        Path file = directory.resolve("north/replica-1/node.json");
+        Files.writeString(file, Files.readString(file).replace('"' + value + '"', '"' + replacement + '"'));
+
+        assertThatThrownBy(() -> openReplica("north")).hasMessageContaining("admin_token: " + expectedCause);
     }
 
     /** Every replica gets the same data directory. */
