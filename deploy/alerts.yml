@@ -64,8 +64,11 @@ groups:
           summary: "The clocks of {{ $labels.organization }} and {{ $labels.peer }} differ by {{ $value }} s"
           description: "A deadline follows the clock of the round's home."
 
+      # After an outage, late effects precede the first scrape, so the counter shows no increase.
       - alert: TrothLateEffects
-        expr: max by (organization) (increase(troth_late_effects_total[5m])) > 0
+        expr: >
+          max by (organization) (increase(troth_late_effects_total[5m]) > 0
+            or (troth_late_effects_total > 0 and process_uptime_seconds < 300))
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.organization }} told an agent to act after its window began"

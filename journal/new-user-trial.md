@@ -73,6 +73,7 @@ separators, encodings and line endings. None was misread. The faults were elsewh
 | --- | --- | --- |
 | Renaming the first admin token to `Jane Doe` in `node.json` | **It worked, and could never be revoked**, because a revocation validates the name | The replica refuses to start |
 | A mistyped resource in the effect feed's filter, with any token but an agent's | **Empty pages forever**, so the plant would never be told to act | 404 |
+| Late effects after an outage of more than 5 minutes, in `promtool test rules` | **No alert.** The counter was already 1 at the first scrape, so it never increased | A nonzero counter in a replica's first 5 minutes alerts too |
 | `troth show` or `rounds` away from the home | The organization's own pledges appeared as the round's total | `40 MW pledged by south` |
 | `troth show` or `audit explain` of a capped round | No cap, `decide_by` or audience | They are printed |
 | `--window 2027-01-09T15:00/16:00` | The end was read as today's 16:00 | It has the start's date, as in ISO 8601 |
