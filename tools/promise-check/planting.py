@@ -1,11 +1,17 @@
 """Alters a correct history in one way at a time, to show that each check can fail."""
 
 import copy
+import gc
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
 
 from client import get_error_code
 from history import History
 
 PLANTED_ERRORS = []
+WORKER_COUNT = 4
+# The workers inherit the history through fork, because it is too large to pickle.
+WORKER_INPUTS: list = []
 
 
 def plant_error(expected_check, is_candidate, is_round_suitable=None, alters_events=False):
@@ -36,23 +42,32 @@ def find_candidate_index(history, entries, is_candidate, is_round_suitable):
     return None
 
 
-def run_planted_errors(history, entries, known_violations):
-    """Yields each planted error's name, its check, and whether that check reports a violation that is new.
+def is_error_caught(error_index: int) -> bool:
+    """An error for which the history has no candidate counts as missed, because the run did not cover its case."""
+    history, entries, known_violations = WORKER_INPUTS
+    alter_entry, expected_check, alters_events, *predicates = PLANTED_ERRORS[error_index]
+    index = find_candidate_index(history, entries, *predicates)
+    if index is None:
+        return False
+    if alters_events:
+        round_id = entries[index]["round"]
+        altered_history = History(entries, history.receipt_verifier)
+        altered_history.bundles = {**history.bundles, round_id: copy.deepcopy(history.bundles[round_id])}
+        alter_entry(altered_history.bundles[round_id])
+    else:
+        altered_entries = list(entries)
+        altered_entries[index] = copy.deepcopy(entries[index])
+        alter_entry(altered_entries[index])
+        altered_history = History(altered_entries, history.receipt_verifier)
+    return any(each not in known_violations for each in expected_check(altered_history))
 
-    An error for which the history has no candidate counts as missed, because the run did not cover its case.
-    """
-    for alter_entry, expected_check, alters_events, *predicates in PLANTED_ERRORS:
-        index = find_candidate_index(history, entries, *predicates)
-        violations = []
-        if index is not None and alters_events:
-            round_id = entries[index]["round"]
-            altered_history = History(entries, history.receipt_verifier)
-            altered_history.bundles = {**history.bundles, round_id: copy.deepcopy(history.bundles[round_id])}
-            alter_entry(altered_history.bundles[round_id])
-            violations = expected_check(altered_history)
-        elif index is not None:
-            altered_entries = list(entries)
-            altered_entries[index] = copy.deepcopy(entries[index])
-            alter_entry(altered_entries[index])
-            violations = expected_check(History(altered_entries, history.receipt_verifier))
-        yield alter_entry.__name__, expected_check.__name__, any(each not in known_violations for each in violations)
+
+def run_planted_errors(history, entries, known_violations):
+    """Yields each planted error's name, its check, and whether that check reports a violation that is new."""
+    WORKER_INPUTS[:] = history, entries, known_violations
+    # A garbage collection in a worker would otherwise copy every page of the history.
+    gc.freeze()
+    with ProcessPoolExecutor(WORKER_COUNT, multiprocessing.get_context("fork")) as executor:
+        results = executor.map(is_error_caught, range(len(PLANTED_ERRORS)))
+        for (alter_entry, expected_check, *_), is_caught in zip(PLANTED_ERRORS, results, strict=True):
+            yield alter_entry.__name__, expected_check.__name__, is_caught
