@@ -84,11 +84,18 @@ class EscrowHolder(TypedDict):
     committed: NotRequired[bool]
 
 
+class EnergyBalance(TypedDict):
+    period: Window
+    energy_kwh: int
+    remaining_kwh: int
+
+
 class Resource(ResourceTerms):
     id: str
     version: int
     escrow: NotRequired[list[EscrowInterval]]
     holders: NotRequired[list[EscrowHolder]]
+    energy_balances: NotRequired[list[EnergyBalance]]
 
 
 class PledgeTerms(TypedDict):

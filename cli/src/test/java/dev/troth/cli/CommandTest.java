@@ -69,6 +69,18 @@ class CommandTest {
     }
 
     @Test
+    void showsAndEnforcesTheRemainingEnergy() {
+        succeed("resource put org-02:storage --capacity 40MW --energy-budget +0s/1d=50MWh");
+        succeed("open org-01:energy --target 40MW --deadline +10m --window +1h/2h");
+        succeed("pledge org-01:energy storage-1 --resource org-02:storage --power 20MW");
+
+        assertThat(succeed("resource show org-02:storage")).containsPattern("50000 kWh during .*, 10000 kWh remaining");
+        assertThat(run("pledge org-01:energy storage-2 --resource org-02:storage --power 6MW")
+                        .err())
+                .contains("INSUFFICIENT_CAPACITY", "energy");
+    }
+
+    @Test
     void printsOptionalTermsAndLabelsAPartialTotal() {
         succeed("resource put org-02:kiln --capacity 5MW");
         assertThat(succeed("open org-01:terms --target 8MW --cap 9MW --deadline +10m --window +1h/1h"

@@ -5,13 +5,17 @@ import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.common.Table;
 import dev.troth.cli.common.Text;
+import dev.troth.proto.EnergyBalance;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.EscrowInterval;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.Window;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Prints resources for a terminal. */
 final class ResourceText {
@@ -33,10 +37,7 @@ final class ResourceText {
 
     static void print(Resource resource, PrintWriter out) {
         printTerms(List.of(resource), out);
-        for (EnergyBudget budget : resource.getTerms().getEnergyBudgetsList()) {
-            out.println(
-                    "energy budget " + budget.getEnergyKwh() + " kWh during " + Text.formatWindow(budget.getPeriod()));
-        }
+        printEnergyBudgets(resource, out);
         if (resource.getEscrowCount() > 0) {
             out.println();
             printEscrow(resource.getEscrowList(), out);
@@ -44,6 +45,17 @@ final class ResourceText {
         if (resource.getHoldersCount() > 0) {
             out.println();
             printHolders(resource.getHoldersList(), out);
+        }
+    }
+
+    private static void printEnergyBudgets(Resource resource, PrintWriter out) {
+        Map<Window, Long> remainingKwhByPeriod = resource.getEnergyBalancesList().stream()
+                .collect(Collectors.toMap(EnergyBalance::getPeriod, EnergyBalance::getRemainingKwh));
+        for (EnergyBudget budget : resource.getTerms().getEnergyBudgetsList()) {
+            Long remainingKwh = remainingKwhByPeriod.get(budget.getPeriod());
+            out.println(
+                    "energy budget " + budget.getEnergyKwh() + " kWh during " + Text.formatWindow(budget.getPeriod())
+                            + (remainingKwh == null ? "" : ", " + remainingKwh + " kWh remaining"));
         }
     }
 

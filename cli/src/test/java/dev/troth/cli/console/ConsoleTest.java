@@ -220,7 +220,15 @@ class ConsoleTest {
 
     @Test
     void updatesLiveTotalsAndCountsDownByTheHomeClock() {
-        putResource(home, "live-battery");
+        var battery = PutResourceRequest.newBuilder().setName("live-battery");
+        battery.getTermsBuilder()
+                .setCapacityKw(100_000)
+                .addEnergyBudgetsBuilder()
+                .setEnergyKwh(900_000)
+                .getPeriodBuilder()
+                .setStartMillis(System.currentTimeMillis())
+                .setEndMillis(System.currentTimeMillis() + Duration.ofDays(30).toMillis());
+        await(home.putResource(battery.build()));
         putResource(participant, "live-factory");
         String roundId = openRound("live", Duration.ofMinutes(210));
         // The operator's computer is 3 hours ahead.
@@ -241,6 +249,7 @@ class ConsoleTest {
         browser.setFragment("#/resources/live-battery");
         browser.waitForText("#escrow tbody", "100 MW 0 MW 40 MW 0 MW 0 MW 60 MW");
         browser.waitForText("#holders tbody", "org-01:live org-01:live-battery 40 MW Firm");
+        browser.waitForText("#budgets tbody", "900,000 kWh 860,000 kWh");
 
         signIn(PARTICIPANT, cluster.getOrganization(PARTICIPANT).adminToken());
         browser.setFragment("#/rounds/" + roundId);

@@ -2,6 +2,7 @@ package dev.troth.core.escrow;
 
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.validation.Limits;
+import dev.troth.proto.EnergyBalance;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
@@ -22,12 +23,14 @@ final class Capacity {
     /** Amounts are in kW ms. Commitments made before the budget existed are not bounded by it, hence BigInteger. */
     private static final class EnergyPeriod {
         final Window period;
+        final long budgetKwh;
         BigInteger unreserved;
         BigInteger locked = BigInteger.ZERO;
 
         EnergyPeriod(EnergyBudget budget) {
             period = budget.getPeriod();
-            unreserved = BigInteger.valueOf(budget.getEnergyKwh()).multiply(MILLIS_PER_HOUR);
+            budgetKwh = budget.getEnergyKwh();
+            unreserved = BigInteger.valueOf(budgetKwh).multiply(MILLIS_PER_HOUR);
         }
 
         BigInteger getEnergy(Window window, long kw) {
@@ -40,6 +43,15 @@ final class Capacity {
             return remaining.signum() < 0
                     ? -1
                     : remaining.divide(getEnergy(window, 1)).min(MAX_KW).longValueExact();
+        }
+
+        EnergyBalance toBalance() {
+            BigInteger remaining = unreserved.subtract(locked).max(BigInteger.ZERO);
+            return EnergyBalance.newBuilder()
+                    .setPeriod(period)
+                    .setEnergyKwh(budgetKwh)
+                    .setRemainingKwh(remaining.divide(MILLIS_PER_HOUR).longValueExact())
+                    .build();
         }
     }
 
@@ -77,6 +89,13 @@ final class Capacity {
 
     boolean hasEnergyBudget() {
         return hasEnergyBudget;
+    }
+
+    /** Omits the periods that have ended, because their commitments may have been pruned. */
+    List<EnergyBalance> listEnergyBalances(long nowMillis) {
+        return periodsByEnd.tailMap(nowMillis, false).values().stream()
+                .map(EnergyPeriod::toBalance)
+                .toList();
     }
 
     /** Returns what fits beside commitments and firm holds. */

@@ -55,6 +55,7 @@ public final class ResourceViews {
         return summarize(resource)
                 .addAllEscrow(listIntervals(resource, nowMillis))
                 .addAllHolders(listHolders(resource.getHoldings(), nowMillis))
+                .addAllEnergyBalances(resource.getHoldings().getCapacity().listEnergyBalances(nowMillis))
                 .build();
     }
 

@@ -144,12 +144,7 @@ class CapacityTest extends Scenario {
 
     @Test
     void escrowsEnergyTogetherWithPower() {
-        putResource(
-                PLANT,
-                createResourceTerms(40)
-                        .addEnergyBudgets(EnergyBudget.newBuilder()
-                                .setPeriod(createWindow(0, 24))
-                                .setEnergyKwh(100)));
+        putDailyEnergyBudget(100);
         submitAccepted("home:a", "a", createFirm(PLANT, 40));
 
         assertThat(getRefusal(submitPledge("home:c", "c1", createFirm(PLANT, 11)))
@@ -159,13 +154,23 @@ class CapacityTest extends Scenario {
     }
 
     @Test
+    void reportsTheRemainingEnergyUntilItsPeriodEnds() {
+        putDailyEnergyBudget(100);
+        submitAccepted("home:a", "a", createFirm(PLANT, 30));
+        submitAccepted("home:c", "c", createShared(PLANT, 15));
+        assertThat(getResource(PLANT).getEnergyBalances(0).getRemainingKwh()).isEqualTo(40);
+
+        federation.runUntil(START + 10 * HOUR);
+        assertThat(getResource(PLANT).getEnergyBalances(0).getRemainingKwh()).isEqualTo(10);
+
+        federation.runUntil(START + 25 * HOUR);
+        putDailyEnergyBudget(200);
+        assertThat(getResource(PLANT).getEnergyBalancesList()).isEmpty();
+    }
+
+    @Test
     void locksSharedEnergyForOneOfTwoDisjointWindows() {
-        putResource(
-                PLANT,
-                createResourceTerms(40)
-                        .addEnergyBudgets(EnergyBudget.newBuilder()
-                                .setPeriod(createWindow(0, 24))
-                                .setEnergyKwh(100)));
+        putDailyEnergyBudget(100);
         submitAccepted("home:a", "a", createShared(PLANT, 40));
         submitAccepted("home:c", "c", createShared(PLANT, 40));
 
@@ -222,5 +227,14 @@ class CapacityTest extends Scenario {
         List<CommitmentRow> rows = new ArrayList<>();
         Table.COMMITMENT.scanRows(federation.getOrganization("east").store, CommitmentRow.parser(), rows::add);
         return rows.size();
+    }
+
+    private void putDailyEnergyBudget(long energyKwh) {
+        putResource(
+                PLANT,
+                createResourceTerms(40)
+                        .addEnergyBudgets(EnergyBudget.newBuilder()
+                                .setPeriod(createWindow(0, 24))
+                                .setEnergyKwh(energyKwh)));
     }
 }

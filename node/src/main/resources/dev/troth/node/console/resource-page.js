@@ -37,7 +37,8 @@ const HOLDER_COLUMNS = [
 ];
 const BUDGET_COLUMNS = [
   { title: 'Period', render: (budget) => formatWindow(budget.period) },
-  { title: 'Energy', isNumeric: true, render: (budget) => `${formatInteger(budget.energy_kwh)} kWh` },
+  { title: 'Budget', isNumeric: true, render: (budget) => `${formatInteger(budget.energy_kwh)} kWh` },
+  { title: 'Remaining', isNumeric: true, render: (budget) => `${formatInteger(budget.remaining_kwh)} kWh` },
 ];
 
 export class ResourcePage {
@@ -61,7 +62,7 @@ export class ResourcePage {
   }
 
   #renderResource(resource) {
-    const { escrow: intervals = [], holders = [], energy_budgets: budgets } = resource;
+    const { escrow: intervals = [], holders = [], energy_balances: budgets } = resource;
     return [
       Math.max(intervals.length, holders.length) >= MAX_ENTRY_COUNT &&
         renderNotice(
