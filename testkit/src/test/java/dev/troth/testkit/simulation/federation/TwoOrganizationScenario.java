@@ -36,7 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class TwoOrganizationScenario {
     static final String ROUND_ID = "org-1:round";
 
-    final RunContext context = new RunContext(1, Profile.VARIED, _ -> {});
+    final RunContext context = new RunContext(1, getProfile(), _ -> {});
     final Simulation simulation = context.getSimulation();
     final BlockMonitor monitor = new BlockMonitor(context);
     final SimulatedOrganization home;
@@ -49,6 +49,11 @@ abstract class TwoOrganizationScenario {
     TwoOrganizationScenario(List<LogOptions> logOptionCandidates) {
         home = new SimulatedOrganization(context, "org-1", 3, monitor, logOptionCandidates);
         participant = new SimulatedOrganization(context, "org-2", 3, monitor, logOptionCandidates);
+    }
+
+    /** The constructor calls this method. */
+    Profile getProfile() {
+        return Profile.VARIED;
     }
 
     @BeforeEach
