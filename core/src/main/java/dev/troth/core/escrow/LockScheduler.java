@@ -1,7 +1,9 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.proto.LockChanged;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
@@ -23,6 +25,7 @@ final class LockScheduler {
     private final BiConsumer<OwnPledge, LockChanged> recorder;
     private final TimerQueue<ResourceActor> timers = new TimerQueue<>();
     private long remainingWork = BASE_WORK;
+    private int holderListCount;
 
     /** @param recorder logs and applies a change, and then calls {@link #requestPass} */
     LockScheduler(Resources resources, BiConsumer<OwnPledge, LockChanged> recorder) {
@@ -60,7 +63,7 @@ final class LockScheduler {
     void runDuePasses(long nowMillis) {
         ResourceActor resource;
         while (remainingWork > 0 && (resource = timers.pollDue(nowMillis)) != null) {
-            LockPass pass = new LockPass(resource, remainingWork, recorder);
+            LockPass pass = new LockPass(resource, remainingWork, this::recordChange);
             boolean complete = pass.run(nowMillis);
             remainingWork -= pass.getChangeCount() + pass.getVisitCount();
             resource.earliestLockPassMillis =
@@ -77,5 +80,17 @@ final class LockScheduler {
 
     void endBlock() {
         remainingWork = BASE_WORK;
+        holderListCount = 0;
+    }
+
+    private void recordChange(OwnPledge pledge, LockChanged change) {
+        if (change.getTakenByCount() <= 1) {
+            recorder.accept(pledge, change);
+            return;
+        }
+        List<String> roundIds = Holders.limitList(change.getTakenByList(), holderListCount++);
+        recorder.accept(
+                pledge,
+                change.toBuilder().clearTakenBy().addAllTakenBy(roundIds).build());
     }
 }

@@ -12,6 +12,7 @@ import static dev.troth.proto.Disposition.DISPOSITION_WITHDRAWN;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
+import dev.troth.core.actor.Holders;
 import dev.troth.core.clearing.Explainer;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.validation.Limits;
@@ -38,6 +39,7 @@ final class Outcomes {
     private final RoundActor round;
     private final Dispositions.Builder dispositions = Dispositions.newBuilder();
     private int reasonCount;
+    private int takenCount;
     /** Creating an explainer takes linear time, so each set of pledges gets one. */
     private final IdentityHashMap<BitSet, Explainer> explainers = new IdentityHashMap<>(2);
 
@@ -179,7 +181,8 @@ final class Outcomes {
             add(
                     index,
                     DISPOSITION_CAPACITY_TAKEN,
-                    DispositionDetail.newBuilder().addAllTakenBy(taken.getTakenByList()));
+                    DispositionDetail.newBuilder()
+                            .addAllTakenBy(Holders.limitList(taken.getTakenByList(), takenCount++)));
         } else {
             addUnmet(index, dispositionIfUnmet, round.getClosing().getPossible());
         }

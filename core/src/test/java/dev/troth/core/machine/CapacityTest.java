@@ -9,6 +9,7 @@ import static dev.troth.core.machine.Requests.createResourceTerms;
 import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.createSubmit;
 import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
@@ -29,6 +30,7 @@ import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.EscrowInterval;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +142,35 @@ class CapacityTest extends Scenario {
                         .getCode())
                 .isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
         assertThat(putResource(PLANT, createResourceTerms(1))).isInstanceOf(CommandResult.OfResource.class);
+    }
+
+    /** With 4 names for each, the votes and the outcome of the largest round would not fit in a slice. */
+    @Test
+    void namesOnlyOneHolderAfterTenThousandTakenPledges() {
+        int pledgeCount = 10_100;
+        String fleet = "east:fleet";
+        putResources(4L * pledgeCount, fleet);
+        openRound("home:last", createRoundTerms(1).setDeadlineMillis(DEADLINE + 1_000));
+        for (int index = 0; index < 4; index++) {
+            String roundId = "home:" + String.valueOf(index).repeat(64);
+            openRound(roundId, createRoundTerms(1));
+            submitAccepted(roundId, "holder" + index, createShared(fleet, pledgeCount));
+        }
+        federation.executeCommands(
+                "east",
+                AGENT,
+                IntStream.range(0, pledgeCount)
+                        .mapToObj(index -> createSubmit("home:last", "p" + index, createShared(fleet, 1)))
+                        .toList());
+
+        federation.runUntil(DEADLINE + 2_000);
+
+        assertThat(getPledge("east:p9999").getTakenByList()).hasSize(4);
+        assertThat(getPledge("east:p10000").getTakenByList()).hasSize(1);
+        assertThat(federation.getOrganization("east").sent.get("home"))
+                .flatMap(message -> message.getVotes().getTakenList())
+                .filteredOn(vote -> vote.getTakenByCount() == 1)
+                .hasSize(100);
     }
 
     @Test
