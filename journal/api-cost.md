@@ -95,8 +95,7 @@ Listing 50,000 rounds took 320, 297 and 199 ms, and 500,000 took 3,554 ms in one
 The Python client read a pledge in 9.8, 10.8 and 4.7 ms, most of it the handshake that is its failure detector
 ([python-client.md](python-client.md)).
 
-On 20 cores the rates were about six times higher, but the bundle of 100,000 pledges took 2.9 to 3.5 s. Its cause is not known. The
-round then lies in fewer, larger blocks, and the build is a later one.
+On 20 cores the rates were about six times higher.
 
 The gaps that grew with size were fixed first:
 
@@ -108,4 +107,39 @@ The gaps that grew with size were fixed first:
 | Reading 100,000 effects | 508 ms | The larger chunks above |
 
 One attempt failed: halving the JSON printer's reflective calls left a pledge at 2 µs (1,954 ns before, 2,106 after), and
-was dropped. Still open: a page of 10,000 pledges is built on the fold thread, and delays the next block by that long.
+was dropped. [reads-and-the-fold.md](reads-and-the-fold.md) has the reads' cost to the fold thread.
+
+## The slow bundle
+
+A later build reported 2.9 to 3.5 s for the bundle of 100,000 pledges. I suspected the exporter, because the round lay in fewer,
+larger blocks. But `curl` fetched the 68 MB in 0.5 to 1.0 s, and an HTTP/2 window of 8 MiB changed nothing. The time was the
+benchmark's own. Three new JVMs with its options each fetched the bundle six times:
+
+| Fetch | ms | Allocated by the client |
+| --- | --- | --- |
+| First, discarding the body | 1,330, 1,453, 1,324 | 91 MB |
+| Second, discarding it | 597, 578, 571 | 70 MB |
+| Third, with Vert.x's `body()` | 2,747, 2,106, 2,413 | 715 MB |
+| Sixth, with `body()` again | 662, 576, 629 | 715 MB |
+
+`body()` copies its buffer as it grows, and only its first use is slow. That fits the cost of touching new memory
+([jvm-options.md](jvm-options.md)). The benchmark takes one sample of so long a read, and now discards the body.
+
+## Inputs that nobody tuned for
+
+Two organizations of three replicas on 32 shared cores, at load averages of 20 to 45. One run each, unless there are several figures.
+
+| Case | Time |
+| --- | --- |
+| Deadline to the participant's outcome, 100,000 pledges: a chain that holds; a chain that fails; divisible, conditional and capped | 0.72; 0.87; 0.77 s |
+| `troth show` of 100,000 pledges, against a round with 3 | 3.1 to 4.3 s, against 1.1 s |
+| `troth effects` for 321,000 effects | 9.4 s |
+| `troth audit export`, `verify` and `explain` of the capped round | 7.9, 5.3 and 10.2 s |
+| A page of 10,000 pledges from Python, with its receipt verified | 0.11 to 0.18 s |
+| A feed filtered to a resource without effects, 321,000 effects behind, over HTTP | 6 ms |
+| `troth resource import` of 50,000 rows, 200 at a time, without the start-up cache | 15.4, 11.6, 11.7 s |
+| The same, 2,000 at a time, alternating; kept | 8.4, 9.3, 8.7 s |
+
+A third of the large `verify` is SHA-256, because commands run without the optimizing compiler. With
+`TROTH_JAVA_OPTIONS="-Xmn32m -XX:TieredStopAtLevel=4"` it took 4.4, 3.5 and 4.1 s, against 6.4, 6.7 and 6.5 s. A small `show` then took
+1.19, 1.23 and 1.22 s, against 1.01, 1.01 and 1.09 s. Small commands are the common case, so the launcher's options stay.

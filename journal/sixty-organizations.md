@@ -89,7 +89,7 @@ was saturated on average. There are two suspects:
 A third suspect, from reading the SDK afterwards: `WatchOutcomes` has two messages outstanding, and each passes from the event
 loop to an executor and back. A busy driver would take them more slowly than blocks produce them. That fits three facts.
 Acknowledgements, which share the streams between organizations but not that path, stayed ten times faster; the skew was as
-large as the whole delay; and the delay fell toward the end, as a queue's does when its input stops. It is untested. Eight
+large as the whole delay; and the delay fell toward the end, as a queue's does when its input stops. A [smaller test](outcome-stream.md) confirmed the mechanism. Eight
 organizations on one machine at 16,000 to 50,000/s, with 18% refused for capacity, had a deadline-to-effect p99 close to the
 acknowledgement's (1,183 and 1,028 ms, cold and overloaded), which speaks against the second suspect.
 

@@ -27,7 +27,7 @@ final class ReplicaChannel {
      * How many messages of a stream may wait for its listener. Demand passes from the listener's executor to the event
      * loop and back, so a stream delivers at most this many in each such round trip. See journal/outcome-stream.md.
      */
-    static final int PREFETCH_MESSAGE_COUNT = 128;
+    private static final int PREFETCH_MESSAGE_COUNT = 128;
 
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);

@@ -266,7 +266,7 @@ class TrothClientTest {
 
     @Test
     void deliversABoundedBacklogWhileTheEventLoopIsBusy() throws Exception {
-        first.outcomeBatchCount = 2 * ReplicaChannel.PREFETCH_MESSAGE_COUNT;
+        first.outcomeBatchCount = 256;
         var eventLoop =
                 new SingleThreadIoEventLoop(null, Thread.ofPlatform().daemon().factory(), NioIoHandler.newFactory());
         var channel = new ReplicaChannel(
@@ -296,7 +296,7 @@ class TrothClientTest {
 
             outcomes.released.complete(true);
 
-            outcomes.received.acquire(ReplicaChannel.PREFETCH_MESSAGE_COUNT);
+            outcomes.received.acquire(128);
             assertThat(outcomes.received.availablePermits()).isZero();
         } finally {
             eventLoopReleased.complete(true);

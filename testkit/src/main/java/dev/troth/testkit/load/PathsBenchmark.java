@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,9 @@ public final class PathsBenchmark implements AutoCloseable {
             fixture.fillRound(roundId, resourceId, size);
             Duration fillTime = MIN_FILL_TIME.plusNanos(FILL_TIME_FACTOR * (System.nanoTime() - startNanos));
             addResult("open_round_" + size, reads.measureOpenRound(roundId, resourceId, size));
+            if (size == options.roundSizes().getLast()) {
+                addResult("stream_during_reads", measurePledgesDuringReads(reads, roundId));
+            }
             String interpreter = options.pythonInterpreter();
             if (interpreter != null && size == options.roundSizes().getFirst()) {
                 addResult("python", measurePythonClient(interpreter, roundId, resourceId));
@@ -80,7 +84,7 @@ public final class PathsBenchmark implements AutoCloseable {
 
     private void measurePledges(Transport transport) {
         String prefix = transport.name().toLowerCase(Locale.ROOT);
-        PledgePaths pledges = new PledgePaths(fixture, transport);
+        PledgePaths pledges = new PledgePaths(fixture, transport, prefix);
         // The replicas and this process compile the transport's code meanwhile.
         addResult(
                 prefix + "_cold",
@@ -90,6 +94,20 @@ public final class PathsBenchmark implements AutoCloseable {
             addResult(prefix + "_at_" + rate, pledges.measureLatency(rate, options.stepDuration()));
         }
         pledges.cancelRounds();
+    }
+
+    /** Times streamed pledges at the first rate, while another thread reads all pages of {@code roundId} in a loop. */
+    private JsonObject measurePledgesDuringReads(ReadPaths reads, String roundId) {
+        PledgePaths pledges = new PledgePaths(fixture, Transport.STREAM, "during-reads");
+        CompletableFuture<JsonObject> latency = CompletableFuture.supplyAsync(
+                () -> pledges.measureLatency(options.pledgeRates().getFirst(), options.stepDuration()),
+                Thread.ofPlatform().daemon()::start);
+        long readCount = 0;
+        while (!latency.isDone()) {
+            readCount += reads.countPledges(roundId, /* stale= */ false);
+        }
+        pledges.cancelRounds();
+        return await(latency).put("pledges_read", readCount);
     }
 
     private JsonObject measurePythonClient(String interpreter, String roundId, String resourceId) throws IOException {

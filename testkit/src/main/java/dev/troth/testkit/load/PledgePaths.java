@@ -30,16 +30,16 @@ final class PledgePaths {
     private final List<String> resourceIds;
     private int sentCount;
 
-    PledgePaths(PathFixture fixture, Transport transport) {
+    /** {@code label} names the rounds and resources, and must be new for {@code fixture}. */
+    PledgePaths(PathFixture fixture, Transport transport, String label) {
         this.fixture = fixture;
         sender = fixture.getSender(transport);
         maxOutstandingCount = transport == Transport.STREAM ? MAX_OUTSTANDING_STREAMED_PLEDGES : MAX_OUTSTANDING_CALLS;
         roundIds = IntStream.range(0, ROUND_COUNT)
-                .mapToObj(index ->
-                        await(fixture.openRound(transport.name() + index, 0)).getId())
+                .mapToObj(index -> await(fixture.openRound(label + index, 0)).getId())
                 .toList();
         resourceIds = IntStream.range(0, RESOURCE_COUNT)
-                .mapToObj(index -> fixture.putResource(transport.name() + index))
+                .mapToObj(index -> fixture.putResource(label + index))
                 .toList();
     }
 

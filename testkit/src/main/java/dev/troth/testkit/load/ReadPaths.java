@@ -103,7 +103,7 @@ final class ReadPaths {
                 .put("metrics_http_ms", timeFetch(HOME, "/metrics"));
     }
 
-    private int countPledges(String roundId, boolean stale) {
+    int countPledges(String roundId, boolean stale) {
         return await(home.getRoundWithAllPledges(GetRoundRequest.newBuilder()
                         .setRoundId(roundId)
                         .setStale(stale)
