@@ -1,8 +1,5 @@
 package dev.troth.audit;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.troth.core.view.CommandResult;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.EffectResponse;
@@ -57,16 +54,16 @@ final class ClosingHistory extends ScriptedHistory {
         skipTo(11_000);
     }
 
+    /** The first put is refused. No result is asserted, so that a build with a planted bug can write the history too. */
     private void lowerEnergyBudget() {
-        assertThat(c.executeCommands(List.of(createStorage(79).build()), timeMillis))
-                .allMatch(CommandResult.Refused.class::isInstance);
-        execute(
-                c,
-                Command.newBuilder()
-                        .setRespondToEffect(RespondToEffectRequest.newBuilder()
-                                .setEffectId("c:locked-energy")
-                                .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)),
-                createStorage(10));
+        c.executeCommands(List.of(createStorage(79).build()), timeMillis);
+        Command decline = Command.newBuilder()
+                .setRespondToEffect(RespondToEffectRequest.newBuilder()
+                        .setEffectId("c:locked-energy")
+                        .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED))
+                .build();
+        timeMillis += 10;
+        c.executeCommands(List.of(decline, createStorage(10).build()), timeMillis);
     }
 
     /**
