@@ -32,11 +32,13 @@ groups:
           summary: "{{ $labels.organization }} holds escrow {{ $value | humanizeDuration }} after a round's deadline"
           description: "Only the home's outcome releases it. GET /v1/resources/{name} lists the holders."
 
-      # A stream's last message can be an acknowledgement, which is never acknowledged itself.
+      # The first term is where the outbox ended a minute ago. A restarted replica can overestimate it.
       - alert: TrothOutboxLag
         expr: >
-          max by (organization, peer) (troth_peer_sent_messages offset 1m)
-            - max by (organization, peer) (troth_peer_acknowledged_messages) > 1
+          min by (organization, peer) (
+            troth_peer_acknowledged_messages offset 1m + troth_peer_outbox_messages offset 1m
+              and on (instance) troth_ready offset 1m == 1
+          ) - max by (organization, peer) (troth_peer_acknowledged_messages) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.peer }} has not acknowledged {{ $value }} messages older than a minute from {{ $labels.organization }}"
@@ -64,11 +66,9 @@ groups:
           summary: "The clocks of {{ $labels.organization }} and {{ $labels.peer }} differ by {{ $value }} s"
           description: "A deadline follows the clock of the round's home."
 
-      # After an outage, late effects precede the first scrape, so the counter shows no increase.
+      # The counter cannot be used: after an outage it rises before the first scrape, and a restart counts old effects again.
       - alert: TrothLateEffects
-        expr: >
-          max by (organization) (increase(troth_late_effects_total[5m]) > 0
-            or (troth_late_effects_total > 0 and process_uptime_seconds < 300))
+        expr: time() - max by (organization) (troth_last_late_effect_time_seconds) < 15 * 60
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.organization }} told an agent to act after its window began"

@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  * What one scrape reports. The counts are since this process started.
  *
  * @param overdue null if the replica cannot read its state
+ * @param lastLateEffectMillis the time of the last block with a late effect, or 0
  */
 public record MetricsSnapshot(
         ReplicaStatus status,
         @Nullable Overdue overdue,
         long effectCount,
         long lateEffectCount,
+        long lastLateEffectMillis,
         long admittedBytes,
         long refusedCount) {
     /**

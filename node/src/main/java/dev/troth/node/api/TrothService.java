@@ -89,6 +89,7 @@ public final class TrothService {
     private final OutcomeSubscriptions outcomes;
     private final AtomicLong effectCount = new AtomicLong();
     private final AtomicLong lateEffectCount = new AtomicLong();
+    private volatile long lastLateEffectMillis;
 
     /** Registers listeners with {@code replica}, so call it before {@link Replica#start}. */
     public TrothService(Environment environment, Replica replica) {
@@ -303,6 +304,7 @@ public final class TrothService {
                             overdue,
                             effectCount.get(),
                             lateEffectCount.get(),
+                            lastLateEffectMillis,
                             admission.getUsedBytes() + bodyAdmission.getUsedBytes(),
                             admission.getRefusedCount() + bodyAdmission.getRefusedCount()));
         });
@@ -325,8 +327,11 @@ public final class TrothService {
         if (!effects.isEmpty()) {
             effectReads.onEffectsIssued(effects);
             effectCount.addAndGet(effects.size());
-            lateEffectCount.addAndGet(
-                    effects.stream().filter(IssuedEffect::late).count());
+            long lateCount = effects.stream().filter(IssuedEffect::late).count();
+            if (lateCount > 0) {
+                lateEffectCount.addAndGet(lateCount);
+                lastLateEffectMillis = block.sealed().getChainState().getTimeMillis();
+            }
         }
         for (Event event : events.list(Event.KindCase.ORGANIZATION)) {
             if (event.getOrganization().hasTokenRevoked()) {

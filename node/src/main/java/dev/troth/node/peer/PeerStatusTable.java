@@ -1,21 +1,36 @@
 package dev.troth.node.peer;
 
+import com.google.protobuf.ByteString;
 import dev.troth.proto.InboundStream;
+import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.PeerStatus;
+import dev.troth.proto.StreamControl;
+import dev.troth.proto.StreamMessage;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The state of each peer's link, as the leader last observed it. Thread-safe. */
 final class PeerStatusTable {
     private static final long EXPIRY_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final ByteString ACKNOWLEDGEMENT = StreamMessage.newBuilder()
+            .setControl(StreamControl.STREAM_CONTROL_ACKNOWLEDGE)
+            .build()
+            .toByteString();
 
     private record Observation(Map<String, PeerStatus> statuses, long observedNanos) {}
 
     private final PeerContext context;
     private final EvidenceStore evidence;
+    /**
+     * By peer, the sequence that follows the last message that needs an acknowledgement. Of the messages that precede this
+     * process's first block, all but the last are assumed to need one.
+     */
+    private final Map<String, Long> outboxEndSequences = new ConcurrentHashMap<>();
+
     private volatile Observation observation = new Observation(Map.of(), 0);
 
     PeerStatusTable(PeerContext context, EvidenceStore evidence) {
@@ -31,6 +46,14 @@ final class PeerStatusTable {
             status.getConflictsList().forEach(conflict -> evidence.add(status.getOrganizationId(), conflict));
         }
         observation = new Observation(byPeer, context.getEnvironment().getMonotonicNanos());
+    }
+
+    void recordBatch(OutgoingBatch batch) {
+        if (batch.getBatch().getMessageBytes().equals(ACKNOWLEDGEMENT)) {
+            outboxEndSequences.putIfAbsent(batch.getReceiver(), batch.getFirstSequence() - 1);
+        } else {
+            outboxEndSequences.put(batch.getReceiver(), RecentBatches.getEndSequence(batch));
+        }
     }
 
     /** Returns true if nothing is known, because a wrong "unreachable" refuses pledges that could have succeeded. */
@@ -49,9 +72,12 @@ final class PeerStatusTable {
     private PeerStatus createStatus(InboundStream stream) {
         String peerId = stream.getSender();
         PeerStatus observed = findStatus(peerId);
+        long sentCount = context.getSentCount(peerId);
+        long outboxEndSequence = outboxEndSequences.getOrDefault(peerId, sentCount - 1);
         return (observed == null ? PeerStatus.newBuilder().setReachable(true) : observed.toBuilder())
                 .setOrganizationId(peerId)
-                .setSentCount(context.getSentCount(peerId))
+                .setSentCount(sentCount)
+                .setOutboxCount(Math.max(0, outboxEndSequence - stream.getAcknowledgedCount()))
                 .setAcknowledgedCount(stream.getAcknowledgedCount())
                 .setReceivedCount(stream.getReceivedCount())
                 .clearConflicts()

@@ -155,6 +155,7 @@ public final class PeerStreams implements Projection {
         for (OutgoingBatch batch : heads.getBatches()) {
             if (!batch.getReceiver().equals(context.getOrganizationId())) {
                 index.add(state.getHeight(), batch);
+                statuses.recordBatch(batch);
             }
         }
         sendExecutor.execute(() -> server.onCertified(state, heads, certificate));

@@ -89,7 +89,7 @@ final class RecentBatches {
         return true;
     }
 
-    private static long getEndSequence(OutgoingBatch batch) {
+    static long getEndSequence(OutgoingBatch batch) {
         return batch.getFirstSequence() + batch.getBatch().getMessageSizesCount();
     }
 

@@ -20,7 +20,7 @@ const MAX_PEER_SKEW_MILLIS = 1000;
 const PEER_COLUMNS = [
   { title: 'Organization', render: (peer) => peer.organization_id },
   { title: 'Link', render: renderLinkState },
-  { title: 'Lag', isNumeric: true, render: (peer) => formatCount(getLag(peer), 'message') },
+  { title: 'Lag', isNumeric: true, render: (peer) => formatCount(peer.outbox_count, 'message') },
   {
     title: 'Round trip',
     isNumeric: true,
@@ -68,7 +68,6 @@ export class FederationPage {
         peers.length > 0
           ? renderTable(PEER_COLUMNS, peers)
           : renderEmptyState('This replica knows no other organization.'),
-        html.footer('A lag of 1 is normal on an idle link: an acknowledgement is not acknowledged in turn.'),
       ),
     ];
   }
@@ -89,7 +88,7 @@ function renderTotals(peers, conflicts) {
     renderTile(
       'lag',
       'Largest lag',
-      formatInteger(Math.max(0, ...peers.map(getLag))),
+      formatInteger(Math.max(0, ...peers.map((peer) => peer.outbox_count))),
       'Messages sent and not acknowledged',
     ),
     renderTile(
@@ -117,10 +116,6 @@ function renderReplica(status) {
     ['Last block', status.block_time && formatTime(status.block_time)],
     ['Skew from the majority', renderSkew(status.clock_skew_millis)],
   ]);
-}
-
-function getLag(peer) {
-  return Math.max(0, peer.sent_count - peer.acknowledged_count);
 }
 
 function renderSkew(skewMillis = 0) {

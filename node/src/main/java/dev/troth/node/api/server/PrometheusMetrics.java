@@ -40,7 +40,7 @@ final class PrometheusMetrics {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<String, Timer> timersByOutcome = new ConcurrentHashMap<>();
     private final Map<MultiGauge, ToDoubleFunction<PeerStatus>> peerGauges = new LinkedHashMap<>();
-    private MetricsSnapshot snapshot = new MetricsSnapshot(ReplicaStatus.getDefaultInstance(), null, 0, 0, 0, 0);
+    private MetricsSnapshot snapshot = new MetricsSnapshot(ReplicaStatus.getDefaultInstance(), null, 0, 0, 0, 0, 0);
 
     <T> CompletableFuture<T> time(String method, Supplier<CompletableFuture<T>> call) {
         long startNanos = System.nanoTime();
@@ -102,10 +102,15 @@ final class PrometheusMetrics {
         addCounter("admission.refusals", "Requests and pledge batches refused with 429", MetricsSnapshot::refusedCount);
         addCounter("effects", "Effects issued", MetricsSnapshot::effectCount);
         addCounter("late.effects", "Effects issued after their window began", MetricsSnapshot::lateEffectCount);
+        addGauge(
+                "last.late.effect.time.seconds",
+                "Block time of the last late effect",
+                current -> current.lastLateEffectMillis() / 1e3);
         addPeerGauge("reachable", "1 if the peer is reachable", peer -> peer.getReachable() ? 1 : 0);
         addPeerGauge("sent.messages", "Length of the stream to the peer", PeerStatus::getSentCount);
         addPeerGauge(
                 "acknowledged.messages", "Messages that the peer has acknowledged", PeerStatus::getAcknowledgedCount);
+        addPeerGauge("outbox.messages", "Messages that the peer has yet to acknowledge", PeerStatus::getOutboxCount);
         addPeerGauge("received.messages", "Length of the stream from the peer", PeerStatus::getReceivedCount);
         addPeerGauge("clock.skew.seconds", "The peer's clock minus ours", peer -> peer.getClockSkewMillis() / 1e3);
         addPeerGauge("round.trip.seconds", "Round-trip time to the peer", peer -> peer.getRoundTripMillis() / 1e3);

@@ -177,6 +177,7 @@ class ApiScenarioTest extends TwoOrganizationScenario {
         assertThat(List.of(overdue.roundMillis(), overdue.holdMillis()))
                 .allSatisfy(millis -> assertThat(millis).isBetween(59_000L, 63_000L));
 
+        long healedMillis = simulation.getWallMillis();
         simulation.getNetwork().heal();
         var poll = ListEffectsRequest.newBuilder().setWaitMillis(15_000).build();
         assertThat(call(getReplica(0), service -> service.listEffects(ADMIN, poll))
@@ -186,6 +187,10 @@ class ApiScenarioTest extends TwoOrganizationScenario {
         MetricsSnapshot after = call(getReplica(0), service -> service.readMetrics(ADMIN));
         assertThat(after.overdue()).isEqualTo(new MetricsSnapshot.Overdue(0, 0));
         assertThat(after.lateEffectCount()).isEqualTo(1);
+        assertThat(after.lastLateEffectMillis())
+                .isBetween(
+                        healedMillis - BlockMonitor.MAX_SKEW_MILLIS,
+                        simulation.getWallMillis() + BlockMonitor.MAX_SKEW_MILLIS);
     }
 
     @Test
