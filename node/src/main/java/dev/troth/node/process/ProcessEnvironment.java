@@ -13,6 +13,7 @@ import dev.troth.node.store.RocksStateStore;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -108,10 +109,14 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     /** Runs no shutdown hook: a replica whose invariant is broken must not write or send anything more. */
     @Override
     public void halt(Throwable cause) {
-        try {
-            LOG.error("halting the replica: {}", cause.toString(), cause);
-        } finally {
-            Runtime.getRuntime().halt(isRestartable(cause) ? RESTART_EXIT_STATUS : HALT_EXIT_STATUS);
+        // The first cause is reported, and later callers block until the process ends.
+        synchronized (ProcessEnvironment.class) {
+            try {
+                discardLogsOfOtherThreads();
+                LOG.error("halting the replica: {}", cause.toString(), cause);
+            } finally {
+                Runtime.getRuntime().halt(isRestartable(cause) ? RESTART_EXIT_STATUS : HALT_EXIT_STATUS);
+            }
         }
     }
 
@@ -161,6 +166,19 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
         return file;
+    }
+
+    /** Keeps the cause of a halt on the log's last line. */
+    private static void discardLogsOfOtherThreads() {
+        Thread haltingThread = Thread.currentThread();
+        System.setErr(new PrintStream(System.err) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                if (Thread.currentThread().equals(haltingThread)) {
+                    super.write(bytes, offset, length);
+                }
+            }
+        });
     }
 
     /** The JVM exits by itself when its heap is full, but throws when direct memory or threads run out. */

@@ -1,0 +1,47 @@
+package dev.troth.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.node.process.ProcessEnvironment;
+import dev.troth.node.tls.CertificateAuthority;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
+
+/** It is in this module because it needs the command's logging configuration. */
+@Timeout(60)
+class HaltLogTest {
+    @Test
+    void lastLineGivesTheCauseWhileAnotherThreadLogs(@TempDir Path directory) throws IOException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        HaltingProgram.class.getName(),
+                        directory.toString())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(process.inputReader(UTF_8).lines().toList().getLast())
+                .contains("halting the replica", "broken invariant");
+    }
+
+    static final class HaltingProgram {
+        static void main(String[] arguments) {
+            var identity = CertificateAuthority.create("north").issue("replica-1", List.of("localhost"));
+            new ProcessEnvironment(Path.of(arguments[0]), identity, "127.0.0.1:0")
+                    .createExecutor("test")
+                    .execute(() -> {
+                        throw new IllegalStateException("broken invariant");
+                    });
+            while (true) {
+                LoggerFactory.getLogger(HaltingProgram.class).warn("unrelated");
+            }
+        }
+    }
+}
