@@ -47,8 +47,11 @@ final class BlockProposer {
     private final CheckpointWriter checkpoints;
     private final CommandQueue commands = new CommandQueue();
     private volatile Certified certified;
-    /** The archive's height at start. The pipeline may not have executed that far when this replica is elected. */
-    private final long initialArchiveHeight;
+    /**
+     * The height of the archive or the checkpoint at start. The executed height is no bound for the Raft log: by the
+     * time that {@link #onLeading} runs, it may include a later leader's blocks.
+     */
+    private final long initialHeight;
 
     private volatile Sealed sealed;
 
@@ -95,7 +98,7 @@ final class BlockProposer {
             CheckpointWriter checkpoints,
             BlockExecutor loadedState,
             long initialArchiveHeight) {
-        this.initialArchiveHeight = initialArchiveHeight;
+        this.initialHeight = Math.max(loadedState.getLoadedHeight(), initialArchiveHeight);
         this.environment = environment;
         this.executor = executor;
         this.config = config;
@@ -124,11 +127,10 @@ final class BlockProposer {
     }
 
     void onLeading(long term, long committedHeight) {
-        long knownHeight = Math.max(sealed.height(), initialArchiveHeight);
-        if (committedHeight < knownHeight) {
+        if (committedHeight < initialHeight) {
             throw new InvariantViolation(
                     "The Raft log ends at height=" + committedHeight + ", before the executed or archived height="
-                            + knownHeight + ": a majority of replicas has lost its log");
+                            + initialHeight + ": a majority of replicas has lost its log");
         }
         onLeaderChanged(term);
         long nowNanos = environment.getMonotonicNanos();

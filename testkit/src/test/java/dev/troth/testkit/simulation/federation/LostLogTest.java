@@ -1,11 +1,13 @@
 package dev.troth.testkit.simulation.federation;
 
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,5 +35,29 @@ class LostLogTest extends TwoOrganizationScenario {
                 .isInstanceOf(InvariantViolation.class)
                 .hasMessageContaining("The Raft log ends at height=0")
                 .hasMessageContaining("archived height=" + archivedHeight + ":");
+    }
+
+    @Test
+    void replicaDoesNotHaltWhenItsProposerLearnsOfAnElectionAfterLaterBlocks() {
+        SimulatedReplica delayed = findFollower();
+        delayed.getMachine().stallThreads("propose"::equals, ofSeconds(60));
+        for (int electionCount = 0; !participant.findLeader().equals(delayed); electionCount++) {
+            assertThat(electionCount).isLessThan(20);
+            replaceLeader();
+        }
+        replaceLeader();
+        call(participant.findLeader(), putResource("later"));
+
+        simulation.runFor(ofSeconds(60));
+
+        assertThat(delayed.getStatus().getCertifiedHeight()).isEqualTo(participant.getCertifiedHeight());
+    }
+
+    private void replaceLeader() {
+        SimulatedMachine leader = participant.findLeader().getMachine();
+        leader.pause();
+        simulation.runFor(Duration.ofMillis(1_500));
+        leader.resume();
+        simulation.runFor(Duration.ofMillis(500));
     }
 }
