@@ -39,11 +39,32 @@ against the 2.0b schemas.
 
 - Its source shows that when a `cancelled` event arrives a second time with the same number, a lookup fails and it answers
   `optOut` to every event in the distribution. A decline is final in Troth, so repeating a cancellation until it is
-  answered, which was my plan, could have declined healthy effects. A cancellation is sent once.
-- It ignores omissions. In the run, an effect joined two events while the adapter was down, and the client was never told
-  explicitly that the absorbed event had gone. A restarted adapter cannot know whether it already sent that cancellation,
-  and sending it twice is the worse failure. This remains a limit.
+  answered, which was my plan, could have declined healthy effects.
+- It ignores omissions, so it keeps a replaced event next to its replacement unless it receives the cancellation.
 - It can answer `optIn` together with error 460, and `optOut` together with 452 when it dislikes the `vtnID`. An answer with
   an error code is therefore not logged.
 - Durations have no fraction, and a duration of zero means no end. Windows have milliseconds, so both bounds are rounded
   down, which keeps adjacent windows adjacent, and a window that rounds to nothing is not sent.
+
+## Cancellations
+
+The first version sent a cancellation once and stored nothing. I took the consequence for a limit of the VEN, but it doubles
+a dispatch. One scripted history compared the energy of the events that OpenLEADR held with that of the log's undeclined
+effects. The errors accumulate:
+
+| Step | Log, kWh | VEN, cancellation sent once | VEN, repeated and stored |
+| --- | --- | --- | --- |
+| Two overlapping effects | 50 | 50 | 50 |
+| One is declined, and the next response is lost | 40 | 90 | 40 |
+| An effect joins two events while the adapter is down | 70 | 140 | 70 |
+| One is declined while the adapter is down | 30 | 170 | 30 |
+
+| Option | Result |
+| --- | --- |
+| Repeat the cancellation unchanged | Not built: OpenLEADR opts out of every event |
+| Derive superseded ids from the log | Not built: an id depends on the order of declines among effects, which the API does not give, and most candidates were never sent |
+| Repeat it with a higher number until it is answered, and store each distribution before sending it | Chosen |
+
+The file determines only which ids are cancelled, so the objection to numbers in a file does not apply to current events. A
+cancellation's number is at least the Unix time, so that a restored file does not repeat one. That assumes a clock that does
+not step back, and a VEN that polls at most once a second while it leaves a cancellation unanswered.

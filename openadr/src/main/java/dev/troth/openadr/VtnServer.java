@@ -71,7 +71,8 @@ public final class VtnServer implements AutoCloseable {
     private VtnServer(VtnSettings settings, TrothClient client) {
         certificates = new VenCertificates(settings.vens());
         for (VenProfile ven : settings.vens()) {
-            VenEndpoint endpoint = new VenEndpoint(settings, ven, new VenSession(client, ven.resourceId()));
+            VenEndpoint endpoint =
+                    new VenEndpoint(settings, ven, new VenSession(client, ven.resourceId(), settings.stateDirectory()));
             queuesByVenId.put(ven.venId(), new VenQueue(ven.venId(), endpoint, new Semaphore(MAX_REQUESTS_PER_VEN)));
         }
         vertx = Vertx.vertx(new VertxOptions()

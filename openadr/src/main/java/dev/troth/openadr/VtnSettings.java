@@ -33,6 +33,7 @@ record VtnSettings(
         HostPort listenAddress,
         Path tlsCertificateFile,
         Path tlsKeyFile,
+        Path stateDirectory,
         String vtnId,
         Duration pollInterval,
         List<VenProfile> vens) {
@@ -64,9 +65,21 @@ record VtnSettings(
                 HostPort.parse(requirePresent("listen_address", config.getListenAddress())),
                 configFile.resolveSibling(requirePresent("tls_certificate_file", config.getTlsCertificateFile())),
                 configFile.resolveSibling(requirePresent("tls_key_file", config.getTlsKeyFile())),
+                createStateDirectory(configFile.resolveSibling(
+                        applyDefault(config.getStateDirectory(), configFile.getFileName() + ".state"))),
                 requireMatch("vtn_id", applyDefault(config.getVtnId(), "TROTH"), ID_PATTERN),
                 pollMillis == 0 ? DEFAULT_POLL_INTERVAL : Duration.ofMillis(pollMillis),
                 List.copyOf(vens));
+    }
+
+    private static Path createStateDirectory(Path directory) {
+        try {
+            Files.delete(Files.createTempFile(Files.createDirectories(directory), null, null));
+            return directory;
+        } catch (IOException e) {
+            throw InputErrors.create(
+                    "state_directory: cannot write to " + directory + ": " + InputErrors.describeFileFailure(e));
+        }
     }
 
     private static VenProfile createProfile(String prefix, VenConfig ven, Path configFile, TrothClient client) {

@@ -165,8 +165,11 @@ class OpenAdrTest {
         assertThat(getResponse("evening", "f3")).isEqualTo(EFFECT_RESPONSE_DECLINED);
 
         startServer("factory", "");
-        assertThat(ven.poll("factory").listTexts("eventDescriptor"))
-                .containsExactly(distribution.listTexts("eventDescriptor").getFirst());
+        Response afterRestart = ven.poll("factory");
+        assertThat(afterRestart.listTexts("eventID")).containsExactly(toId("f3"), toId("f1"));
+        assertThat(afterRestart.listTexts("eventStatus")).containsExactly("cancelled", "far");
+        assertThat(afterRestart.listTexts("eventDescriptor"))
+                .endsWith(distribution.listTexts("eventDescriptor").getFirst());
     }
 
     @Test
@@ -307,6 +310,15 @@ class OpenAdrTest {
         Files.writeString(config, Files.readString(config).replace("vtn.pem", "ven.pem"));
 
         assertThatThrownBy(() -> VtnServer.start(config, admin)).hasMessageContaining("vtn.key is not the key of");
+    }
+
+    @Test
+    void refusesUnusableStateDirectory() throws Exception {
+        Path config = writeConfig(describeVen("idle", ""));
+        Files.writeString(
+                config, Files.readString(config).replace("\"vens\"", "\"state_directory\": \"vtn.pem\", \"vens\""));
+
+        assertThatThrownBy(() -> VtnServer.start(config, admin)).hasMessageContaining("state_directory: cannot write");
     }
 
     /** Replaces a running server, as a restart does. */

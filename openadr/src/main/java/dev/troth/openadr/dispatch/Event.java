@@ -45,7 +45,12 @@ public record Event(String id, long modificationNumber, boolean cancelled, List<
         return intervals;
     }
 
-    Event toCancelled() {
-        return new Event(id, modificationNumber + 1, true, effects);
+    /**
+     * No two cancellations of an event may have the same modification number, because OpenLEADR answers the second by
+     * opting out of every event in the distribution. The clock keeps them distinct after an old {@link
+     * DistributionFile} is restored.
+     */
+    Event toCancelled(Instant now) {
+        return new Event(id, Math.max(modificationNumber + 1, now.getEpochSecond()), true, effects);
     }
 }

@@ -5,6 +5,7 @@ import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -12,23 +13,28 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What one VEN has been sent. Not thread-safe. Nothing here is durable: after a restart the VEN receives the same
- * events again. A method throws {@link ApiException} if it cannot read or write the organization's log.
+ * What one VEN has been sent. Not thread-safe. After a restart the VEN receives the same events again. A method throws
+ * {@link ApiException} if it cannot read or write the organization's log.
  */
 public final class VenSession {
     /** HTTP does not tell a server whether its response arrived, so an unchanged distribution is repeated. */
     static final Duration RESEND_INTERVAL = Duration.ofSeconds(15);
 
     private final EffectLog log;
-    private List<Event> lastDistribution = List.of();
+    private final DistributionFile distributionFile;
+    /** Excludes the cancellations that the VEN has answered. */
+    private List<Event> lastDistribution;
+
     private Instant lastDistributionTime = Instant.EPOCH;
 
-    public VenSession(TrothClient client, String resourceId) {
-        this(new ClientEffectLog(client, resourceId));
+    public VenSession(TrothClient client, String resourceId, Path stateDirectory) {
+        this(new ClientEffectLog(client, resourceId), new DistributionFile(stateDirectory, resourceId));
     }
 
-    VenSession(EffectLog log) {
+    VenSession(EffectLog log, DistributionFile distributionFile) {
         this.log = log;
+        this.distributionFile = distributionFile;
+        this.lastDistribution = distributionFile.readEvents();
     }
 
     /** Returns all current events. The VEN treats one that is omitted as cancelled. */
@@ -36,7 +42,7 @@ public final class VenSession {
         return createDistribution(readCurrentEvents(now), now);
     }
 
-    /** As {@link #distributeEvents}, or empty if the VEN has recently been sent the same events. */
+    /** As {@link #distributeEvents}, or empty if the VEN has recently been sent the same distribution. */
     public Optional<List<Event>> pollEvents(Instant now) {
         List<Event> currentEvents = readCurrentEvents(now);
         boolean isRecent = Duration.between(lastDistributionTime, now).abs().compareTo(RESEND_INTERVAL) < 0;
@@ -66,7 +72,14 @@ public final class VenSession {
                     "modificationNumber=" + modificationNumber + ", but " + eventId + " is at "
                             + event.modificationNumber());
         }
-        return event.cancelled() ? Reply.OK : recordResponses(event, optIn, now);
+        if (event.cancelled()) {
+            lastDistribution = lastDistribution.stream()
+                    .filter(sent -> !sent.id().equals(eventId))
+                    .toList();
+            distributionFile.writeEvents(lastDistribution);
+            return Reply.OK;
+        }
+        return recordResponses(event, optIn, now);
     }
 
     private Reply recordResponses(Event event, boolean optIn, Instant now) {
@@ -94,26 +107,24 @@ public final class VenSession {
         return EventSchedule.computeEvents(log.readSnapshot(now), now);
     }
 
-    /**
-     * Lists a cancellation explicitly, because some VENs ignore an omission, and only once, because OpenLEADR answers
-     * a repeated one by opting out of every event in the distribution.
-     */
+    /** Lists a cancellation until the VEN answers it, because some VENs ignore an omission. */
     private List<Event> createDistribution(List<Event> currentEvents, Instant now) {
         List<Event> distribution = new ArrayList<>();
         for (Event sent : listSentEvents(now)) {
             if (findEvent(currentEvents, sent.id()).isEmpty()) {
-                distribution.add(sent.toCancelled());
+                distribution.add(sent.toCancelled(now));
             }
         }
         distribution.addAll(currentEvents);
         lastDistribution = List.copyOf(distribution);
         lastDistributionTime = now;
+        distributionFile.writeEvents(lastDistribution);
         return lastDistribution;
     }
 
     private List<Event> listSentEvents(Instant now) {
         return lastDistribution.stream()
-                .filter(event -> !event.cancelled() && event.getEnd().isAfter(now))
+                .filter(event -> event.getEnd().isAfter(now))
                 .toList();
     }
 

@@ -6,19 +6,27 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class VenSessionTest {
     private static final Instant NOW = toInstant(10);
 
     private final InMemoryEffectLog log = new InMemoryEffectLog();
-    private final VenSession session = new VenSession(log);
+    private Path stateDirectory;
+    private VenSession session;
 
     @BeforeEach
-    void distributeFirstEvent() {
+    void distributeFirstEvent(@TempDir Path directory) {
+        stateDirectory = directory;
+        session = createSession();
         log.addEffect("a", 40, 60, 120);
         assertThat(session.pollEvents(NOW).orElseThrow()).hasSize(1);
     }
@@ -38,15 +46,15 @@ class VenSessionTest {
     }
 
     @Test
-    void cancelsAbsorbedEventOnceAndLogsNoAnswerToIt() {
+    void cancelsAbsorbedEventAndLogsNoAnswerToIt() {
         log.addEffect("b", 10, 200, 260);
         assertThat(session.pollEvents(NOW)).isPresent();
         log.addEffect("c", 5, 100, 210);
 
         assertThat(session.pollEvents(NOW).orElseThrow())
                 .extracting(Event::id, Event::modificationNumber, Event::cancelled)
-                .containsExactly(tuple("b", 1L, true), tuple("a", 2L, false));
-        assertThat(session.recordOpt("b", 1, false, NOW)).isEqualTo(Reply.OK);
+                .containsExactly(tuple("b", NOW.getEpochSecond(), true), tuple("a", 2L, false));
+        assertThat(session.recordOpt("b", NOW.getEpochSecond(), false, NOW)).isEqualTo(Reply.OK);
         assertThat(log.responses).isEmpty();
         assertThat(session.distributeEvents(NOW)).extracting(Event::id).containsExactly("a");
     }
@@ -71,9 +79,10 @@ class VenSessionTest {
     }
 
     @Test
-    void acceptsOnlyCurrentVersionAfterRestart() {
+    void acceptsOnlyCurrentVersionAfterFileIsLost() throws IOException {
+        Files.delete(stateDirectory.resolve("pump.json"));
         log.addEffect("b", 10, 90, 150);
-        VenSession restarted = new VenSession(log);
+        VenSession restarted = createSession();
 
         assertThat(restarted.recordOpt("a", 0, false, NOW).code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
         assertThat(restarted.recordOpt("other", 0, false, NOW).code()).isEqualTo(ResponseCode.INVALID_ID);
@@ -83,9 +92,71 @@ class VenSessionTest {
     }
 
     @Test
+    void appliesAnswerToSentVersionAfterRestart() {
+        log.addEffect("b", 10, 90, 150);
+
+        assertThat(createSession().recordOpt("a", 0, false, NOW)).isEqualTo(Reply.OK);
+        assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_DECLINED));
+    }
+
+    @Test
     void refusesOptInAfterDecline() {
         log.declineEffect("a");
 
         assertThat(session.recordOpt("a", 0, true, NOW).code()).isEqualTo(ResponseCode.NOT_ALLOWED);
+    }
+
+    @Test
+    void repeatsCancellationWithNewNumberUntilAnswered() {
+        log.declineEffect("a");
+        Event lost = session.pollEvents(NOW).orElseThrow().getFirst();
+
+        Event repeated = session.pollEvents(NOW).orElseThrow().getFirst();
+
+        assertThat(repeated.cancelled()).isTrue();
+        assertThat(repeated.modificationNumber()).isGreaterThan(lost.modificationNumber());
+        assertThat(session.recordOpt("a", repeated.modificationNumber(), true, NOW))
+                .isEqualTo(Reply.OK);
+        assertThat(session.pollEvents(NOW)).isEmpty();
+        assertThat(createSession().distributeEvents(NOW)).isEmpty();
+    }
+
+    @Test
+    void cancelsEventThatWasReplacedDuringDowntime() {
+        log.addEffect("b", 10, 90, 150);
+        assertThat(session.pollEvents(NOW)).isPresent();
+        log.declineEffect("a");
+
+        List<Event> events = createSession().distributeEvents(NOW);
+
+        assertThat(events).extracting(Event::cancelled).containsExactly(true, false);
+        assertThat(createSession().recordOpt("a", events.getFirst().modificationNumber(), false, NOW))
+                .isEqualTo(Reply.OK);
+        assertThat(log.responses).containsOnlyKeys("a");
+    }
+
+    @Test
+    void usesNewCancellationNumberAfterOldFileIsRestored() throws IOException {
+        Path file = stateDirectory.resolve("pump.json");
+        byte[] backup = Files.readAllBytes(file);
+        log.declineEffect("a");
+        Event first = session.distributeEvents(NOW).getFirst();
+        Files.write(file, backup);
+
+        Event second = createSession().distributeEvents(NOW.plusSeconds(1)).getFirst();
+
+        assertThat(second.modificationNumber()).isGreaterThan(first.modificationNumber());
+    }
+
+    @Test
+    void distributesEventsWhenFileIsCorruptAndUnwritable() throws IOException {
+        Files.writeString(stateDirectory.resolve("pump.json"), "{\"events\": [");
+        Files.createDirectory(stateDirectory.resolve("pump.json.tmp"));
+
+        assertThat(createSession().distributeEvents(NOW)).extracting(Event::id).containsExactly("a");
+    }
+
+    private VenSession createSession() {
+        return new VenSession(log, new DistributionFile(stateDirectory, "org-01:pump"));
     }
 }

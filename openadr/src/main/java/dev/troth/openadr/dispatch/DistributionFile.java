@@ -1,0 +1,104 @@
+package dev.troth.openadr.dispatch;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
+import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.proto.VenDistribution;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.json.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The events that one VEN was last sent. The log does not order declines among effects, so only this file tells a
+ * restarted server which ids to cancel. Current events never depend on it, so an I/O error does not stop dispatch.
+ */
+final class DistributionFile {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DistributionFile.class);
+
+    private final Path directory;
+    private final String fileName;
+    private List<Event> storedEvents = List.of();
+
+    DistributionFile(Path directory, String resourceId) {
+        this.directory = directory;
+        this.fileName = Identifiers.getName(resourceId) + ".json";
+    }
+
+    List<Event> readEvents() {
+        Path file = directory.resolve(fileName);
+        try {
+            if (Files.exists(file)) {
+                storedEvents = Json.readFile(file, VenDistribution.newBuilder()).getEventsList().stream()
+                        .filter(event -> event.getEffectsCount() > 0)
+                        .map(DistributionFile::decodeEvent)
+                        .toList();
+            }
+        } catch (ApiException e) {
+            LOGGER.error("Events sent before this start can be cancelled only by omission: {}", e.getMessage());
+        }
+        return storedEvents;
+    }
+
+    /** Writes only if {@code events} differ from the stored ones, so the next call repeats a failed write. */
+    void writeEvents(List<Event> events) {
+        if (events.equals(storedEvents)) {
+            return;
+        }
+        VenDistribution.Builder distribution = VenDistribution.newBuilder();
+        events.forEach(event -> distribution.addEvents(encodeEvent(event)));
+        String temporaryName = fileName + ".tmp";
+        try {
+            Disk disk = new LocalDisk(directory);
+            Files.write(
+                    directory.resolve(temporaryName), Json.printUtf8(distribution), CREATE, TRUNCATE_EXISTING, SYNC);
+            disk.rename(temporaryName, fileName);
+            disk.syncDirectory();
+            storedEvents = events;
+        } catch (IOException | UncheckedIOException e) {
+            LOGGER.error("Cannot store the distribution: file={} {}", directory.resolve(fileName), e.toString());
+        }
+    }
+
+    private static VenDistribution.Event.Builder encodeEvent(Event event) {
+        VenDistribution.Event.Builder encoded = VenDistribution.Event.newBuilder()
+                .setId(event.id())
+                .setModificationNumber(event.modificationNumber())
+                .setCancelled(event.cancelled());
+        for (CertifiedEffect effect : event.effects()) {
+            encoded.addEffects(VenDistribution.Effect.newBuilder()
+                    .setId(effect.id())
+                    .setRoundId(effect.roundId())
+                    .setKw(effect.kw())
+                    .setStartMillis(effect.start().toEpochMilli())
+                    .setEndMillis(effect.end().toEpochMilli())
+                    .setDecidedAtMillis(effect.decidedAt().toEpochMilli())
+                    .setOutcomeHeaderHash(effect.outcomeHeaderHash()));
+        }
+        return encoded;
+    }
+
+    private static Event decodeEvent(VenDistribution.Event event) {
+        List<CertifiedEffect> effects = event.getEffectsList().stream()
+                .map(effect -> new CertifiedEffect(
+                        effect.getId(),
+                        effect.getRoundId(),
+                        effect.getKw(),
+                        Instant.ofEpochMilli(effect.getStartMillis()),
+                        Instant.ofEpochMilli(effect.getEndMillis()),
+                        Instant.ofEpochMilli(effect.getDecidedAtMillis()),
+                        effect.getOutcomeHeaderHash()))
+                .toList();
+        return new Event(event.getId(), event.getModificationNumber(), event.getCancelled(), effects);
+    }
+}
