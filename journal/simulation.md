@@ -129,7 +129,7 @@ audit compared power but not energy.
 | --- | --- | --- |
 | `reversed-merit-order` | 58 | Rejects the round's bundle and the home's archive |
 | `uncounted-reserved-energy` | 32 | Rejects the owner's archive. The bundle verifies, since it holds no resource's terms. |
-| `uncounted-locked-energy` | 6 | Passes: that history has no shared pledge on a resource with a budget |
+| `uncounted-locked-energy` | 6 | Passed, because that history has no shared pledge on a resource with a budget. It rejects the owner's archive of the later `rules-1-closing` fixture |
 
 Without a planted bug, seeds 1 to 400 had 621 `SURPLUS` pledges and 43 cross-log audits, and neither new check raised an alarm.
 
@@ -139,3 +139,42 @@ That run of 400 seeds, at `3a1f089`, had one liveness failure: org-2 had receive
 reachable. A receiver defers small slices until the next heartbeat. One of them removed the serving replica from the key set,
 which ended the subscription, and the heartbeat then made that ended subscription the active route. It got no ticks, so it never
 counted as silent. `RouteSelector` now ignores such a heartbeat, the seed passes at that commit, and `StreamRoutingTest` has the case.
+
+## The defaults were not simulated
+
+Every seed drew a minimum block interval and small Raft logs, gave Raft and the proposer a thread each, served all connections on
+one thread, and measured syncs as zero. A real process does none of that. Changing the existing runs would have removed
+interleavings, so each seed now runs twice, and the old settings are the `varied` profile. Adding the `production` profile left the
+trace hash of seeds 1 to 24 with `varied` unchanged.
+
+I expected slow syncs on the shared thread to break liveness. They did not: seeds 1 to 4,000 passed. Two other bugs appeared.
+
+- **The counters showed one that no check did.** 1,500 passing seeds logged 4.9 million refused commands, up to 213,000 in one run.
+  Concurrent puts of one resource all read the same version, one won, and the rest were logged as conflicts and repeated: 1,109
+  events for 60 puts. A replica now runs one subject's puts of a resource one at a time, and the mean fell from 3,250 to 38
+  events a seed. Replicas and subjects still conflict with each other. The flood also writes 256 other resources now, because
+  queued puts alone make fewer blocks.
+- **Seed 1270 with `varied`, at `60b56d8`, halted a replica with "a majority of replicas has lost its log"**, although no disk had
+  a fault. Its proposer was stalled while it was elected and deposed, and then compared the log's height at the election with an
+  executed height that included its successor's blocks. It now compares with the height that it had on disk at start. The seed
+  passes at that commit with only this change, and `LostLogTest` has the case.
+
+Seeds 1 to 24 had only 2 recalls, both by luck of timing, so unrelated changes broke the test that requires one. `DeadlockProbe`
+constructs one. It runs after healing, so it changes no seed's faults.
+
+## Exact oracles for the fold
+
+The checker tests that escrow never exceeds a limit, but not that a refusal was necessary, and no run lasts long enough to forget
+a commitment. `IrregularWorkload` runs the fold alone over several energy periods, with unaligned windows and amounts at their
+limits. `EscrowOracle` and `DecisionOracle` recompute each admission, refusal, lock, outcome and deferred effect. 3,000 seeds found
+no wrong answer. Two planted bugs were found: counting a window's whole energy in each period (seed 0), and forgetting a
+commitment before its period ends (seed 121).
+
+Reading the code against the design found two faults that no workload drew:
+
+- A condition on a pledge of another round was accepted, and could never be true. The organization now refuses it for its own
+  pledges. For another organization's it would need a lookup on the pledge path, so that reference stays false.
+- `taken_by` repeated up to 4 round ids for each pledge. By arithmetic, about 410,000 taken pledges with 64-character round names
+  exceed the 120 MiB of a slice, which the receiver would refuse for ever. After 10,000 lists, each now has one id. Nothing bounds
+  the sum of the outcomes in one block: cancelling about 70 closing rounds at once, each with 10,000 long reasons for one
+  organization, would still exceed it.
