@@ -39,3 +39,12 @@ Small blocks now share a record, so damage costs more than one block; see [block
 - Four organizations, 319,901 pledges at 5,000 a second, rounds of 300: one replica of each organization stored 211 MB in
   all, or 660 bytes a pledge for both of its sides. LZ4 took the busiest archive from 191 MB to 85 MB. The benchmark's own
   `stored_bytes_per_pledge` for that run was 1,116.
+
+## A corrupt backup looked complete
+
+A backup run synced once, at its end, so each of its records stored the synced height from before the run. Corruption in any of
+those in the last segment read as a torn tail. With four bytes overwritten in a backup of 7 blocks, `audit replay` printed
+`VALID` for 2 blocks and `backup restore` restored 2, both with exit status 0.
+
+A run now also syncs before its last block, so the archive alone exposes corruption in the earlier ones. No record can expose
+the loss of the last one, or of the last segment file, so `backup.json` stores the height too.

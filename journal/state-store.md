@@ -79,3 +79,21 @@ A test that flipped one bit in a table file expected an error and got null. `mul
 for a key whose read failed, where `get` throws. A replica with a damaged block could have reported a settled round as unknown.
 The store now calls `get` for each key. On 200,000 cached keys, half of them absent, that costs 1.75 to 1.78 µs a key, against
 1.25 to 1.36 µs in batches of 10. Only new rounds are looked up this way; pledge names use the [name index](name-index.md).
+
+## A corrupt MANIFEST dropped old rows and kept new ones
+
+RocksDB takes a MANIFEST that ends inside a record for a torn write. If that record listed a flushed table, recovery deletes the
+table and replays the newest write-ahead log over the rest. The store then has the latest height and lacks older rows. The state
+digest chains each checkpoint's changes and does not cover the whole store, so it does not expose this.
+
+The experiment made six writes with two flushes, and damaged the 325-byte MANIFEST at each offset in turn.
+
+| Damage | Opened with missing rows, before | After |
+| --- | --- | --- |
+| Truncated at the offset | 183 of 325 | 0 |
+| One bit flipped at the offset | 4 of 325 | 0 |
+
+Each batch now overwrites one key with its number and adds 1 to another through the `uint64add` merge operator. If they differ
+at open, the store is corrupt and is rebuilt from the archive. Losing only the last batches leaves them equal, which is an old
+disk. The cost is two 8-byte values a checkpoint. I did not try RocksDB's `track_and_verify_wals`: its header marks it
+experimental.

@@ -35,6 +35,7 @@ import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -93,6 +94,12 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        // The JVM replaces each byte of an argument that the locale's charset cannot decode.
+        if (String.join("", args).contains("\uFFFD")) {
+            System.err.println("troth: an argument is not valid in the locale's charset "
+                    + System.getProperty("native.encoding") + "; use UTF-8 text and LC_ALL=C.UTF-8");
+            System.exit(ExitStatus.USAGE);
+        }
         Preloader preloader = new Preloader(List.of(args));
         // Describing every subcommand by reflection takes a third of a short command's time.
         List<Class<?>> named = SUBCOMMANDS.stream()
@@ -100,11 +107,18 @@ public final class Main {
                         && type.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
         CommandLine commandLine = createCommandLine(named.isEmpty() ? SUBCOMMANDS : named)
+                // Picocli's writer hides the errors of System.out, and prints "?" for non-ASCII text in the C locale.
+                .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setExecutionStrategy(parsed -> {
                     preloader.awaitCompletion();
                     return new RunLast().execute(parsed);
                 });
-        System.exit(commandLine.execute(args));
+        int exitStatus = commandLine.execute(args);
+        if (commandLine.getOut().checkError() && exitStatus == ExitStatus.SUCCESS) {
+            System.err.println("troth: the command ran, but writing to standard output failed");
+            exitStatus = ExitStatus.FAILURE;
+        }
+        System.exit(exitStatus);
     }
 
     public static CommandLine createCommandLine() {

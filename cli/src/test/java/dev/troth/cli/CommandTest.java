@@ -16,8 +16,10 @@ import dev.troth.proto.ResourceTerms;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -230,6 +232,55 @@ class CommandTest {
     }
 
     @Test
+    void detectsATruncatedBackupAndCompletesIt(@TempDir Path backup, @TempDir Path replica) throws IOException {
+        Path segment = createBackup(backup);
+        byte[] bytes = Files.readAllBytes(segment);
+        Files.write(segment, Arrays.copyOf(bytes, bytes.length - 1));
+        ConfigFiles.writePublic(
+                replica.resolve("node.json"),
+                cluster.getOrganization("org-01").getReplica("replica-1").getDirectory().readConfig().toBuilder()
+                        .setFederationFile(cluster.getFederationFile().toString()));
+        String replay = "audit replay --archive " + segment.getParent();
+
+        assertThat(run(replay).err()).contains("is damaged");
+        assertThat(runExactly("backup restore " + backup + " " + replica).err()).contains("the backup is damaged");
+
+        createBackup(backup);
+        assertThat(succeed(replay)).contains("VALID");
+    }
+
+    @Test
+    void detectsACorruptBackupWithoutItsManifest(@TempDir Path backup) throws IOException {
+        Path segment = createBackup(backup);
+        byte[] bytes = Files.readAllBytes(segment);
+        int lastRecordOffset = new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("TRB1");
+        bytes[lastRecordOffset - 1] ^= 1;
+        Files.write(segment, bytes);
+        Files.delete(backup.resolve("backup.json"));
+
+        assertThat(run("audit replay --archive " + segment.getParent()).err()).contains("fails its checksum");
+    }
+
+    /** Runs {@code command} with an output that fails, then again with the cursor that it printed. */
+    private static String resumeAfterWriteError(String command) {
+        var closedOut = new PrintWriter(new StringWriter());
+        closedOut.close();
+        var err = new StringWriter();
+
+        Main.createCommandLine().setOut(closedOut).setErr(new PrintWriter(err)).execute(command.split(" ", -1));
+
+        return runExactly(err.toString().strip().replace("Resume with", command))
+                .out();
+    }
+
+    /** Returns the segment file of a backup that has at least two blocks. */
+    private static Path createBackup(Path directory) {
+        succeed("resource put org-01:" + directory.getFileName() + " --capacity 1MW");
+        succeed("backup create " + directory + " --organization org-01");
+        return directory.resolve("archive/blocks-0000000000000000001.log");
+    }
+
+    @Test
     void startsOnlyWhatIsDown() {
         ClusterReplica killed = cluster.getOrganization("org-02").getReplica("replica-3");
         ClusterReplica survivor = cluster.getOrganization("org-02").getReplica("replica-2");
@@ -278,6 +329,8 @@ class CommandTest {
                 assertThat(agent.isAlive()).isTrue();
             }
             assertThat(succeed("effects --resource org-02:battery")).contains("org-02:battery delivers 40 MW");
+            assertThat(resumeAfterWriteError("effects --resource org-02:battery --dir " + cluster.getDirectory()))
+                    .contains("org-02:battery delivers 40 MW");
         } finally {
             agent.destroyForcibly().waitFor();
         }

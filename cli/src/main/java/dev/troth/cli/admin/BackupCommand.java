@@ -45,6 +45,14 @@ public final class BackupCommand {
                     // A busy organization never stops growing, so the first answer fixes where this run ends.
                     targetHeight = Math.min(targetHeight, page.getCertifiedHeight());
                     for (ArchivedBlock block : page.getBlocksList()) {
+                        if (backup.getHeight() == targetHeight) {
+                            break;
+                        }
+                        // A record stores the synced height. Without this sync, corruption anywhere in this run's
+                        // blocks would read as a torn tail.
+                        if (backup.getHeight() + 1 == targetHeight) {
+                            backup.sync();
+                        }
                         backup.append(block);
                     }
                 }

@@ -3,7 +3,9 @@ package dev.troth.cli.audit;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.node.deployment.ArchiveBackup;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
@@ -37,6 +39,11 @@ final class AuditFiles {
         if (archive == null || archive.getHeight() == 0) {
             throw InputErrors.create(directory + " holds no blocks; an archive is the \"" + BlockArchive.DIRECTORY_NAME
                     + "\" subdirectory of a replica's data directory or of a backup");
+        }
+        try {
+            ArchiveBackup.checkCompleteness(directory, archive);
+        } catch (CorruptBlockException e) {
+            throw InputErrors.create("the backup in " + directory + " is damaged: " + e.getMessage());
         }
         return archive;
     }

@@ -43,8 +43,9 @@ public final class EffectsCommand extends ClientCommand {
             for (Effect effect : feed.poll(follow ? FOLLOW_WAIT : Duration.ZERO)) {
                 print(effect, out -> out.println(describe(effect)));
             }
-        } while (follow ? !getOut().checkError() : !feed.getCursor().equals(previousCursor));
-        getErr().println("Resume with --after=" + Text.sanitize(feed.getCursor()));
+        } while (!getOut().checkError() && (follow || !feed.getCursor().equals(previousCursor)));
+        // After a write error, the feed's own cursor would skip the effects that were not printed.
+        getErr().println("Resume with --after=" + Text.sanitize(previousCursor));
         return ExitStatus.SUCCESS;
     }
 

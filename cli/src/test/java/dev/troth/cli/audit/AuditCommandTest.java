@@ -114,12 +114,7 @@ class AuditCommandTest {
                 "-Duser.timezone=Asia/Tehran -Duser.language=ar -Duser.country=EG -XX:ActiveProcessorCount=7"
                         // ACCP then finds no native library, so the JDK verifies the signatures.
                         + " -Dcom.amazon.corretto.crypto.provider.useExternalLib=true")) {
-            List<String> command = new ArrayList<>(List.of(
-                    Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-            command.addAll(List.of(options.split(" ", -1)));
-            command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
-            command.addAll(createArguments(arguments.toArray()));
-            Process process = new ProcessBuilder(command)
+            Process process = createProcess(List.of(options.split(" ", -1)), arguments.toArray())
                     .redirectError(ProcessBuilder.Redirect.DISCARD)
                     .start();
             assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
@@ -127,6 +122,38 @@ class AuditCommandTest {
             assertThat(process.waitFor()).isZero();
         }
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void failsIfStandardOutputIsFull() throws Exception {
+        Process process = createProcess(List.of(), "explain", BUNDLE, "--format", "csv")
+                .redirectOutput(Path.of("/dev/full").toFile())
+                .start();
+
+        assertThat(process.getErrorStream())
+                .asString(StandardCharsets.UTF_8)
+                .contains("writing to standard output failed");
+        assertThat(process.waitFor()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesAnArgumentThatTheLocaleCannotDecode() throws Exception {
+        ProcessBuilder builder = createProcess(List.of(), "verify");
+        // The shell appends the bytes, so that they do not depend on this JVM's locale.
+        builder.command().addAll(0, List.of("bash", "-c", "LC_ALL=C exec \"$@\" $'Z\\xc3\\xbcrich'", "bash"));
+        Process process = builder.start();
+
+        assertThat(process.getErrorStream()).asString(StandardCharsets.UTF_8).contains("LC_ALL=C.UTF-8");
+        assertThat(process.waitFor()).isEqualTo(2);
+    }
+
+    private static ProcessBuilder createProcess(List<String> jvmOptions, Object... arguments) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(jvmOptions);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+        command.addAll(createArguments(arguments));
+        return new ProcessBuilder(command);
     }
 
     private static Path getArchive(String organizationId) {

@@ -83,10 +83,28 @@ public final class ArchiveBackup implements AutoCloseable {
                 target.append(source.read(target.getHeight() + 1));
             }
             target.sync();
+            checkHeight(source, manifest);
             return target.getHeight();
         } catch (CorruptBlockException e) {
             throw new DeploymentException(
                     "the backup is damaged, and only the blocks before the damage were restored", e);
+        }
+    }
+
+    /**
+     * Throws {@link CorruptBlockException} if {@code archiveDirectory} belongs to a backup and has lost its last blocks.
+     * An archive alone cannot distinguish that from a torn write.
+     */
+    public static void checkCompleteness(Path archiveDirectory, BlockArchive archive) {
+        Path manifestFile = archiveDirectory.resolve("..").resolve(MANIFEST_FILE);
+        if (Files.exists(manifestFile)) {
+            checkHeight(archive, Json.readFile(manifestFile, BackupManifest.newBuilder()));
+        }
+    }
+
+    private static void checkHeight(BlockArchive archive, BackupManifest.Builder manifest) {
+        if (archive.getHeight() < manifest.getHeight()) {
+            throw new CorruptBlockException(archive.getHeight() + 1);
         }
     }
 
@@ -120,16 +138,25 @@ public final class ArchiveBackup implements AutoCloseable {
         if (header.hasNextKeySet() && header.getKeyEpoch() == manifest.getKeyHistoryCount()) {
             keys = keys.append(block.getCertificate());
             manifest.addKeyHistory(block.getCertificate());
-            if (manifestFile != null) {
-                ConfigFiles.writePublic(manifestFile, manifest);
-            }
+            writeManifest();
         }
         archive.append(block);
         lastHeaderHash = Hashes.hashHeader(block.getCertificate().getHeader());
     }
 
+    /** Makes the appended blocks durable, then records their height in the manifest. */
     public void sync() {
         archive.sync();
+        if (getHeight() > manifest.getHeight()) {
+            manifest.setHeight(getHeight());
+            writeManifest();
+        }
+    }
+
+    private void writeManifest() {
+        if (manifestFile != null) {
+            ConfigFiles.writePublic(manifestFile, manifest);
+        }
     }
 
     @Override

@@ -20,7 +20,7 @@ import org.rocksdb.WriteOptions;
  */
 final class PackStore implements AutoCloseable {
     /** No owner of rows uses this first byte. */
-    private static final byte KEY_PREFIX = 0;
+    static final byte KEY_PREFIX = 0;
 
     /** The key of the hash seed and the number of packs. */
     private static final byte[] METADATA_KEY = {KEY_PREFIX};

@@ -56,6 +56,7 @@ public final class RocksStateStore implements StateStore {
     private final WriteBatch batch = new WriteBatch();
 
     private final RocksDB database;
+    private final BatchCounter batchCounter;
     private final PackStore packs;
 
     /** Operations hold the read lock, because a native call on a closed database crashes the JVM. */
@@ -74,6 +75,7 @@ public final class RocksStateStore implements StateStore {
             throw createFailure("open", e);
         }
         try {
+            this.batchCounter = new BatchCounter(database);
             this.packs = new PackStore(database, writeOptions, directory);
         } catch (RocksDBException | IOException e) {
             database.close();
@@ -128,6 +130,7 @@ public final class RocksStateStore implements StateStore {
                     batch.put(row.key(), value);
                 }
             }
+            batchCounter.countBatch(batch);
             packs.writeBatch(batch, newPacks);
             return batch.count();
         });
@@ -183,6 +186,7 @@ public final class RocksStateStore implements StateStore {
                 .setPinTopLevelIndexAndFilter(true);
         return new Options()
                 .setCreateIfMissing(true)
+                .setMergeOperatorName(BatchCounter.MERGE_OPERATOR)
                 .setTableFormatConfig(table)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setWriteBufferSize(MEMTABLE_BYTES)

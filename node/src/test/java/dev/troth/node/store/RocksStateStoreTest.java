@@ -8,8 +8,10 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,55 @@ class RocksStateStoreTest {
             assertThatThrownBy(() -> store.get(encode("a")))
                     .isInstanceOf(UncheckedIOException.class)
                     .hasMessageContaining("second time in 24 hours");
+        }
+    }
+
+    @Test
+    void detectsALostWriteBeforeAnIntactOne() throws IOException, InterruptedException {
+        long manifestSize;
+        try (var store = new RocksStateStore(directory)) {
+            manifestSize = Files.size(findFile("MANIFEST-*"));
+            Path firstLog = findFile("*.log");
+            // The first write fills the memtable, so the second starts a flush and a new write-ahead log.
+            store.write(List.of(createRow("a", "1"), new EncodedRow(encode("padding"), new byte[33 << 20])));
+            store.write(List.of(createRow("b", "2")));
+            while (Files.exists(firstLog)) {
+                Thread.sleep(10);
+            }
+        }
+        try (var manifest = FileChannel.open(findFile("MANIFEST-*"), StandardOpenOption.WRITE)) {
+            manifest.truncate(manifestSize + 10);
+        }
+
+        assertThatThrownBy(() -> new RocksStateStore(directory).close())
+                .isInstanceOf(RecoverableCorruptionException.class)
+                .hasMessageContaining("has 1 of its 2 write batches");
+        try (var store = new RocksStateStore(directory)) {
+            assertThat(store.get(encode("b"))).isNull();
+        }
+    }
+
+    @Test
+    void acceptsTheLossOfTheLastWrite() throws IOException {
+        try (var store = new RocksStateStore(directory)) {
+            store.write(List.of(createRow("a", "1")));
+            store.write(List.of(createRow("b", "2")));
+        }
+        try (var log = FileChannel.open(findFile("*.log"), StandardOpenOption.WRITE)) {
+            log.truncate(log.size() - 1);
+        }
+        try (var store = new RocksStateStore(directory)) {
+            store.write(List.of(createRow("c", "3")));
+        }
+        try (var store = new RocksStateStore(directory)) {
+            assertThat(store.getAll(List.of(encode("a"), encode("b"), encode("c"))))
+                    .containsExactly(encode("1"), null, encode("3"));
+        }
+    }
+
+    private Path findFile(String glob) throws IOException {
+        try (var files = Files.newDirectoryStream(directory, glob)) {
+            return files.iterator().next();
         }
     }
 

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class HttpBundleStream implements ResponseStream<BundleChunk> {
     static final String CONTENT_TYPE = "application/octet-stream";
 
+    private static final long HTTP2_INTERNAL_ERROR = 2;
+
     private final HttpCall call;
     private final HttpServerResponse response;
     private final Context context = Vertx.currentContext();
@@ -45,8 +47,8 @@ final class HttpBundleStream implements ResponseStream<BundleChunk> {
             if (error == null) {
                 response.end();
             } else if (response.headWritten()) {
-                // The client must not mistake a truncated bundle for a whole one.
-                response.reset();
+                // After a reset with the default code, NO_ERROR, curl reports a truncated body as a success.
+                response.reset(HTTP2_INTERNAL_ERROR);
             } else {
                 call.sendError(error);
             }
