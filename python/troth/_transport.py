@@ -49,9 +49,10 @@ class Transport:
     ) -> Any:
         """Repeats the same request until it has a definite result, or `time.monotonic()` reaches `deadline`.
 
-        `wait` is how many seconds the request asks the server to hold it.
+        `wait` is how many seconds the server may hold the request. A retry asks only for the remainder.
         """
         payload = None if body is None else json.dumps(body).encode()
+        wait_deadline = time.monotonic() + wait
         may_have_executed = False
         backoff = _MIN_BACKOFF_SECONDS
         index = self._preferred_index
@@ -65,9 +66,11 @@ class Transport:
             try:
                 with closing(connection):
                     connection.connect()
-                    connection.sock.settimeout(min(remaining, wait + _SERVER_TIMEOUT_SECONDS + self._failover_timeout))
+                    remaining_wait = max(0, wait_deadline - time.monotonic())
+                    response_timeout = remaining_wait + _SERVER_TIMEOUT_SECONDS + self._failover_timeout
+                    connection.sock.settimeout(min(remaining, response_timeout))
                     may_have_executed = method != "GET"
-                    connection.request(method, target, payload, self._headers)
+                    connection.request(method, _append_wait(target, remaining_wait), payload, self._headers)
                     response = connection.getresponse()
                     status, document = response.status, json.loads(response.read())
             except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
@@ -81,6 +84,11 @@ class Transport:
             time.sleep(max(0, min(random.uniform(backoff / 2, backoff), deadline - time.monotonic())))
             backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
         raise ApiError("UNAVAILABLE", f"{method} {target} timed out; last failure: {last_failure}", retryable=True)
+
+
+def _append_wait(target: str, wait: float) -> str:
+    separator = "&" if "?" in target else "?"
+    return f"{target}{separator}wait=PT{wait:.3f}S" if wait else target
 
 
 def _get_result(status: int, document: Any, has_earlier_attempt: bool) -> Any:

@@ -160,8 +160,10 @@ class Client:
         query: Mapping[str, str] | None = None,
         wait: float = 0,
     ) -> Any:
+        if wait < 0:
+            raise ValueError(f"wait={wait} must not be negative")
         wait = min(wait, _MAX_WAIT_SECONDS)
-        target = _build_target(segments, {**(query or {}), "wait": f"PT{wait:.3f}S" if wait else ""})
+        target = _build_target(segments, query or {})
         return self._transport.send_request(method, target, body, time.monotonic() + self._timeout + wait, wait)
 
 

@@ -14,9 +14,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one unchanged request, one attempt at a time, until it has a definite result or its timeout elapses. */
+/** Sends a request, one attempt at a time, until it has a definite result or its timeout elapses. */
 final class RetryingCall<Q, R> {
     /**
      * @param write whether an attempt can change state
@@ -27,7 +28,7 @@ final class RetryingCall<Q, R> {
     private final ReplicaPool pool;
     private final String token;
     private final MethodDescriptor<Q, R> method;
-    private final Q request;
+    private final Supplier<Q> requestSupplier;
     private final Policy<R> policy;
     private final CompletableFuture<List<R>> result = new CompletableFuture<>();
 
@@ -39,18 +40,27 @@ final class RetryingCall<Q, R> {
     private volatile @Nullable ApiError lastError;
     private volatile @Nullable List<R> provisionalResponses;
 
-    private RetryingCall(ReplicaPool pool, String token, MethodDescriptor<Q, R> method, Q request, Policy<R> policy) {
+    private RetryingCall(
+            ReplicaPool pool,
+            String token,
+            MethodDescriptor<Q, R> method,
+            Supplier<Q> requestSupplier,
+            Policy<R> policy) {
         this.pool = pool;
         this.token = token;
         this.method = method;
-        this.request = request;
+        this.requestSupplier = requestSupplier;
         this.policy = policy;
     }
 
     /** Returns the responses of the attempt that succeeded: exactly one, unless the method streams them. */
     static <Q, R> CompletableFuture<List<R>> start(
-            ReplicaPool pool, String token, MethodDescriptor<Q, R> method, Q request, Policy<R> policy) {
-        var call = new RetryingCall<>(pool, token, method, request, policy);
+            ReplicaPool pool,
+            String token,
+            MethodDescriptor<Q, R> method,
+            Supplier<Q> requestSupplier,
+            Policy<R> policy) {
+        var call = new RetryingCall<>(pool, token, method, requestSupplier, policy);
         Future<?> timeout = ReplicaPool.schedule(call::expire, policy.timeout().toMillis());
         call.startAttempt();
         return call.result.whenComplete((_, _) -> timeout.cancel(false));
@@ -63,7 +73,7 @@ final class RetryingCall<Q, R> {
             ReplicaChannel channel = pool.getCurrent();
             var call = channel.startCall(method, token, new Attempt(channel));
             openCall = call;
-            call.sendLast(request);
+            call.sendLast(requestSupplier.get());
             if (result.isDone()) {
                 call.cancel("the call is complete");
             }

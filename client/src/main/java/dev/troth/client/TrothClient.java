@@ -42,7 +42,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,11 +116,11 @@ public final class TrothClient implements AutoCloseable {
     }
 
     public CompletableFuture<Resource> getResource(GetResourceRequest request) {
-        return read(TrothGrpc.getGetResourceMethod(), request, 0);
+        return read(TrothGrpc.getGetResourceMethod(), request);
     }
 
     public CompletableFuture<ListResourcesResponse> listResources(ListResourcesRequest request) {
-        return read(TrothGrpc.getListResourcesMethod(), request, 0);
+        return read(TrothGrpc.getListResourcesMethod(), request);
     }
 
     public CompletableFuture<Round> openRound(OpenRoundRequest request) {
@@ -130,7 +132,10 @@ public final class TrothClient implements AutoCloseable {
     }
 
     public CompletableFuture<Round> getRound(GetRoundRequest request) {
-        return read(TrothGrpc.getGetRoundMethod(), request, request.getWaitMillis())
+        return readWithWait(
+                        TrothGrpc.getGetRoundMethod(),
+                        request.getWaitMillis(),
+                        millis -> request.toBuilder().setWaitMillis(millis).build())
                 .thenApply(round -> {
                     if (receiptChecker != null && isDecided(round)) {
                         receiptChecker.checkOutcome(request.getRoundId(), round);
@@ -174,7 +179,7 @@ public final class TrothClient implements AutoCloseable {
     }
 
     public CompletableFuture<ListRoundsResponse> listRounds(ListRoundsRequest request) {
-        return read(TrothGrpc.getListRoundsMethod(), request, 0);
+        return read(TrothGrpc.getListRoundsMethod(), request);
     }
 
     /** Completes once a replica has confirmed the subscription. */
@@ -201,7 +206,7 @@ public final class TrothClient implements AutoCloseable {
     }
 
     public CompletableFuture<Pledge> getPledge(GetPledgeRequest request) {
-        return read(TrothGrpc.getGetPledgeMethod(), request, 0)
+        return read(TrothGrpc.getGetPledgeMethod(), request)
                 .thenApply(pledge -> checkAcceptance(
                         SubmitPledgeRequest.newBuilder()
                                 .setRoundId(request.getRoundId())
@@ -212,7 +217,10 @@ public final class TrothClient implements AutoCloseable {
     }
 
     public CompletableFuture<ListEffectsResponse> listEffects(ListEffectsRequest request) {
-        return read(TrothGrpc.getListEffectsMethod(), request, request.getWaitMillis());
+        return readWithWait(
+                TrothGrpc.getListEffectsMethod(),
+                request.getWaitMillis(),
+                millis -> request.toBuilder().setWaitMillis(millis).build());
     }
 
     /**
@@ -244,7 +252,7 @@ public final class TrothClient implements AutoCloseable {
 
     /** Returns the status of whichever replica answers. Give the client one URL to ask a particular replica. */
     public CompletableFuture<ReplicaStatus> getStatus() {
-        return read(TrothGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance(), 0);
+        return read(TrothGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance());
     }
 
     public CompletableFuture<KeySet> changeKeySet(KeySet keySet) {
@@ -265,13 +273,13 @@ public final class TrothClient implements AutoCloseable {
     }
 
     public CompletableFuture<ListBlocksResponse> listBlocks(ListBlocksRequest request) {
-        return read(TrothGrpc.getListBlocksMethod(), request, 0);
+        return read(TrothGrpc.getListBlocksMethod(), request);
     }
 
     /** Returns the contents of the round's audit bundle file. */
     public CompletableFuture<ByteString> exportRound(ExportRoundRequest request) {
         var policy = new RetryingCall.Policy<BundleChunk>(false, timeout, _ -> false);
-        return RetryingCall.start(pool, token, TrothGrpc.getExportRoundMethod(), request, policy)
+        return RetryingCall.start(pool, token, TrothGrpc.getExportRoundMethod(), () -> request, policy)
                 .thenApply(chunks -> ByteString.copyFrom(
                         chunks.stream().map(BundleChunk::getData).toList()));
     }
@@ -289,8 +297,21 @@ public final class TrothClient implements AutoCloseable {
         return pledge;
     }
 
-    private <Q, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request, long waitMillis) {
-        return call(method, request, new RetryingCall.Policy<>(false, timeout.plusMillis(waitMillis), _ -> false));
+    private <Q, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request) {
+        return readWithWait(method, 0, _ -> request);
+    }
+
+    /** A retry asks only for the remainder of {@code waitMillis}, because a second full wait could exceed the timeout. */
+    private <Q, R> CompletableFuture<R> readWithWait(
+            MethodDescriptor<Q, R> method, long waitMillis, LongFunction<Q> createRequest) {
+        long startNanos = System.nanoTime();
+        Supplier<Q> requestSupplier = () -> {
+            long elapsedMillis =
+                    Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+            return createRequest.apply(waitMillis > 0 ? Math.max(0, waitMillis - elapsedMillis) : waitMillis);
+        };
+        return call(
+                method, requestSupplier, new RetryingCall.Policy<>(false, timeout.plusMillis(waitMillis), _ -> false));
     }
 
     private <Q, R> CompletableFuture<R> write(MethodDescriptor<Q, R> method, Q request) {
@@ -298,10 +319,11 @@ public final class TrothClient implements AutoCloseable {
     }
 
     private <Q, R> CompletableFuture<R> write(MethodDescriptor<Q, R> method, Q request, Predicate<R> isProvisional) {
-        return call(method, request, new RetryingCall.Policy<>(true, timeout, isProvisional));
+        return call(method, () -> request, new RetryingCall.Policy<>(true, timeout, isProvisional));
     }
 
-    private <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request, RetryingCall.Policy<R> policy) {
-        return RetryingCall.start(pool, token, method, request, policy).thenApply(List::getFirst);
+    private <Q, R> CompletableFuture<R> call(
+            MethodDescriptor<Q, R> method, Supplier<Q> requestSupplier, RetryingCall.Policy<R> policy) {
+        return RetryingCall.start(pool, token, method, requestSupplier, policy).thenApply(List::getFirst);
     }
 }

@@ -44,6 +44,7 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
 
     final Queue<SubmitPledgeRequest> receivedPledges = new ConcurrentLinkedQueue<>();
     final Queue<String> receivedSecrets = new ConcurrentLinkedQueue<>();
+    final Queue<Long> receivedWaitMillis = new ConcurrentLinkedQueue<>();
     volatile boolean paused;
     /** Answers a pledge, or throws {@link ApiException}. */
     volatile Function<SubmitPledgeRequest, Pledge> pledgeHandler = _ -> ACCEPTED;
@@ -93,6 +94,7 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     /** Serves an endless feed in which the effect after cursor N has id N + 1. */
     @Override
     public void listEffects(ListEffectsRequest request, StreamObserver<ListEffectsResponse> response) {
+        receivedWaitMillis.add(request.getWaitMillis());
         String next = Integer.toString(request.getAfter().isEmpty() ? 1 : Integer.parseInt(request.getAfter()) + 1);
         answer(
                 response,

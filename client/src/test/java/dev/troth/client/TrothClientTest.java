@@ -108,6 +108,16 @@ class TrothClientTest {
     }
 
     @Test
+    void retriesLongPollWithRemainingWait() {
+        await(client.getStatus());
+        first.paused = true;
+
+        client.openEffectFeed("", "").poll(Duration.ofMillis(100));
+
+        assertThat(second.receivedWaitMillis).containsOnly(0L);
+    }
+
+    @Test
     void keepsSlowCallOnReplicaThatAnswersProbes() {
         first.pledgeHandler = _ -> {
             LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
