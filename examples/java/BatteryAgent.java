@@ -5,6 +5,7 @@ import dev.troth.client.TrothClient;
 import dev.troth.proto.Condition;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetResourceRequest;
@@ -77,11 +78,15 @@ public final class BatteryAgent {
             Resource battery = await(client.getResource(
                     GetResourceRequest.newBuilder().setName(Identifiers.getName(args[1])).build()));
             new BatteryAgent(client, battery, Path.of(args[2])).run();
+        } catch (ApiException e) {
+            System.err.println("BatteryAgent: " + e.getMessage());
+            System.exit(1);
         }
     }
 
     private void run() throws IOException, InterruptedException {
-        String cursor = Files.exists(cursorFile) ? Files.readString(cursorFile) : "";
+        String cursor =
+                Files.exists(cursorFile) ? Files.readString(cursorFile, StandardCharsets.ISO_8859_1).strip() : "";
         while (true) {
             try {
                 offerToOpenRounds();
@@ -151,12 +156,21 @@ public final class BatteryAgent {
     /** Returns the next cursor. It is stored only after the effects are handled, so a crash repeats and never skips. */
     private String handleEffects(String cursor) throws IOException {
         EffectFeed feed = client.openEffectFeed(battery.getId(), cursor);
-        for (Effect effect : feed.poll(POLL_WAIT)) {
-            scheduleDischarge(effect);
-            await(client.respondToEffect(RespondToEffectRequest.newBuilder()
-                    .setEffectId(effect.getId())
-                    .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
-                    .build()));
+        List<Effect> effects;
+        try {
+            effects = feed.poll(POLL_WAIT);
+        } catch (ApiException e) {
+            if (e.getError().getCode() != ErrorCode.ERROR_CODE_INVALID_ARGUMENT || cursor.isEmpty()) {
+                throw e;
+            }
+            System.err.println("reading the feed from its start: " + e.getMessage());
+            return "";
+        }
+        for (Effect effect : effects) {
+            if (effect.getWindow().getEndMillis() > System.currentTimeMillis()) {
+                scheduleDischarge(effect);
+                acknowledgeEffect(effect);
+            }
         }
         if (!feed.getCursor().equals(cursor)) {
             Path temporary = Files.writeString(Path.of(cursorFile + ".tmp"), feed.getCursor());
@@ -165,10 +179,30 @@ public final class BatteryAgent {
         return feed.getCursor();
     }
 
+    private void acknowledgeEffect(Effect effect) {
+        try {
+            await(client.respondToEffect(RespondToEffectRequest.newBuilder()
+                    .setEffectId(effect.getId())
+                    .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
+                    .build()));
+        } catch (ApiException e) {
+            if (e.getError().getCode() != ErrorCode.ERROR_CODE_INVALID_STATE) {
+                throw e;
+            }
+            // The feed also lists an effect that has been declined.
+            cancelDischarge(effect);
+        }
+    }
+
+    private static void cancelDischarge(Effect effect) {
+        System.out.println("effect " + effect.getId() + ": cancel the discharge");
+    }
+
     /** A real controller keys its schedule by the effect's id, so that a repeated effect changes nothing. */
     private static void scheduleDischarge(Effect effect) {
         System.out.printf(
-                "discharge %d kW from %s to %s for %s%n",
+                "effect %s: discharge %d kW from %s to %s for %s%n",
+                effect.getId(),
                 effect.getKw(),
                 Instant.ofEpochMilli(effect.getWindow().getStartMillis()),
                 Instant.ofEpochMilli(effect.getWindow().getEndMillis()),

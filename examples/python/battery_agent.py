@@ -10,6 +10,9 @@ import argparse
 import hashlib
 import logging
 import os
+import threading
+import time
+from datetime import UTC, datetime
 from pathlib import Path
 
 from troth import ApiError, Client, EffectFeed, Federation, TrothError
@@ -26,8 +29,9 @@ class BatteryAgent:
         self._resource_id = resource_id
         self._resource = client.get_resource(resource_id.partition(":")[2])
         self._cursor_file = cursor_file
-        self._cursor = cursor_file.read_text().strip() if cursor_file.exists() else ""
-        self._answered_round_ids: set[str] = set()
+        self._cursor = cursor_file.read_text(errors="replace").strip() if cursor_file.exists() else ""
+        # Open rounds whose pledge is answered or in flight.
+        self._offered_round_ids: set[str] = set()
 
     def pledge_to_open_rounds(self) -> None:
         open_round_ids = {
@@ -35,15 +39,26 @@ class BatteryAgent:
             for listed_round in self._client.list_undecided_rounds()
             if listed_round["status"] == "OPEN" and listed_round["product"] == self._resource["product"]
         }
-        self._answered_round_ids &= open_round_ids
-        for round_id in sorted(open_round_ids - self._answered_round_ids):
-            self._submit_pledge(round_id)
+        self._offered_round_ids &= open_round_ids
+        for round_id in open_round_ids - self._offered_round_ids:
+            self._offered_round_ids.add(round_id)
+            # One unreachable home must not delay other rounds, or the effects.
+            threading.Thread(target=self._submit_pledge, args=(round_id,), daemon=True).start()
 
     def handle_effects(self) -> None:
         feed = EffectFeed(self._client, self._resource_id, self._cursor)
-        for effect in feed.poll(POLL_WAIT_SECONDS):
-            schedule_discharge(effect)
-            self._acknowledge_effect(effect)
+        try:
+            effects = feed.poll(POLL_WAIT_SECONDS)
+        except ApiError as error:
+            if error.code != "INVALID_ARGUMENT" or not self._cursor:
+                raise
+            logger.warning("reading the feed from its start: %s", error)
+            self._cursor = ""
+            return
+        for effect in effects:
+            if datetime.fromisoformat(effect["window"]["end"]) > datetime.now(UTC):
+                schedule_discharge(effect)
+                self._acknowledge_effect(effect)
         if feed.cursor != self._cursor:
             self._store_cursor(feed.cursor)
 
@@ -61,8 +76,8 @@ class BatteryAgent:
         else:
             logger.info("pledge to %s is %s", round_id, pledge["status"])
             is_answered = pledge["status"] != "PENDING"
-        if is_answered:
-            self._answered_round_ids.add(round_id)
+        if not is_answered:
+            self._offered_round_ids.discard(round_id)
 
     def _acknowledge_effect(self, effect: Effect) -> None:
         try:
@@ -70,7 +85,8 @@ class BatteryAgent:
         except ApiError as error:
             if error.code != "INVALID_STATE":
                 raise
-            logger.warning("effect %s was already declined", effect["id"])
+            # The feed also lists an effect that has been declined.
+            cancel_discharge(effect)
 
     def _store_cursor(self, cursor: str) -> None:
         temporary_file = self._cursor_file.with_name(self._cursor_file.name + ".tmp")
@@ -88,6 +104,10 @@ def schedule_discharge(effect: Effect) -> None:
     logger.info("effect %s: discharge %d kW from %s to %s", effect["id"], effect["kw"], window["start"], window["end"])
 
 
+def cancel_discharge(effect: Effect) -> None:
+    logger.info("effect %s: cancel the discharge", effect["id"])
+
+
 def run_agent(agent: BatteryAgent) -> None:
     while True:
         try:
@@ -97,6 +117,7 @@ def run_agent(agent: BatteryAgent) -> None:
             if not error.retryable:
                 raise
             logger.warning("retrying after %s", error)
+            time.sleep(POLL_WAIT_SECONDS)
 
 
 def main() -> None:

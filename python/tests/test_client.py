@@ -90,8 +90,8 @@ class ClientTest(unittest.TestCase):
     def create_agent(self, **options: Any) -> Client:
         return Client(self.federation, self.participant["id"], self.token, **options)
 
-    def open_round(self, deadline_seconds: float = 600) -> str:
-        round_id = self.operator.open_round(
+    def open_round(self, deadline_seconds: float = 600, operator: Client | None = None) -> str:
+        round_id = (operator or self.operator).open_round(
             create_name(),
             {
                 "target_kw": 40,
@@ -202,6 +202,16 @@ class ClientTest(unittest.TestCase):
         with pause_replicas(self.participant["replicas"][:1]):
             self.assertEqual(self.create_agent().submit_pledge(round_id, self.name, self.terms)["status"], "ACCEPTED")
 
+    def test_retries_long_poll_with_remaining_wait(self) -> None:
+        request = http.client.HTTPConnection.request
+        with (
+            intercept_first_response(reset_connection),
+            mock.patch.object(http.client.HTTPConnection, "request", autospec=True, side_effect=request) as spy,
+        ):
+            self.assertEqual(EffectFeed(self.agent, self.resource_id).poll(wait=2), [])
+        self.assertIn("&wait=", spy.call_args_list[0].args[2])
+        self.assertNotIn("wait=", spy.call_args_list[-1].args[2])
+
     def test_does_not_trust_other_organization(self) -> None:
         agent = self.create_agent(urls=[self.home["replicas"][0]["url"]], timeout=2)
         with self.assertRaisesRegex(ApiError, "timed out") as raised:
@@ -219,6 +229,14 @@ class ClientTest(unittest.TestCase):
             wait_until(cursor_file.exists)
         [pledge] = self.agent.get_round(round_id)["pledges"]
         self.assertEqual(pledge["effect_response"], "ACKNOWLEDGED")
+
+    def test_example_agent_serves_other_rounds_while_home_is_unreachable(self) -> None:
+        cursor_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "cursor"
+        self.open_round()
+        with pause_replicas(self.home["replicas"]), self.run_example_agent(cursor_file):
+            wait_until(cursor_file.exists)
+            round_id = self.open_round(deadline_seconds=8, operator=self.admin)
+            self.assertEqual(self.agent.await_outcome(round_id, TIMEOUT_SECONDS)["status"], "FINALIZED")
 
     @contextlib.contextmanager
     def run_example_agent(self, cursor_file: Path) -> Iterator[None]:

@@ -23,17 +23,8 @@ class PythonClientTest {
 
     @Test
     void passesPythonTests(Cluster cluster, @TempDir Path outputDirectory) throws Exception {
-        Optional<String> interpreter = Stream.of("python3", "/usr/bin/python3")
-                .filter(PythonClientTest::meetsRequirements)
-                .findFirst();
-        if (interpreter.isEmpty()) {
-            // Maven prints the number of skipped tests, but not their reasons.
-            System.err.println(SKIP_MESSAGE);
-        }
-        assumeTrue(interpreter.isPresent(), SKIP_MESSAGE);
-
         Path outputFile = outputDirectory.resolve("output.txt");
-        var builder = new ProcessBuilder(interpreter.orElseThrow(), "-B", "-m", "unittest", "discover", "-s", "tests")
+        var builder = new ProcessBuilder(findInterpreter(), "-B", "-m", "unittest", "discover", "-s", "tests")
                 .directory(Path.of("../python").toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(outputFile.toFile());
@@ -48,6 +39,19 @@ class PythonClientTest {
         String output = Files.readString(outputFile);
         assertThat(process.exitValue()).as(output).isZero();
         assertThat(output).doesNotContain("skipped", "Ran 0 tests");
+    }
+
+    /** Skips the calling test if there is no suitable interpreter. */
+    static String findInterpreter() {
+        Optional<String> interpreter = Stream.of("python3", "/usr/bin/python3")
+                .filter(PythonClientTest::meetsRequirements)
+                .findFirst();
+        if (interpreter.isEmpty()) {
+            // Maven prints the number of skipped tests, but not their reasons.
+            System.err.println(SKIP_MESSAGE);
+        }
+        assumeTrue(interpreter.isPresent(), SKIP_MESSAGE);
+        return interpreter.orElseThrow();
     }
 
     private static boolean meetsRequirements(String interpreter) {

@@ -1,0 +1,132 @@
+package dev.troth.cli.api;
+
+import static dev.troth.cli.api.SharedCluster.HOME;
+import static dev.troth.client.TrothClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.client.TrothClient;
+import dev.troth.node.deployment.Cluster;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Window;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs both example agents on a feed that has an ended, a declined and a current effect, in this order. */
+@ExtendWith(SharedCluster.class)
+class ExampleAgentTest {
+    /** Also the product, which no other test uses. */
+    private static final String RESOURCE_NAME = "replay";
+
+    private static final String RESOURCE_ID = HOME + ":" + RESOURCE_NAME;
+
+    private static Cluster cluster;
+    private static String adminToken;
+
+    @BeforeAll
+    static void issueEffects(Cluster sharedCluster) {
+        cluster = sharedCluster;
+        adminToken = cluster.getOrganization(HOME).adminToken();
+        try (TrothClient client = TrothClient.newBuilder()
+                .setUrls(cluster.getOrganization(HOME).getUrls())
+                .setCaFile(cluster.getCaFile())
+                .setToken(adminToken)
+                .build()) {
+            await(client.putResource(PutResourceRequest.newBuilder()
+                    .setName(RESOURCE_NAME)
+                    .setTerms(ResourceTerms.newBuilder().setCapacityKw(10).setProduct(RESOURCE_NAME))
+                    .build()));
+            clearRound(client, "replay-ended", 1);
+            clearRound(client, "replay-declined", 3_600_000);
+            clearRound(client, "replay-current", 3_600_000);
+            await(client.respondToEffect(RespondToEffectRequest.newBuilder()
+                    .setEffectId(HOME + ":replay-declined")
+                    .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
+                    .build()));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"java", "python"})
+    void keepsOnlyCurrentEffectAfterCursorIsCorrupted(String language, @TempDir Path directory) throws Exception {
+        Process agent = startAgent(language, adminToken, Files.write(directory.resolve("cursor"), new byte[] {0, -1}));
+        try {
+            List<String> actions = agent.inputReader()
+                    .lines()
+                    .filter(line -> line.contains("effect org-01:"))
+                    .map(line -> line.replaceAll(".*effect org-01:replay-(\\w+: \\w+).*", "$1"))
+                    .limit(3)
+                    .toList();
+
+            assertThat(actions).containsExactly("declined: discharge", "declined: cancel", "current: discharge");
+        } finally {
+            agent.destroyForcibly().waitFor();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"java", "python"})
+    void reportsRefusedToken(String language, @TempDir Path directory) throws Exception {
+        Process agent = startAgent(language, "x".repeat(32), directory.resolve("cursor"));
+
+        assertThat(agent.inputReader().lines().toList()).anyMatch(line -> line.contains("token"));
+        assertThat(agent.waitFor()).isEqualTo(1);
+    }
+
+    /** The window starts at the round's deadline. */
+    private static void clearRound(TrothClient client, String name, long windowMillis) {
+        long deadlineMillis = System.currentTimeMillis() + 4_000;
+        await(client.openRound(OpenRoundRequest.newBuilder()
+                .setName(name)
+                .setTerms(RoundTerms.newBuilder()
+                        .setTargetKw(1)
+                        .setProduct(RESOURCE_NAME)
+                        .setDeadlineMillis(deadlineMillis)
+                        .setWindow(Window.newBuilder()
+                                .setStartMillis(deadlineMillis)
+                                .setEndMillis(deadlineMillis + windowMillis)))
+                .build()));
+        await(client.submitPledge(SubmitPledgeRequest.newBuilder()
+                .setRoundId(HOME + ":" + name)
+                .setName(name)
+                .setTerms(PledgeTerms.newBuilder().setResource(RESOURCE_ID).setKw(1))
+                .build()));
+        assertThat(await(client.awaitOutcome(HOME + ":" + name)).getCommittedKw())
+                .isEqualTo(1);
+    }
+
+    private static Process startAgent(String language, String token, Path cursorFile) throws IOException {
+        List<String> command = new ArrayList<>(
+                language.equals("python")
+                        ? List.of(PythonClientTest.findInterpreter(), "-B", "../examples/python/battery_agent.py")
+                        : List.of(
+                                System.getProperty("java.home") + "/bin/java",
+                                "-cp",
+                                System.getProperty("java.class.path"),
+                                "../examples/java/BatteryAgent.java"));
+        command.addAll(List.of(cluster.getFederationFile().toString(), RESOURCE_ID, cursorFile.toString()));
+        var builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment().put("TROTH_TOKEN", token);
+        builder.environment().put("PYTHONPATH", "../python");
+        Process agent = builder.start();
+        // Ends a blocked read if the agent prints too few lines.
+        CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES).execute(agent::destroy);
+        return agent;
+    }
+}
