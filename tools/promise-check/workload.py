@@ -254,6 +254,9 @@ class Workload:
                 for index, escrow in enumerate(["FIRM", "SHARED"]):
                     pledge = {"resource": resource_id, "escrow": escrow, "kw": generator.randrange(10, 35)}
                     self.spawn_task(self.run_pledge, round_id, deadline, f"{organization_id}:{name}-{index}", pledge)
+                self.spawn_task(
+                    self.raise_shared_pledge, round_id, deadline, f"{organization_id}:{name}-2", resource_id
+                )
             while time.time() < deadline + 1:
                 version = self.read_resource(self.client.call, resource_id)["response"]["version"]
                 schedule = [{"window": window, "capacity_kw": generator.randrange(10, CAPACITY_KW)}]
@@ -263,6 +266,15 @@ class Workload:
             # The next period's schedule restores this window's capacity, so the rounds must close first.
             for round_id in round_ids:
                 self.wait_for_outcome(round_id, deadline, organization_id)
+
+    def raise_shared_pledge(self, round_id: str, deadline: float, pledge_id: str, resource_id: str) -> None:
+        """Replaces a pledge with a slightly larger one. By then the increase may fit although the original does not."""
+        terms = {"resource": resource_id, "escrow": "SHARED", "kw": 30}
+        if self.submit_pledge(round_id, deadline, pledge_id, terms)["status"] == 200:
+            sleep_until(deadline - random.uniform(1.2, 3))
+            self.submit_pledge(
+                round_id, deadline, f"{pledge_id}-replacement", {**terms, "kw": 32, "replaces": pledge_id}
+            )
 
     def run_round(self, round_index):
         generator = random.Random(f"{self.seed}:{round_index}")
