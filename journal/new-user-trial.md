@@ -37,22 +37,6 @@ With correct input, every step worked at the first attempt. No CSV file was misr
 
 The first two rows are the ones that matter. The printed SHA-256 would have shown the mistake, but nothing made anyone compare it.
 
-## The systemd units
-
-Neither had ever run. `systemd-analyze verify` had no complaint, and `security` rated the replica's unit 7.5 of 10, "exposed". With
-no capabilities, a system call filter and the kernel protections, it is 1.5. Both checks below used the release built from
-`3a1f089` with those settings.
-
-**Under systemd 252**, in a Debian 12 guest with software emulation, installed as in `docs/deployment.md`: the replica joined two
-outside the guest and became ready, came back after `SIGKILL`, and `systemctl stop` ended with `Result=success`. Before the kill, it had
-restarted three times by itself. The two crashes that we read were a `SIGSEGV` and a `SIGILL` at the entry of compiled JDK methods.
-We attribute them to QEMU 7.2's emulation of self-modifying code on several processors, but did not prove that. The guest was too
-slow to finish a write, a halt with status 70, or the cache's training run.
-
-**At native speed**, each unit's command line ran as an unprivileged user without capabilities, with a read-only root, a private `/tmp`
-and its one writable directory, and the cache's also in an empty network namespace. It recorded both caches, and the replica, with its
-heap limited to 1 GB, mapped one and cleared a round. `strace` saw no system call outside the units' filter.
-
 ## Left as it is
 
 - MW with three decimals, such as `40,500`, needs `--decimal-mark`, even if another row leaves only one reading. Guessing

@@ -69,3 +69,70 @@ resource count toward no round. A name that differs from the expected one only i
 
 Two ordinary forms are refused on purpose. `40,000` is 40 or 40,000 depending on the locale, so it needs `--decimal-mark`.
 `1.25E+06` is what a spreadsheet saves after rounding, so the digits may already be lost.
+
+## The systemd units
+
+`systemd-analyze security` rated the first unit 7.5 of 10, "exposed". With no capabilities, a system call filter and the kernel
+protections, it is 1.5. Two trials installed a release as in `docs/deployment.md`, in a Debian 12 guest (systemd 252) under QEMU 7.2's
+software emulation, with the other two replicas outside.
+
+**The first trial** (`3a1f089`) reached readiness, `SIGKILL` and a stop, but no write, and its JVM crashed three times. Each unit's
+command line then ran at native speed, unprivileged, with a read-only root, and the cache's in an empty network namespace. It recorded
+both caches, the replica cleared a round, and `strace` saw no system call outside the filter. Training has still not run under systemd.
+
+**The second trial** (`f45a30a`) used a cache recorded on the host, an EPYC with AVX-512, on an emulated Westmere without AVX.
+
+| Action | Result |
+| --- | --- |
+| Start, and boot | The cache is mapped, and writes and pledges go through the replica. A start takes 35 to 46 s, or 90 to 160 s with one emulator thread |
+| `SIGKILL`, `SIGSEGV` | Restarts, and keeps every write |
+| Overwrite a table file of the running replica, then read a round | Status 75, a restart, a rebuild, and the round's outcome |
+| Corrupt `state/CURRENT` or the last Raft record while it is stopped | Repaired during the start, without an exit |
+| Corrupt the state twice in a day | Status 70, and still down 61 s later. Starts after the data directory is moved away |
+| Unknown field in `node.json` | Status 1, with the cause in the journal, and a restart |
+| `systemctl stop` | 0.9 s, `Result=success` |
+
+Three settings changed:
+
+- `TROTH_JAVA_OPTIONS=-Xms…` in `/etc/default/troth`, as the manual advises, replaced the unit's own options, and so halved the maximum heap.
+  The operator's options are now appended.
+- A crash report went to the private `/tmp`, and was gone after the restart. It now goes to `/var/log/troth`.
+- The default limit of 5 starts in 10 s ends the restarts if each fails within a second. The guest was too slow to reach it with the real unit, but a bare unit with
+  the same restart settings stayed down. The limit is off. Status 1 could have joined 70 instead, but it also covers a port that is in use for a moment.
+  The price is that a wrong configuration costs about a core until it is corrected.
+
+### The crashes were the emulator's
+
+We had blamed machine code in the start-up cache, which it no longer holds. That guess does not explain them: 6 of 16 starts still crashed with
+`-accel tcg,thread=multi` on 4 processors, and 0 of 8 with `thread=single` on 2.
+
+The four reports that we decoded fault at the entry of a C1 method, where HotSpot had just patched a stack probe, `89 84 24 …`, into a jump,
+such as `e9 bb 9b 4b 07`. A jump accesses no data. But each fault address is exactly the one that the old instruction's first one or two bytes,
+followed by the rest of the new one, would store to. `89 bb 9b 4b 07 fe` is `mov [rbx+0xfe074b9b], edi`, `rbx` was 0, and the address was
+`0xfffffffffe074b9b`. So the emulator translated an instruction while another thread replaced it.
+
+## The alerts, on a real Prometheus
+
+Prometheus 2.42, configured as in `docs/monitoring.md`, scraped three local organizations, with the rules' own thresholds. Nothing fired on an idle
+cluster, for a pledge to a round two hours away, or during a rolling restart. The alerts for conflicting certificates and overload were not provoked.
+
+| Fault | Alert |
+| --- | --- |
+| An organization stops | No leader after 16 to 20 s; unreachable at its peers after 37 to 43 s |
+| The home is paused across a deadline | Round undecided 34 s after the deadline, escrow held after 64 s, and a late effect on resuming |
+| libfaketime moves one replica by 2 s, and one organization by 3 s | Both skew alerts, at 1.999 s and 3 s |
+
+Two rules were wrong.
+
+**Outbox lag** was `sent - acknowledged > 1`, because an acknowledgement is never acknowledged. It missed a single pledge that was stuck for 100 s. And
+an acknowledgement that crosses the peer's next message leaves a difference of 2 on a healthy idle link (`OutboxStatusTest`). No threshold separates
+the two cases, so a replica now tracks the last message that needs an acknowledgement. Storing that position would change a format. After a restart it is
+estimated, and the rule takes the minimum of the ready replicas. So a false alert still occurs if all of them restart while such a link stays idle.
+
+**Late effects** took three attempts:
+
+| Rule | Result |
+| --- | --- |
+| `increase()` of the counter | Silent after an outage of 5.5 minutes, which is the usual cause: the counter was already 1 at the first scrape |
+| Also fire for a new process whose counter is positive | Fired again after a plain restart, which re-executed the old effect |
+| **A gauge with the block time of the last late effect** | Fired 5 s after the same outage. Re-execution gives the same time, so it raises no new alert |
