@@ -32,6 +32,10 @@ restarted adapter cancels real events. Each poll instead reads the resource's fe
 503 if it cannot. The price is one read per poll, plus one per current effect, because declines are not in the feed. By
 arithmetic, 1,000 VENs with two effects each cost 300 reads a second at the default interval. This was not load-tested.
 
+The first request after a start verifies every recent effect. With 2,500 effects of one round on one resource, reading the
+round once per effect, in sequence, took 17.7, 13.9 and 12.4 s, above OpenLEADR's 10 s timeout. Reading each distinct round of
+a page once, concurrently, takes 1.6, 1.6 and 1.3 s (alternating runs on a shared 32-core machine).
+
 ## What the schemas and the real client showed
 
 OpenLEADR 0.5.34 ran against the adapter over mutual TLS, on a cluster of two organizations. It validates every response

@@ -3,6 +3,7 @@ package dev.troth.openadr.dispatch;
 import static dev.troth.client.TrothClient.await;
 import static java.time.temporal.ChronoUnit.DAYS;
 import static java.time.temporal.ChronoUnit.SECONDS;
+import static java.util.Objects.requireNonNull;
 
 import dev.troth.client.TrothClient;
 import dev.troth.ledger.hash.Hashes;
@@ -20,6 +21,7 @@ import dev.troth.proto.RoundStatus;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.Identifiers;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -87,40 +89,52 @@ final class ClientEffectLog implements EffectLog {
                     .setAfter(cursor)
                     .setLimit(PAGE_SIZE)
                     .build()));
-            for (Effect effect : page.getEffectsList()) {
-                addEffect(effect, expiryThreshold);
-            }
+            addEffects(page.getEffectsList(), expiryThreshold);
             cursor = page.getNextCursor();
         } while (page.getEffectsCount() == PAGE_SIZE);
     }
 
-    private void addEffect(Effect effect, Instant expiryThreshold) {
-        Instant start = truncateToSecond(effect.getWindow().getStartMillis());
-        Instant end = truncateToSecond(effect.getWindow().getEndMillis());
-        if (end.isBefore(expiryThreshold)) {
-            expireEffect(effect.getId(), end);
-        } else if (!effectsById.containsKey(effect.getId())) {
-            Round round = readFinalizedRound(effect.getRoundId());
-            String headerHash = Hashes.toHex(Hashes.hashHeader(
-                    round.getReceipt().getBatch().getCertificate().getHeader()));
-            Instant decidedAt = truncateToSecond(round.getDecidedAtMillis());
-            effectsById.put(
-                    effect.getId(),
-                    new CertifiedEffect(
-                            effect.getId(), effect.getRoundId(), effect.getKw(), start, end, decidedAt, headerHash));
+    /** Reads each round once, and all of them concurrently. The client verifies the home's signatures on an outcome. */
+    private void addEffects(List<Effect> effects, Instant expiryThreshold) {
+        List<Effect> newEffects = new ArrayList<>();
+        for (Effect effect : effects) {
+            Instant end = truncateToSecond(effect.getWindow().getEndMillis());
+            if (end.isBefore(expiryThreshold)) {
+                expireEffect(effect.getId(), end);
+            } else if (!effectsById.containsKey(effect.getId())) {
+                newEffects.add(effect);
+            }
+        }
+        Map<String, CompletableFuture<Round>> roundsById = newEffects.stream()
+                .map(Effect::getRoundId)
+                .distinct()
+                .collect(Collectors.toMap(
+                        id -> id,
+                        id -> client.getRound(GetRoundRequest.newBuilder()
+                                .setRoundId(id)
+                                .setLimit(1)
+                                .build())));
+        for (Effect effect : newEffects) {
+            Round round = await(requireNonNull(roundsById.get(effect.getRoundId())));
+            effectsById.put(effect.getId(), createCertifiedEffect(effect, round));
         }
     }
 
-    /** The client verifies the home's signatures on the outcome. */
-    private Round readFinalizedRound(String roundId) {
-        Round round = await(client.getRound(
-                GetRoundRequest.newBuilder().setRoundId(roundId).setLimit(1).build()));
+    private static CertifiedEffect createCertifiedEffect(Effect effect, Round round) {
         if (round.getStatus() != RoundStatus.ROUND_STATUS_FINALIZED) {
             throw ApiErrors.createException(
                     ErrorCode.ERROR_CODE_INTERNAL,
-                    "round_id=" + roundId + " has an effect, but its status is " + round.getStatus());
+                    "round_id=" + round.getId() + " has an effect, but its status is " + round.getStatus());
         }
-        return round;
+        return new CertifiedEffect(
+                effect.getId(),
+                effect.getRoundId(),
+                effect.getKw(),
+                truncateToSecond(effect.getWindow().getStartMillis()),
+                truncateToSecond(effect.getWindow().getEndMillis()),
+                truncateToSecond(round.getDecidedAtMillis()),
+                Hashes.toHex(Hashes.hashHeader(
+                        round.getReceipt().getBatch().getCertificate().getHeader())));
     }
 
     /** The feed does not carry responses, and another client of the resource may decline an effect at any time. */
