@@ -116,17 +116,20 @@ final class IndexRun implements AutoCloseable {
 
     void findCandidates(long[] hashes, List<Candidate> output) throws IOException {
         long packMask = file.getPackMask();
+        // A batch serves a block, whose result a majority must confirm. A single key may be a query, which nothing
+        // checks.
+        boolean reverify = hashes.length == 1;
         // No branch in this loop depends on a loaded slot, so the processor overlaps the cache misses.
         long[] homeEntries = new long[hashes.length];
         for (int index = 0; index < hashes.length; index++) {
-            homeEntries[index] = readSlot(file.getHomeSlot(hashes[index] & ~packMask));
+            homeEntries[index] = readSlot(file.getHomeSlot(hashes[index] & ~packMask), reverify);
         }
         for (int index = 0; index < hashes.length; index++) {
             long fingerprint = hashes[index] & ~packMask;
             long slot = file.getHomeSlot(fingerprint);
             for (long entry = homeEntries[index];
                     entry != EMPTY_SLOT && (entry & ~packMask) <= fingerprint;
-                    entry = readSlot(++slot)) {
+                    entry = readSlot(++slot, reverify)) {
                 if ((entry & ~packMask) == fingerprint) {
                     output.add(new Candidate(index, file.firstPack() + (entry & packMask) - 1));
                 }
@@ -139,9 +142,9 @@ final class IndexRun implements AutoCloseable {
         arena.close();
     }
 
-    private long readSlot(long slot) throws IOException {
+    private long readSlot(long slot, boolean reverify) throws IOException {
         long pageIndex = slot / SLOTS_PER_PAGE;
-        if (pageIndex >= verifiedPages.length || !verifiedPages[(int) pageIndex]) {
+        if (reverify || pageIndex >= verifiedPages.length || !verifiedPages[(int) pageIndex]) {
             verifyPage(pageIndex);
         }
         return pages.getAtIndex(SLOT, slot + pageIndex);

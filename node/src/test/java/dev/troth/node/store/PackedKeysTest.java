@@ -126,6 +126,18 @@ class PackedKeysTest {
     }
 
     @Test
+    void findsASingleKeyInAPageThatWasDamagedAfterItsLastLookup() throws IOException {
+        Path file = createDurableRun(directory);
+        try (var store = new RocksStateStore(directory);
+                var channel = FileChannel.open(file, WRITE)) {
+            assertHoldsKeys(store, DURABLE_COUNT);
+            channel.write(ByteBuffer.allocate((int) channel.size()), 0);
+
+            assertThat(store.get(Table.DECIDED_ROUND.getKey("key-1"))).isNotNull();
+        }
+    }
+
+    @Test
     void neverMergesAPageThatWasDamagedAfterItsLastLookup() throws Exception {
         Path file = createDurableRun(directory);
         try (var store = new RocksStateStore(directory);
