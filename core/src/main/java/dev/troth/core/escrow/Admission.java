@@ -21,20 +21,22 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
     private Admission() {}
 
-    /**
-     * Returns why the pledge does not fit, or null.
-     *
-     * @param heldKw what the pledge adds: {@code terms.kw}, or for a replacement the increase
-     */
-    static @Nullable ApiError checkPledge(ResourceActor resource, Participation round, PledgeTerms terms, long heldKw) {
-        if (heldKw == 0) {
+    /** Returns why the pledge does not fit, or null. A replacement that does not raise the amount always fits. */
+    static @Nullable ApiError checkPledge(
+            ResourceActor resource, Participation round, PledgeTerms terms, @Nullable OwnPledge replaced) {
+        long neededKw = OwnPledge.getInitialHeldKw(terms, replaced);
+        if (neededKw == 0) {
             return null;
         }
         Holdings holdings = resource.getHoldings();
         Window window = round.getWindow();
         boolean shared = terms.getEscrow() == ESCROW_SHARED;
-        long freeKw = shared ? getSharedLimitKw(holdings, round) : getFirmLimitKw(holdings, window, heldKw);
-        if (heldKw <= freeKw) {
+        if (shared && replaced != null && !isStillFitting(holdings, replaced)) {
+            // The limit ignores the original, so it has no capacity for the replacement to take over.
+            neededKw = terms.getKw();
+        }
+        long freeKw = shared ? getSharedLimitKw(holdings, round) : getFirmLimitKw(holdings, window, neededKw);
+        if (neededKw <= freeKw) {
             return null;
         }
         Capacity capacity = holdings.getCapacity();
@@ -44,7 +46,8 @@ final class Admission {
         List<String> holderIds = holdings.listHolderIds(span, claims.map(claim -> claim.round));
         return ApiErrors.create(
                 ERROR_CODE_INSUFFICIENT_CAPACITY,
-                "kw=" + terms.getKw() + " needs " + heldKw + " kW more of resource " + resource.getId() + " in window "
+                "kw=" + terms.getKw() + " needs " + neededKw + " kW more of resource " + resource.getId()
+                        + " in window "
                         + Windows.format(window) + ", but " + Math.max(0, freeKw) + " kW is free"
                         + (capacity.hasEnergyBudget() ? " within its capacity and energy budgets" : "")
                         + describeHolders(holderIds)
@@ -98,6 +101,12 @@ final class Admission {
                                 + describeHolders(listLockingHolderIds(holdings, remaining.getConflictSpan(window)))
                                 + "; withdraw the pledges or decline the effects first"))
                 .orElse(null);
+    }
+
+    private static boolean isStillFitting(Holdings holdings, OwnPledge sharedPledge) {
+        SharedClaim claim = holdings.getClaims().find(sharedPledge.getRound());
+        return claim != null
+                && claim.isFitting(sharedPledge, holdings.getCapacity().getUnreservedKw(sharedPledge.getWindow()));
     }
 
     private static long getSharedLimitKw(Holdings holdings, Participation round) {

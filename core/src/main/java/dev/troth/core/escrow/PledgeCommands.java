@@ -189,9 +189,7 @@ public final class PledgeCommands {
                             + " starts before the end of a past commitment of resource " + resource.getId());
         }
         ApiError refusal = terms.getReplaces().isEmpty() ? null : checkReplacement(round, terms, replaced);
-        return refusal != null
-                ? refusal
-                : Admission.checkPledge(resource, round, terms, OwnPledge.getInitialHeldKw(terms, replaced));
+        return refusal != null ? refusal : Admission.checkPledge(resource, round, terms, replaced);
     }
 
     /** The escrow class cannot change: a pending firm hold could make the shared original TAKEN before it is refused. */

@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The live shared pledges of one round on one resource. They add up, whereas the claims of two rounds do not. */
@@ -29,7 +30,7 @@ final class SharedClaim extends PledgeList {
     /** Accounts for a change to {@code pledge}. The amounts are differences. */
     void updatePledge(OwnPledge pledge, int liveCount, long heldKw, long addedLockedKw) {
         if (liveCount > 0) {
-            fitNextPledge(heldKw);
+            fittingKw = addIfFitting(fittingKw, heldKw, fittedInKw);
         } else if (heldKw != 0) {
             fittedInKw = UNKNOWN;
         }
@@ -52,15 +53,29 @@ final class SharedClaim extends PledgeList {
         }
         if (fittedInKw != unreservedKw) {
             fittedInKw = unreservedKw;
-            fittingKw = 0;
-            streamPledges().forEachOrdered(pledge -> fitNextPledge(pledge.getHeldKw()));
+            fittingKw = sumFittingKw(streamPledges(), unreservedKw);
         }
         return fittingKw;
     }
 
-    private void fitNextPledge(long heldKw) {
-        if (fittingKw + heldKw <= fittedInKw) {
-            fittingKw += heldKw;
+    /** Returns whether {@link #getFittingKw} counts {@code pledge}, which must be in this claim. */
+    boolean isFitting(OwnPledge pledge, long unreservedKw) {
+        if (sharedKw <= unreservedKw) {
+            return true;
         }
+        Stream<OwnPledge> earlier = streamPledges().takeWhile(other -> other.getIndex() != pledge.getIndex());
+        return sumFittingKw(earlier, unreservedKw) + pledge.getHeldKw() <= unreservedKw;
+    }
+
+    private static long sumFittingKw(Stream<OwnPledge> pledges, long limitKw) {
+        long sumKw = 0;
+        for (long heldKw : pledges.mapToLong(OwnPledge::getHeldKw).toArray()) {
+            sumKw = addIfFitting(sumKw, heldKw, limitKw);
+        }
+        return sumKw;
+    }
+
+    private static long addIfFitting(long sumKw, long heldKw, long limitKw) {
+        return sumKw + heldKw <= limitKw ? sumKw + heldKw : sumKw;
     }
 }

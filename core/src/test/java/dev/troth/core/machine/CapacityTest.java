@@ -174,6 +174,21 @@ class CapacityTest extends Scenario {
     }
 
     @Test
+    void refusesToRaiseASharedPledgeThatNoLongerFits() {
+        putResources(84, PLANT);
+        submitAccepted("home:a", "original", createShared(PLANT, 34));
+        submitAccepted("home:b", "firm", createFirm(PLANT, 33));
+        putResources(41, PLANT);
+
+        ApiError refusal = getRefusal(
+                submitPledge("home:a", "raised", createShared(PLANT, 37).setReplaces("east:original")));
+
+        assertThat(refusal.getCode()).isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
+        assertThat(refusal.getMessage()).contains("needs 37 kW", "8 kW is free");
+        submitAccepted("home:a", "lowered", createShared(PLANT, 8).setReplaces("east:original"));
+    }
+
+    @Test
     void escrowsEnergyTogetherWithPower() {
         putDailyEnergyBudget(100);
         submitAccepted("home:a", "a", createFirm(PLANT, 40));

@@ -160,29 +160,38 @@ final class EscrowOracle {
             return true;
         }
         if (pledge.isShared()) {
-            return fitsBeside(pledge, listLoads(PledgeModel::getReservedKw, computeFittingClaim(pledge.roundId)));
+            List<PledgeModel> others = listFittingPledges(pledge.roundId);
+            others.remove(pledge.replaced);
+            Load claim = new Load(pledge.window, sumHeldKw(others) + pledge.terms.getKw());
+            return fitsLimits(terms, pledge.window, listLoads(PledgeModel::getReservedKw, claim));
         }
         Load hold = new Load(pledge.window, pledge.heldKw);
         return fitsBeside(pledge, listLoads(PledgeModel::getUsedKw))
                 && windowByRound.keySet().stream()
-                        .map(this::computeFittingClaim)
+                        .map(roundId -> new Load(windowByRound.get(roundId), sumHeldKw(listFittingPledges(roundId))))
                         .filter(claim -> claim.kw() > 0)
                         .allMatch(claim ->
                                 fitsLimits(terms, claim.window(), listLoads(PledgeModel::getReservedKw, hold, claim)));
     }
 
-    /** Sums a round's shared pledges in the order of their arrival, without those that can no longer fit. */
-    private Load computeFittingClaim(String roundId) {
-        Load claim = new Load(windowByRound.get(roundId), 0);
+    /** Lists a round's shared pledges in the order of their arrival, without those that can no longer fit. */
+    private List<PledgeModel> listFittingPledges(String roundId) {
+        List<PledgeModel> fitting = new ArrayList<>();
         for (PledgeModel pledge : pledgesByName.values()) {
             if (pledge.isShared()
                     && pledge.heldKw > 0
                     && pledge.roundId.equals(roundId)
-                    && fitsBeside(pledge, listLoads(PledgeModel::getReservedKw, claim))) {
-                claim = new Load(claim.window(), claim.kw() + pledge.heldKw);
+                    && fitsBeside(
+                            pledge,
+                            listLoads(PledgeModel::getReservedKw, new Load(pledge.window, sumHeldKw(fitting))))) {
+                fitting.add(pledge);
             }
         }
-        return claim;
+        return fitting;
+    }
+
+    private static long sumHeldKw(List<PledgeModel> pledges) {
+        return pledges.stream().mapToLong(pledge -> pledge.heldKw).sum();
     }
 
     /** Ignores the part of a window before {@code fromMillis}, where commitments may have been forgotten. */

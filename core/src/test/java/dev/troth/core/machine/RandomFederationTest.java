@@ -26,7 +26,7 @@ class RandomFederationTest {
 
     @Test
     void keepsThePromisesAndDecidesEveryRoundAfterHealing() {
-        checkSeeds(0x0816AC2BL, seed -> {
+        checkSeeds(0x7504BF1EL, seed -> {
             RandomWorkload workload = new RandomWorkload(seed);
             workload.run();
             workload.federation.getOrganizations().forEach(Promises::checkCapacity);
@@ -36,7 +36,7 @@ class RandomFederationTest {
 
     @Test
     void keepsThePromisesAcrossEnergyPeriodsAndAtTheLimits() {
-        checkSeeds(0xEEDE684BL, seed -> {
+        checkSeeds(0xA04D3868L, seed -> {
             IrregularWorkload workload = new IrregularWorkload(seed);
             workload.run();
             return workload.federation;
