@@ -175,6 +175,6 @@ Reading the code against the design found two faults that no workload drew:
 - A condition on a pledge of another round was accepted, and could never be true. The organization now refuses it for its own
   pledges. For another organization's it would need a lookup on the pledge path, so that reference stays false.
 - `taken_by` repeated up to 4 round ids for each pledge. By arithmetic, about 410,000 taken pledges with 64-character round names
-  exceed the 120 MiB of a slice, which the receiver would refuse for ever. After 10,000 lists, each now has one id. Nothing bounds
-  the sum of the outcomes in one block: cancelling about 70 closing rounds at once, each with 10,000 long reasons for one
-  organization, would still exceed it.
+  exceed the 120 MiB of a slice, which the receiver would refuse for ever. After 10,000 lists, each now has one id. Cancelling about 70
+  closing rounds at once, each with 10,000 long reasons for one organization, would have exceeded it too, because only timers had a
+  work bound. Cancellations now share that bound. Neither case was run at full size.

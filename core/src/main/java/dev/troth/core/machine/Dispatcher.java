@@ -90,7 +90,9 @@ final class Dispatcher {
     /** Fires timers in waves, so that a resource sees all the requests of a wave before it grants any. */
     void fireTimers(long discontinuityMillis) {
         exchangeLocalMessages();
-        long remainingWork = BASE_TIMER_WORK + TIMER_WORK_PER_INPUT * input.countOffersAndCommands();
+        long remainingWork = BASE_TIMER_WORK
+                + TIMER_WORK_PER_INPUT * input.countOffersAndCommands()
+                - actors.rounds.takeCancelledPledgeCount();
         while (remainingWork > 0 && actors.rounds.getNextTimerMillis() <= actors.log.getTimeMillis()) {
             remainingWork -= actors.rounds.fireTimers(remainingWork, discontinuityMillis);
             exchangeLocalMessages();

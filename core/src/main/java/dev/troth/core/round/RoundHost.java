@@ -48,6 +48,9 @@ public final class RoundHost {
     /** The fixed cost of evaluating a round, in the unit of the work bound: one pledge. */
     private static final int EVALUATION_COST = 10;
 
+    /** Without it, the outcomes of one block could exceed the largest slice, which would block their stream. */
+    private static final long MAX_CANCELLED_PLEDGES_PER_BLOCK = 10_000;
+
     private final String organizationId;
     private final StateReader store;
     private final EventLog log;
@@ -57,6 +60,7 @@ public final class RoundHost {
     private final Audience.Cache audiences = new Audience.Cache();
     private final RoundBudget budget;
     private int runningGraceCount;
+    private long cancelledPledgeCount;
 
     public RoundHost(String organizationId, StateReader store, EventLog log, Streams streams, long maxRoundBytes) {
         this.budget = new RoundBudget(maxRoundBytes);
@@ -156,9 +160,23 @@ public final class RoundHost {
                             ERROR_CODE_ROUND_DECIDED,
                             "round " + roundId + (outcome == null ? " is certain to finalize" : " is already decided"));
         }
+        if (cancelledPledgeCount >= MAX_CANCELLED_PLEDGES_PER_BLOCK) {
+            return Refusals.refuse(
+                    ERROR_CODE_OVERLOADED,
+                    "concurrent cancellations have reached the limit of " + MAX_CANCELLED_PLEDGES_PER_BLOCK
+                            + " pledges");
+        }
+        cancelledPledgeCount += round.getPledges().size();
         recordEvent(round, Outcomes.cancelRound(round, caller, log.getTimeMillis()));
         timers.schedule(round, round.getDueMillis());
         return null;
+    }
+
+    /** Returns the number of pledges in the rounds that this block's commands cancelled, and resets it. */
+    public long takeCancelledPledgeCount() {
+        long count = cancelledPledgeCount;
+        cancelledPledgeCount = 0;
+        return count;
     }
 
     public void handleMessage(InboundMessage inbound) throws InvalidMessageException {
