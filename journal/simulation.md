@@ -153,11 +153,14 @@ I expected slow syncs on the shared thread to break liveness. They did not: seed
   Concurrent puts of one resource all read the same version, one won, and the rest were logged as conflicts and repeated: 1,109
   events for 60 puts. A replica now runs one subject's puts of a resource one at a time, and the mean fell from 3,250 to 38
   events a seed. Replicas and subjects still conflict with each other. The flood also writes 256 other resources now, because
-  queued puts alone make fewer blocks.
+  queued puts alone make fewer blocks. `OverloadTest` uses one subject for each put, and requires the leader's queue to fill:
+  with a single subject, all 198 of its `OVERLOADED` answers came from admission control.
 - **Seed 1270 with `varied`, at `60b56d8`, halted a replica with "a majority of replicas has lost its log"**, although no disk had
   a fault. Its proposer was stalled while it was elected and deposed, and then compared the log's height at the election with an
-  executed height that included its successor's blocks. It now compares with the height that it had on disk at start. The seed
-  passes at that commit with only this change, and `LostLogTest` has the case.
+  executed height that included its successor's blocks. The first fix compared only with the height on disk at start, and
+  the seed passed. It missed a real loss: a replica fetched blocks up to height 502 with a Raft log that ended near 300, the other
+  two lost their disks, and it led without halting. The executed height now counts unless its block has a later term than the
+  election, so that loss is still missed if the replica had also missed two elections. `LostLogTest` has the false halt and the loss.
 
 Seeds 1 to 24 had only 2 recalls, both by luck of timing, so unrelated changes broke the test that requires one. `DeadlockProbe`
 constructs one. It runs after healing, so it changes no seed's faults.

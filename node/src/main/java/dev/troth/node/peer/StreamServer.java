@@ -33,7 +33,7 @@ final class StreamServer {
     private static final long SESSION_TIMEOUT_MILLIS = 3 * LinkSettings.RENEWAL_INTERVAL_MILLIS;
     private static final long MAX_PENDING_REQUEST_BYTES = 4 << 20;
     /** Beyond one connection per organization that it relays for. */
-    private static final int SPARE_CONNECTIONS_PER_ORGANIZATION = 16;
+    private static final int EXTRA_CONNECTIONS_PER_ORGANIZATION = 16;
 
     private final PeerContext context;
     private final SerialExecutor executor;
@@ -175,7 +175,7 @@ final class StreamServer {
         void register() {
             SequencedSet<Client> siblings = getSiblings();
             siblings.addLast(this);
-            if (siblings.size() > context.getSettings().organizationCount() + SPARE_CONNECTIONS_PER_ORGANIZATION) {
+            if (siblings.size() > context.getSettings().organizationCount() + EXTRA_CONNECTIONS_PER_ORGANIZATION) {
                 siblings.removeFirst().connection.close();
             }
         }

@@ -47,10 +47,7 @@ final class BlockProposer {
     private final CheckpointWriter checkpoints;
     private final CommandQueue commands = new CommandQueue();
     private volatile Certified certified;
-    /**
-     * The height of the archive or the checkpoint at start. The executed height is no bound for the Raft log: by the
-     * time that {@link #onLeading} runs, it may include a later leader's blocks.
-     */
+    /** The height of the archive or the checkpoint at start. An election may precede the execution of that height. */
     private final long initialHeight;
 
     private volatile Sealed sealed;
@@ -66,7 +63,7 @@ final class BlockProposer {
 
     private record Certified(@Nullable ChainState state, long timeNanos) {}
 
-    private record Sealed(long height, long nextTimerMillis) {}
+    private record Sealed(long height, long leaderTerm, long nextTimerMillis) {}
 
     /** The state of one term as leader. */
     private static final class Leadership {
@@ -107,7 +104,8 @@ final class BlockProposer {
         this.peers = peers;
         this.checkpoints = checkpoints;
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
-        this.sealed = new Sealed(loadedState.getLoadedHeight(), loadedState.getLoadedNextTimerMillis());
+        this.sealed =
+                new Sealed(loadedState.getLoadedHeight(), /* leaderTerm= */ 0, loadedState.getLoadedNextTimerMillis());
     }
 
     /** Returns false if the batches are refused because too many are waiting. Any thread may call this. */
@@ -127,10 +125,13 @@ final class BlockProposer {
     }
 
     void onLeading(long term, long committedHeight) {
-        if (committedHeight < initialHeight) {
+        // By the time that this task runs, the pipeline may have executed a later leader's blocks.
+        Sealed last = sealed;
+        long knownHeight = last.leaderTerm() > term ? initialHeight : Math.max(last.height(), initialHeight);
+        if (committedHeight < knownHeight) {
             throw new InvariantViolation(
                     "The Raft log ends at height=" + committedHeight + ", before the executed or archived height="
-                            + initialHeight + ": a majority of replicas has lost its log");
+                            + knownHeight + ": a majority of replicas has lost its log");
         }
         onLeaderChanged(term);
         long nowNanos = environment.getMonotonicNanos();
@@ -143,7 +144,7 @@ final class BlockProposer {
     void onSealed(SealedBlock block) {
         long previousTimerMillis = sealed.nextTimerMillis();
         long nextTimerMillis = block.getOutput().nextTimerMillis();
-        sealed = new Sealed(block.getHeight(), nextTimerMillis);
+        sealed = new Sealed(block.getHeight(), block.getBlock().getLeaderTerm(), nextTimerMillis);
         if (nextTimerMillis != previousTimerMillis
                 || nextTimerMillis <= block.getHeader().getTimeMillis()) {
             wakeIfLeading();

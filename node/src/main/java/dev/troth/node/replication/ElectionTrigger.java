@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Starts a follower's pre-vote as soon as the leader's heartbeats time out or its connection closes. MicroRaft alone checks
  * once a heartbeat period, and sees no connections. A false suspicion elects nobody unless a majority shares it, because
- * a replica that still hears the leader refuses the pre-vote.
+ * a replica that still receives heartbeats refuses the pre-vote.
  */
 final class ElectionTrigger {
     private static final Logger LOGGER = LoggerFactory.getLogger(ElectionTrigger.class);

@@ -179,7 +179,7 @@ public final class RocksStateStore implements StateStore {
                 .setFilterPolicy(filter)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
-                // A batched lookup then probes many keys per partition (journal/state-store.md).
+                // The size of a filter or index partition. journal/state-store.md compares the sizes.
                 .setMetadataBlockSize(64 << 10)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)

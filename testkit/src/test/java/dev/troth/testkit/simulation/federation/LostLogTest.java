@@ -3,8 +3,10 @@ package dev.troth.testkit.simulation.federation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
 import java.time.Duration;
@@ -38,6 +40,40 @@ class LostLogTest extends TwoOrganizationScenario {
     }
 
     @Test
+    void leaderHaltsWhenItsRaftLogEndsBeforeBlocksThatItFetchedSinceItsStart() {
+        assumeTrue(getProfile() == Profile.VARIED, "only this profile can stall Raft without its connections");
+        SimulatedReplica survivor = findFollower();
+        Runnable restart = survivor.beginOutage(SimulatedMachine::crash);
+        produceBlocks(300);
+        restart.run();
+        // The survivor installs a snapshot, and fetches the blocks before it only after its Raft log has fallen behind.
+        survivor.getMachine().stallThreads("prepare"::equals, ofSeconds(30));
+        simulation.runFor(ofSeconds(5));
+        survivor.getMachine().stallThreads("raft"::equals, ofSeconds(40));
+        produceBlocks(200);
+        long certifiedHeight = participant.getCertifiedHeight();
+        simulation.runUntil(
+                "the survivor has fetched all blocks",
+                () -> survivor.getStatus().getCertifiedHeight() >= certifiedHeight,
+                ofSeconds(30));
+        assertThat(survivor.getStatus().getCommittedHeight()).isLessThan(certifiedHeight);
+
+        List<Runnable> restarts = participant.getReplicas().stream()
+                .filter(replica -> !replica.equals(survivor))
+                .map(replica -> replica.beginOutage(machine -> {
+                    machine.crash();
+                    machine.getStorage().erase();
+                }))
+                .toList();
+        restarts.forEach(Runnable::run);
+
+        assertThatThrownBy(() -> simulation.runFor(ofSeconds(60)))
+                .rootCause()
+                .isInstanceOf(InvariantViolation.class)
+                .hasMessageContaining("archived height=" + certifiedHeight + ":");
+    }
+
+    @Test
     void replicaDoesNotHaltWhenItsProposerLearnsOfAnElectionAfterLaterBlocks() {
         SimulatedReplica delayed = findFollower();
         delayed.getMachine().stallThreads("propose"::equals, ofSeconds(60));
@@ -51,6 +87,12 @@ class LostLogTest extends TwoOrganizationScenario {
         simulation.runFor(ofSeconds(60));
 
         assertThat(delayed.getStatus().getCertifiedHeight()).isEqualTo(participant.getCertifiedHeight());
+    }
+
+    private void produceBlocks(int blockCount) {
+        for (int index = 0; index < blockCount; index++) {
+            call(participant.findLeader(), putResource("plant"));
+        }
     }
 
     private void replaceLeader() {

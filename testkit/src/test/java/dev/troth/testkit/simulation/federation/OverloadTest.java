@@ -1,11 +1,14 @@
 package dev.troth.testkit.simulation.federation;
 
+import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.node.replication.LogOptions;
+import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RoundStatus;
 import dev.troth.protocol.ApiException;
@@ -27,12 +30,17 @@ class OverloadTest extends TwoOrganizationScenario {
         openRound(ofSeconds(2));
         call(getReplica(0), submit("timely"));
         home.getMachines().forEach(machine -> machine.getStorage().setSyncLatency(ofMillis(100)));
-        var largePut = putResource("large", createLargeTerms().toBuilder());
+        var largePut = PutResourceRequest.newBuilder()
+                .setName("large")
+                .setTerms(createLargeTerms())
+                .build();
         long termBeforeOverload = home.findLeader().getStatus().getTerm();
         List<CompletableFuture<Resource>> replies = new ArrayList<>();
 
         for (int index = 0; index < 600; index++) {
-            replies.add(send(home.findLeader(), largePut));
+            // One subject's puts of a resource run one at a time, and would never fill the leader's queue.
+            Caller caller = ADMIN.toBuilder().setSubject("subject-" + index).build();
+            replies.add(send(home.findLeader(), service -> service.putResource(caller, largePut)));
             simulation.runFor(ofMillis(10));
         }
 
@@ -42,7 +50,8 @@ class OverloadTest extends TwoOrganizationScenario {
                 .filteredOn(CompletableFuture::isCompletedExceptionally)
                 .extracting(reply -> ((ApiException) reply.exceptionNow()).getError())
                 .allMatch(error -> error.getRetryable())
-                .anyMatch(error -> error.getCode() == ErrorCode.ERROR_CODE_OVERLOADED);
+                .anyMatch(error -> error.getCode() == ErrorCode.ERROR_CODE_OVERLOADED
+                        && error.getMessage().contains("command queue is full"));
         home.getMachines().forEach(machine -> machine.getStorage().setSyncLatency(ofMillis(1)));
         simulation.runFor(ofSeconds(15));
         assertThat(replies).allMatch(CompletableFuture::isDone);
