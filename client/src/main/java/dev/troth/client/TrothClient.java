@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A thread-safe client of one organization.
  *
- * <p>Every request is retried unchanged, across the replicas, until it has a definite result or the timeout elapses.
+ * <p>Every request is retried across the replicas until it has a definite result or the timeout elapses.
  * A future fails with {@link ApiException}. If its error is retryable, the result is unknown: send the same request
  * again, under the same name. {@link #await} turns any method into a blocking one.
  */

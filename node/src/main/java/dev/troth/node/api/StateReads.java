@@ -130,8 +130,7 @@ final class StateReads {
                             if (page.getNextCursor().isEmpty() || page.getRoundsCount() == limit) {
                                 return CompletableFuture.completedFuture(page.build());
                             }
-                            // The first read sets the consistency. Later ones are local, and cannot observe an earlier
-                            // state.
+                            // A stale read cannot observe an earlier state than the first read did.
                             return appendRounds(
                                     page,
                                     request.toBuilder()
