@@ -48,3 +48,7 @@ on loopback. The builds alternated on 32 cores that other work also used, at a l
 For a pause, the gain in the slowest reply is within the noise: one more run of the old build, without a pair, took 768 ms.
 Loopback hides what the spare connections save. The slowest pledges of the new build were sent 160 to 480 ms after the pause, to
 the paused organization, which suggests the clients' move to another replica.
+
+On an idle 32-vCPU machine with 4 organizations, e31e291 and 51ad6dc alternated three times. The slowest reply after a kill fell from
+640, 579 and 620 ms to 163, 136 and 149, and after a pause from 620, 624 and 621 to 574, 594 and 593. The 60 organizations were not
+measured again.

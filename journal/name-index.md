@@ -64,3 +64,7 @@ option, but a restarted replica of three needs both others, so it could have tur
 Corruption in RocksDB or the Raft log cannot be repaired under a running pipeline. It exits with status 75, which is restarted.
 The state is deleted at most once in 24 hours, so a failing disk ends in a halt and not in a loop. A divergence is never
 restarted: a replay might succeed, and erase the only evidence of a nondeterministic fold.
+
+A page was verified only on its first use, but the kernel can evict it and read it again. Damage after that use made a read
+report a stored name as absent; a test that zeroes the file shows it. A lookup of one key now verifies its page every time.
+A block's batch still does not: that would read 4 KiB for each pledge in each run, and a wrong result there fails certification.

@@ -99,8 +99,29 @@ It collapsed at 90,000 and 100,000/s in three configurations, and at stampedes o
 uses 2 connections.
 
 **The final runs were worse than these experiments.** At a constant 120,000/s the p99 was 137, 196 and 262 ms, where the last row
-above had 86 at that rate. Those runs waited 21, 47 and 191 s for the host's CPUs, against 1 s, and were on another machine. I did
-not find out whether a later commit also contributed. [performance.md](../docs/performance.md) has the final figures.
+above had 86 at that rate. Those runs waited 21, 47 and 191 s for the host's CPUs, against 1 s, and were on another machine. [performance.md](../docs/performance.md)
+has the final figures.
+
+### Checking for regressions
+
+The builds of each series alternated on one machine. The first two series are `steady` at 120,000/s, and the others stampedes of 300,000.
+
+| Series | Build | Ack p99, ms | CPU a pledge, µs | Late, % |
+| --- | --- | --- | --- | --- |
+| 1 | 4fb6287 with `-Xms4g` | 175, 128, 126 | 158, 149, 144 | |
+| | e31e291 with bdfe41b | 153, 109, 127 | 162, 142, 150 | |
+| 2 | e31e291 | 97, 475, 195 | 140, 157, 160 | |
+| | 3976e9f | 126, 146, 178 | 147, 153, 158 | |
+| 3 | e31e291 | 77, 112, 105 | 90, 99, 94 | 0.50, 0.77, 0.33 |
+| | 3976e9f | 115, 111, 127 | 97, 102, 104 | 0.56, 0.90, 0.55 |
+| 4 | e31e291 | 145, 114, 183, 168 | 121, 117, 115, 117 | 1.14, 0.63, 1.67, 0.63 |
+| | 1ba6953 | 160, 110, 80, 130 | 118, 102, 90, 109 | 1.17, 0.72, 0.45, 0.86 |
+| | 1ba6953 without bdfe41b | 84, 95, 134, 139 | 106, 112, 103, 110 | 0.64, 0.61, 0.64, 1.03 |
+
+Series 1 did not reproduce the experiment's 86 ms with the experiment's code, so it shows no loss from a later commit. That build ran
+with its committed collector options, not the experiment's. Series 3 looked like a loss of 7%, and I suspected bdfe41b, which parses
+local messages. Series 4 shows no difference from that commit, and reverses the order of the other two builds. Its old build lost
+more time to the host, so neither series resolves a difference below about 10%.
 
 ## What limits it now
 

@@ -181,3 +181,7 @@ Reading the code against the design found two faults that no workload drew:
   exceed the 120 MiB of a slice, which the receiver would refuse for ever. After 10,000 lists, each now has one id. Cancelling about 70
   closing rounds at once, each with 10,000 long reasons for one organization, would have exceeded it too, because only timers had a
   work bound. Cancellations now share that bound. Neither case was run at full size.
+
+The oracle also shared one fault with the code. Both tested only the increase of a shared replacement, even if the original no longer
+fitted and so was counted nowhere. The promise check, which shares no code with either, found it. With the oracle corrected,
+the old code fails at seed 133: the workload had drawn the case all along.
