@@ -135,3 +135,63 @@ logs, and halted 8 times on a damaged name index.
 
 It had more faults than the second run (269 against 224), but fewer of two kinds: 12 corrupt disks against 17, and 30 clock
 steps against 33. Both kinds become pauses while a member is not ready or does not respond.
+
+## Deferral, admission and key epochs
+
+A third author, who also wrote none of the product, listed the promises again and closed the gaps that the manual's limits
+named. The existing rounds, seeds and fault schedules of the hosts stayed as they were; the new rounds use resources of their own.
+
+| Gap | Added | Rejected (reasoning) |
+| --- | --- | --- |
+| When a deferred effect is issued | The bundle gives the votes and the `Applied` messages, from which the solver recomputes each deferral and activation. No feed may show an effect before its activation | Reading the other organization when an effect appears: a paused one answers only after it has resumed and applied |
+| Whether a capacity refusal was necessary; capacity changes | An upper and a lower bound of the escrow during each request, from the send and receive times of all others | One sequential client with an exact model: it would test no race |
+| Key rotations and member changes | Key histories in both verifiers. Each host runs `troth replica rotate-key` on a schedule of its own, and two spare hosts add, replace and remove replicas | New kinds in the injector's schedule: they would displace faults, and never overlap one |
+| A revoked token at a replica that is cut off | Tokens live 10 s, so that a partition can begin between creation and revocation | The existing probe, which revokes a token at once |
+
+A copy of the product with planted bugs ran for 60 s on one machine, with 3 organizations and 20 faults.
+
+| Bug | Violations |
+| --- | --- |
+| A shared pledge needs 10 kW more than it should, and a firm one 10 kW less | `check_admissions` 56, of both kinds |
+| A capacity may be 15 kW below the escrow | `check_capacity_changes` 15 |
+| The first `Applied` activates every deferred effect | `check_deferred_effects` 41 |
+
+The first rehearsal found a mistake in the new `check_admissions`. It reported 2 replacements that lowered a shared pledge
+which no longer fit. They add no escrow, so the check now admits a shared replacement that does not raise the amount. Rehearsals of 60 s
+missed up to 2 planted errors that lower a resource's limit, presumably because no pledges had come near that limit. The full runs caught all 64.
+
+The hypervisor's schedule of the earlier runs had not been kept. A new one has the same 49 faults by kind, one every 8.5 s from
+second 45, and all the runs below used it:
+
+| Fault | Duration |
+| --- | --- |
+| Power loss: 4 of a replica, 5 of an organization, 4 of the federation | 2 to 3 s |
+| Partition of one replica, which clients still reach: 7 | 8 or 12 s |
+| Other partitions: 5 of an organization, 3 of a link, 3 into halves, 7 one-way | 4 to 7 s |
+| 10% loss, 10% duplication and 20% reordering of an organization's packets: 5 | 5 to 7 s |
+| A disk at 50 operations a second: 6 | 4 to 6 s |
+
+### Fifth run: failed
+
+At commit `1314c45`, with 266 faults and 65 key set changes. 69.8% of the benchmark's timely pledges were acknowledged. No
+outcome was wrong and nothing was lost.
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| 11 stale reads succeeded more than 5 s after their token's revocation | Known, and not yet fixed in that build: a replica that was cut off trusted its tokens for ever | `6942e20` |
+| A replica exited with status 70, and its last log line gave no cause | It halted on a damaged name index, and another thread logged `Started` 9 ms later | `3be7629` |
+
+Since `4215768` a running replica rebuilds a damaged name index, so the injector now expects no exit after a corrupt disk.
+
+### Sixth run: failed
+
+At commit `935ef1d`, with 268 faults and 66 key set changes; 70.2% acknowledged. `check_admissions` reported 1 of 11,943
+accepted pledges, and the other 20 checks passed.
+
+A resource had a shared pledge of 34 kW and a firm one of 33 kW when its capacity fell to 41 kW. A replacement then raised
+the shared pledge to 37 kW. Admission compared only the increase with the free capacity, and had left the original out of
+that as unable to fit. No fault is needed for this, and nothing was counted twice, because a lock is checked again. The
+product's own oracle also counted only the increase. Commit `e6c1086` fixes both.
+
+One hit in two runs could not show that a fix works. So the workload now raises a shared pledge in each round of the capacity
+changes, which gave 20 violations in 60 s on an unfixed build.
