@@ -195,3 +195,16 @@ product's own oracle also counted only the increase. Commit `e6c1086` fixes both
 
 One hit in two runs could not show that a fix works. So the workload now raises a shared pledge in each round of the capacity
 changes, which gave 20 violations in 60 s on an unfixed build.
+
+### Seventh and eighth runs: passed
+
+| Commit | Faults | Key set changes | Violations in 21 checks | Planted errors caught | Timely pledges acknowledged |
+| --- | --- | --- | --- | --- | --- |
+| `e6c1086` | 267 | 63 | 0 | 64 of 64 | 73.0% |
+| `1ba6953` | 277 | 62 | 0 | 64 of 64 | 66.7% |
+
+The eighth run covers two later fixes, `3976e9f` and `2b228cc`. The check's author installed its build and wrote its schedule; an author
+of the product started that schedule and the checker, both unchanged. Its slowest answer took 48.2 s, against 24.0 s at `498f14a`, where
+no key or member changed and the schedule differed. The cause of that, and of the lower share, was not traced.
+
+No check reads a halt's last log line any more, so these runs do not verify `3be7629`.
