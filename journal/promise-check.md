@@ -204,7 +204,7 @@ changes, which gave 20 violations in 60 s on an unfixed build.
 | `1ba6953` | 277 | 62 | 0 | 64 of 64 | 66.7% |
 
 The eighth run covers two later fixes, `3976e9f` and `2b228cc`. The check's author installed its build and wrote its schedule; an author
-of the product started that schedule and the checker, both unchanged. Its slowest answer took 48.2 s, against 24.0 s at `498f14a`, where
-no key or member changed and the schedule differed. The cause of that, and of the lower share, was not traced.
+of the product started that schedule and the checker, both unchanged. Its slowest answer took 48.2 s, against 25.4 s in the seventh
+run, which had the same schedule. The cause of that, and of the lower share, was not traced.
 
 No check reads a halt's last log line any more, so these runs do not verify `3be7629`.
