@@ -3,10 +3,12 @@ package dev.troth.cli.common;
 import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.proto.PeerStatus;
+import dev.troth.proto.Reachability;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.json.Json;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Prints replica statuses for a terminal. */
@@ -33,21 +35,38 @@ public final class StatusText {
                         status.getWaitReason());
                 continue;
             }
-            List<String> unreachableIds = status.getPeersList().stream()
-                    .filter(peer -> !peer.getReachable())
-                    .map(PeerStatus::getOrganizationId)
-                    .toList();
+            long reachableCount = status.getPeersList().stream()
+                    .filter(PeerStatus::getReachable)
+                    .count();
             table.addRow(
                     replica,
                     formatEnum(status.getRole()),
                     status.getReady() ? "yes" : "no",
                     status.getCertifiedHeight(),
                     status.getKeySet().getEpoch(),
-                    (status.getPeersCount() - unreachableIds.size()) + "/" + status.getPeersCount(),
-                    status.getWaitReason().isEmpty() && !unreachableIds.isEmpty()
-                            ? "cannot reach " + String.join(", ", unreachableIds)
-                            : status.getWaitReason());
+                    reachableCount + "/" + status.getPeersCount(),
+                    status.getWaitReason().isEmpty() ? describeLinks(status.getPeersList()) : status.getWaitReason());
         }
         table.print(out);
+    }
+
+    private static String describeLinks(List<PeerStatus> peers) {
+        List<String> unreachableIds = new ArrayList<>();
+        List<String> unknownIds = new ArrayList<>();
+        for (PeerStatus peer : peers) {
+            if (peer.getReachability() == Reachability.REACHABILITY_UNKNOWN) {
+                unknownIds.add(peer.getOrganizationId());
+            } else if (!peer.getReachable()) {
+                unreachableIds.add(peer.getOrganizationId());
+            }
+        }
+        List<String> clauses = new ArrayList<>();
+        if (!unreachableIds.isEmpty()) {
+            clauses.add("cannot reach " + String.join(", ", unreachableIds));
+        }
+        if (!unknownIds.isEmpty()) {
+            clauses.add("link state unknown for " + String.join(", ", unknownIds));
+        }
+        return String.join("; ", clauses);
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.proto.InboundStream;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.PeerStatus;
+import dev.troth.proto.Reachability;
 import dev.troth.proto.StreamControl;
 import dev.troth.proto.StreamMessage;
 import java.time.Duration;
@@ -58,8 +59,7 @@ final class PeerStatusTable {
 
     /** Returns true if nothing is known, because a wrong "unreachable" refuses pledges that could have succeeded. */
     boolean isReachable(String organizationId) {
-        PeerStatus status = findStatus(organizationId);
-        return status == null || status.getReachable();
+        return getReachability(findStatus(organizationId)) != Reachability.REACHABILITY_UNREACHABLE;
     }
 
     /** Returns the status of each peer, ascending by id, with this replica's own certified counts. */
@@ -74,8 +74,12 @@ final class PeerStatusTable {
         PeerStatus observed = findStatus(peerId);
         long sentCount = context.getSentCount(peerId);
         long outboxEndSequence = outboxEndSequences.getOrDefault(peerId, sentCount - 1);
-        return (observed == null ? PeerStatus.newBuilder().setReachable(true) : observed.toBuilder())
+        Reachability reachability = getReachability(observed);
+        boolean reachable = reachability == Reachability.REACHABILITY_REACHABLE;
+        return (observed != null && reachable ? observed.toBuilder() : PeerStatus.newBuilder())
                 .setOrganizationId(peerId)
+                .setReachability(reachability)
+                .setReachable(reachable)
                 .setSentCount(sentCount)
                 .setOutboxCount(Math.max(0, outboxEndSequence - stream.getAcknowledgedCount()))
                 .setAcknowledgedCount(stream.getAcknowledgedCount())
@@ -83,6 +87,17 @@ final class PeerStatusTable {
                 .clearConflicts()
                 .addAllConflicts(evidence.getConflicts(peerId))
                 .build();
+    }
+
+    private static Reachability getReachability(@Nullable PeerStatus observed) {
+        if (observed == null) {
+            return Reachability.REACHABILITY_UNKNOWN;
+        }
+        if (observed.getReachability() != Reachability.REACHABILITY_UNSPECIFIED) {
+            return observed.getReachability();
+        }
+        // The leader runs release 0.1.0.
+        return observed.getReachable() ? Reachability.REACHABILITY_REACHABLE : Reachability.REACHABILITY_UNREACHABLE;
     }
 
     private @Nullable PeerStatus findStatus(String organizationId) {

@@ -10,6 +10,7 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.ConflictEvidence;
 import dev.troth.proto.InboundStream;
 import dev.troth.proto.PeerStatus;
+import dev.troth.proto.Reachability;
 import dev.troth.proto.Slice;
 import dev.troth.proto.SliceFragment;
 import dev.troth.proto.StreamHeartbeat;
@@ -48,6 +49,7 @@ final class ReceivedStream {
     private long sustainedRoundTripMillis;
 
     private long clockSkewMillis;
+    private boolean measured;
     /** The bytes of accepted slices, decaying with a time constant of one second. */
     private long bytesPerSecond;
 
@@ -80,15 +82,21 @@ final class ReceivedStream {
         routes.onTick(elapsedMillis);
     }
 
+    /** Returns the status in the form of a {@code GroupReport}. */
     PeerStatus.Builder createStatus() {
-        Subscription active = routes.getActive();
-        return PeerStatus.newBuilder()
+        Reachability reachability = routes.getReachability();
+        PeerStatus.Builder status = PeerStatus.newBuilder()
                 .setOrganizationId(sender)
-                .setReachable(routes.isReachable())
-                .setRelayId(
-                        active != null && active.relayed && routes.isReachable() ? active.link.getOrganizationId() : "")
-                .setRoundTripMillis(roundTripMillis)
-                .setClockSkewMillis(clockSkewMillis);
+                .setReachability(reachability)
+                .setReachable(reachability != Reachability.REACHABILITY_UNREACHABLE);
+        Subscription route = routes.getLastWorking();
+        if (route != null && reachability == Reachability.REACHABILITY_REACHABLE) {
+            status.setRelayId(route.relayed ? route.link.getOrganizationId() : "");
+            if (measured) {
+                status.setRoundTripMillis(roundTripMillis).setClockSkewMillis(clockSkewMillis);
+            }
+        }
+        return status;
     }
 
     void onResponse(ReplicaLink link, StreamResponse response) {
@@ -158,6 +166,7 @@ final class ReceivedStream {
                     0, TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - heartbeat.getRequestNanos()));
             sustainedRoundTripMillis = Math.min(previousMillis, roundTripMillis);
             clockSkewMillis = heartbeat.getWallMillis() + roundTripMillis / 2 - environment.getWallMillis();
+            measured = true;
         }
         // Each request is answered by a heartbeat, so only the periodic ones may cause another. The earlier cursor
         // keeps a replica that trails another route by milliseconds from being disputed.

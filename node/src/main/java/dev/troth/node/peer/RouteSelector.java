@@ -1,6 +1,7 @@
 package dev.troth.node.peer;
 
 import dev.troth.proto.Member;
+import dev.troth.proto.Reachability;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +31,9 @@ final class RouteSelector {
     private static final long RELAY_TIMEOUT_MILLIS = 3_000;
     /** A large slice extends that timeout for as long as it arrives at this rate. */
     private static final long MIN_RELAY_BYTES_PER_MILLI = 250;
+    /** Longer than a switch to another replica of the sender, which should not show in the status. */
+    private static final long UNKNOWN_DELAY_MILLIS = 1_000;
+
     /** Longer than a failover, so that losing one replica refuses no pledge. */
     private static final long UNREACHABLE_DELAY_MILLIS = 3_000;
 
@@ -43,6 +47,7 @@ final class RouteSelector {
     private List<ReplicaLink> links = List.of();
     private @Nullable Subscription active;
     private @Nullable Subscription standby;
+    private @Nullable Subscription lastWorking;
     private long standbyDelayMillis;
     private int standbyFailureCount;
     private long unhealthyMillis;
@@ -107,6 +112,7 @@ final class RouteSelector {
         if (!isHealthy() || replacesRelay) {
             active = subscription;
         }
+        lastWorking = active;
         unhealthyMillis = 0;
         if (subscription.equals(active)
                 && subscriptions.size() > 1
@@ -160,8 +166,19 @@ final class RouteSelector {
         return active;
     }
 
-    boolean isReachable() {
-        return unhealthyMillis < UNREACHABLE_DELAY_MILLIS;
+    Reachability getReachability() {
+        if (unhealthyMillis >= UNREACHABLE_DELAY_MILLIS) {
+            return Reachability.REACHABILITY_UNREACHABLE;
+        }
+        return lastWorking != null && unhealthyMillis < UNKNOWN_DELAY_MILLIS
+                ? Reachability.REACHABILITY_REACHABLE
+                : Reachability.REACHABILITY_UNKNOWN;
+    }
+
+    /** Returns the last subscription that was active and healthy, or null if none has been. */
+    @Nullable
+    Subscription getLastWorking() {
+        return lastWorking;
     }
 
     /** Returns the link to a current replica of the sender, which can relay other streams, or null. */

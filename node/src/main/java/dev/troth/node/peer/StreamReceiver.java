@@ -7,6 +7,7 @@ import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ConflictEvidence;
 import dev.troth.proto.Organization;
 import dev.troth.proto.PeerStatus;
+import dev.troth.proto.Reachability;
 import dev.troth.proto.RelayedResponse;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamResponse;
@@ -38,7 +39,7 @@ final class StreamReceiver {
     private final Runnable onSlicesReady;
     private final SliceQueue slices;
     private final SortedMap<String, ReceivedStream> streams = new TreeMap<>();
-    private List<Boolean> reportedReachability = List.of();
+    private List<Reachability> reportedReachability = List.of();
     private long reportAgeMillis;
     private long lastSubscriptionId;
     private volatile boolean stopped;
@@ -187,9 +188,9 @@ final class StreamReceiver {
         }
     }
 
-    private List<Boolean> listReachability() {
+    private List<Reachability> listReachability() {
         return streams.values().stream()
-                .map(stream -> stream.getRoutes().isReachable())
+                .map(stream -> stream.getRoutes().getReachability())
                 .toList();
     }
 

@@ -5,6 +5,7 @@ import dev.troth.node.api.MetricsSnapshot;
 import dev.troth.node.api.MetricsSnapshot.Overdue;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.PeerStatus;
+import dev.troth.proto.Reachability;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.ApiException;
@@ -106,14 +107,25 @@ final class PrometheusMetrics {
                 "last.late.effect.time.seconds",
                 "Block time of the last late effect",
                 current -> current.lastLateEffectMillis() / 1e3);
-        addPeerGauge("reachable", "1 if the peer is reachable", peer -> peer.getReachable() ? 1 : 0);
+        addPeerGauge(
+                "reachable",
+                "1 if the peer is reachable, 0 if it is unreachable, NaN if that is unknown",
+                peer -> peer.getReachability() == Reachability.REACHABILITY_UNKNOWN
+                        ? Double.NaN
+                        : peer.getReachable() ? 1 : 0);
         addPeerGauge("sent.messages", "Length of the stream to the peer", PeerStatus::getSentCount);
         addPeerGauge(
                 "acknowledged.messages", "Messages that the peer has acknowledged", PeerStatus::getAcknowledgedCount);
         addPeerGauge("outbox.messages", "Messages that the peer has yet to acknowledge", PeerStatus::getOutboxCount);
         addPeerGauge("received.messages", "Length of the stream from the peer", PeerStatus::getReceivedCount);
-        addPeerGauge("clock.skew.seconds", "The peer's clock minus ours", peer -> peer.getClockSkewMillis() / 1e3);
-        addPeerGauge("round.trip.seconds", "Round-trip time to the peer", peer -> peer.getRoundTripMillis() / 1e3);
+        addPeerGauge(
+                "clock.skew.seconds",
+                "The peer's clock minus ours",
+                peer -> peer.hasClockSkewMillis() ? peer.getClockSkewMillis() / 1e3 : Double.NaN);
+        addPeerGauge(
+                "round.trip.seconds",
+                "Round-trip time to the peer",
+                peer -> peer.hasRoundTripMillis() ? peer.getRoundTripMillis() / 1e3 : Double.NaN);
         addPeerGauge("conflicts", "Pairs of contradictory certificates", PeerStatus::getConflictsCount);
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);

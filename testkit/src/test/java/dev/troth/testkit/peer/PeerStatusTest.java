@@ -1,0 +1,86 @@
+package dev.troth.testkit.peer;
+
+import static dev.troth.proto.Reachability.REACHABILITY_REACHABLE;
+import static dev.troth.proto.Reachability.REACHABILITY_UNKNOWN;
+import static dev.troth.proto.Reachability.REACHABILITY_UNREACHABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.node.group.GroupChannel;
+import dev.troth.proto.GroupReport;
+import dev.troth.proto.PeerStatus;
+import dev.troth.proto.Reachability;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PeerStatusTest {
+    private final ScriptedFederation federation = new ScriptedFederation(4, 3);
+    private final ScriptedGroup sender = federation.groups.get(0);
+    private final ScriptedGroup receiver = federation.groups.get(1);
+
+    @Test
+    void reportsUnknownAndRefusesNoPledgeWithoutALeadersReport() {
+        federation.runForMillis(2_000);
+        assertThat(receiver.getPeerStatus(2, sender).getReachability()).isEqualTo(REACHABILITY_REACHABLE);
+        receiver.replicas.get(0).machine.pause();
+        receiver.replicas.get(1).machine.pause();
+
+        federation.runForMillis(3_100);
+
+        PeerStatus status = receiver.getPeerStatus(2, sender);
+        assertThat(status.getReachability()).isEqualTo(REACHABILITY_UNKNOWN);
+        assertThat(status.getReachable()).isFalse();
+        assertThat(status.hasRoundTripMillis()).isFalse();
+        assertThat(status.hasClockSkewMillis()).isFalse();
+        assertThat(receiver.replicas.get(2).streams.isReachable(sender.id)).isTrue();
+    }
+
+    @Test
+    void reportsASilentPeerAsUnknownAndThenAsUnreachable() {
+        federation.network.isolate(sender.listMachines());
+
+        assertThat(recordReachabilityChanges())
+                .containsExactly(REACHABILITY_REACHABLE, REACHABILITY_UNKNOWN, REACHABILITY_UNREACHABLE);
+        assertThat(receiver.getPeerStatus(2, sender).hasRoundTripMillis()).isFalse();
+    }
+
+    @Test
+    void doesNotReportADeadPeerAsReachableAfterAChangeOfLeader() {
+        federation.network.isolate(sender.listMachines());
+        federation.runForMillis(4_000);
+        receiver.leader = receiver.replicas.get(1);
+
+        assertThat(recordReachabilityChanges())
+                .containsExactly(REACHABILITY_UNREACHABLE, REACHABILITY_UNKNOWN, REACHABILITY_UNREACHABLE);
+    }
+
+    @Test
+    void readsTheReportOfALeaderThatSendsNoReachability() {
+        receiver.leader.machine.pause();
+        GroupReport.Builder report = GroupReport.newBuilder();
+        report.addPeersBuilder().setOrganizationId(sender.id).setReachable(true);
+        report.addPeersBuilder().setOrganizationId("org-2").setRoundTripMillis(40);
+
+        receiver.leader.broadcast(GroupChannel.PEER_STATUS, report.build().toByteString());
+        federation.runForMillis(10);
+
+        assertThat(receiver.replicas.get(2).streams.getPeerStatuses())
+                .noneMatch(PeerStatus::hasRoundTripMillis)
+                .extracting(PeerStatus::getReachability)
+                .containsExactly(REACHABILITY_REACHABLE, REACHABILITY_UNREACHABLE);
+    }
+
+    /** Returns the distinct consecutive values that a follower reports during 5 s. */
+    private List<Reachability> recordReachabilityChanges() {
+        List<Reachability> changes = new ArrayList<>();
+        for (int index = 0; index < 500; index++) {
+            PeerStatus status = receiver.getPeerStatus(2, sender);
+            assertThat(status.getReachable()).isEqualTo(status.getReachability() == REACHABILITY_REACHABLE);
+            if (changes.isEmpty() || changes.getLast() != status.getReachability()) {
+                changes.add(status.getReachability());
+            }
+            federation.runForMillis(10);
+        }
+        return changes;
+    }
+}
