@@ -3,7 +3,7 @@ package dev.troth.protocol;
 import dev.troth.proto.ApiError;
 
 /** Carries an {@link ApiError} through a future or across the SDK's boundary. */
-public final class ApiException extends RuntimeException {
+public class ApiException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     private final ApiError error;

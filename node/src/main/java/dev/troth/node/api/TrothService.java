@@ -4,6 +4,7 @@ import static dev.troth.node.api.AdmissionControl.ARCHIVE_COST;
 import static dev.troth.node.api.AdmissionControl.PAGE_COST;
 import static dev.troth.node.api.AdmissionControl.PLEDGE_COST;
 import static dev.troth.node.api.AdmissionControl.REQUEST_COST;
+import static java.util.Objects.requireNonNull;
 
 import dev.troth.core.block.ChainState;
 import dev.troth.core.validation.Limits;
@@ -28,6 +29,7 @@ import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Event;
 import dev.troth.proto.ExportRoundRequest;
+import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
@@ -239,6 +241,17 @@ public final class TrothService {
                     .setCaller(caller)
                     .build());
         });
+    }
+
+    public CompletableFuture<Federation> getFederation(Caller caller) {
+        return access.runRead(
+                caller,
+                Permission.READ,
+                PAGE_COST,
+                () -> replica.read(false, _ -> true)
+                        .thenApply(_ -> requireNonNull(replica.getHistory().getChainState())
+                                .getInboxState()
+                                .getFederation()));
     }
 
     public CompletableFuture<KeySet> changeKeySet(Caller caller, KeySet keySet) {

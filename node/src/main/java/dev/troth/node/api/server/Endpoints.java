@@ -11,6 +11,7 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.GetFederationRequest;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
@@ -96,6 +97,12 @@ final class Endpoints {
                     "/v1/status",
                     GetStatusRequest.getDefaultInstance(),
                     (service, caller, _) -> service.getStatus(caller)),
+            create(
+                    "GetFederation",
+                    GET,
+                    "/v1/federation",
+                    GetFederationRequest.getDefaultInstance(),
+                    (service, caller, _) -> service.getFederation(caller)),
             create("ChangeKeySet", PUT, "/v1/key-set", KeySet.getDefaultInstance(), TrothService::changeKeySet),
             create(
                     "AddOrganization",
