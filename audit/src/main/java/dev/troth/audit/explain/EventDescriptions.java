@@ -39,7 +39,7 @@ public final class EventDescriptions {
             case ABORT_REASON_UNSPECIFIED -> "finalized with " + summary.getCommittedKw() + " kW";
             case ABORT_REASON_TARGET_NOT_MET -> "aborted " + summary.getShortfallKw() + " kW short of its target";
             case ABORT_REASON_CANCELLED -> "aborted on cancellation";
-            case ABORT_REASON_EXPIRED -> "aborted undecided at its decide_by time";
+            case ABORT_REASON_EXPIRED -> "aborted undecided at its decide_by time or the end of its window";
             case UNRECOGNIZED -> "aborted with abort_reason " + summary.getAbortReasonValue();
         };
     }
@@ -106,6 +106,19 @@ public final class EventDescriptions {
                 "reported the effect of "
                         + getPledgeId.apply(event.getEffectReported().getNumber()) + " as "
                         + formatEnum(event.getEffectReported().getResponse());
+            case CONFIRMATION_REQUESTED ->
+                "asked for a fresh answer from "
+                        + String.join(", ", event.getConfirmationRequested().getOrganizationIdsList());
+            case CONFIRMED ->
+                "answered the request of "
+                        + Times.formatTime(event.getConfirmed().getRequestTimeMillis());
+            case CONFIRMATION_TIMED_OUT -> "a grace period passed without a fresh answer from every organization asked";
+            case ACTIVATION_APPLIED ->
+                "logged the activation of "
+                        + listPledges(event.getActivationApplied().getNumbersList());
+            case NOTICE_SENT ->
+                "announced that " + event.getNoticeSent().getRemainingKw() + " kW remain, and that "
+                        + listPledges(event.getNoticeSent().getLostNumbersList()) + " lost a condition";
             case KIND_NOT_SET -> throw new InvariantViolation("a verified event has no kind");
         };
     }

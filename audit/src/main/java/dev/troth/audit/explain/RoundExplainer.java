@@ -134,6 +134,7 @@ public final class RoundExplainer {
                 "the round " + EventDescriptions.describeOutcome(explanation.getOutcome())
                         + (falseCondition.isEmpty() ? "" : "; its condition was false" + falseCondition);
             case DISPOSITION_SURPLUS -> "the round reached its cap with pledges earlier in the merit order";
+            case DISPOSITION_DECLINED -> "it was declined before the decision";
             case DISPOSITION_UNSPECIFIED, UNRECOGNIZED ->
                 throw new InvariantViolation("the verified outcome gives pledge " + pledge.getId() + " no disposition");
         };

@@ -14,7 +14,7 @@ public final class EffectResponses {
         return switch (next) {
             case EFFECT_RESPONSE_ACKNOWLEDGED -> previous == EFFECT_RESPONSE_UNSPECIFIED;
             case EFFECT_RESPONSE_DECLINED -> previous != EFFECT_RESPONSE_DECLINED;
-            case EFFECT_RESPONSE_UNSPECIFIED, UNRECOGNIZED -> false;
+            case EFFECT_RESPONSE_UNSPECIFIED, EFFECT_RESPONSE_EXPIRED, UNRECOGNIZED -> false;
         };
     }
 }

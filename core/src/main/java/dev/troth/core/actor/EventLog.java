@@ -1,6 +1,8 @@
 package dev.troth.core.actor;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.proto.Event;
 import dev.troth.proto.EventRun;
@@ -8,19 +10,23 @@ import dev.troth.proto.EventRuns;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers and serializes the events of the block that is executing, and supplies that block's time. An event is written
+ * Numbers and serializes the events of the block that is executing, and supplies that block's context. An event is written
  * at once, while its content is in the processor's cache.
  */
 public final class EventLog {
     private final WireWriter output = new WireWriter();
     private long height;
     private long timeMillis;
+    private Rules rules = Rules.VERSION_1;
+    private ByteString saltSeed = ByteString.EMPTY;
     /** The actor of the open {@link EventRun}, if there is one. */
     private @Nullable Actor runActor;
 
     private int runMark;
 
-    public void beginBlock(long blockHeight, long blockTimeMillis) {
+    public void beginBlock(long blockHeight, long blockTimeMillis, Rules blockRules, ByteString blockSaltSeed) {
+        rules = blockRules;
+        saltSeed = blockSaltSeed;
         height = blockHeight;
         timeMillis = blockTimeMillis;
     }
@@ -31,6 +37,15 @@ public final class EventLog {
 
     public long getTimeMillis() {
         return timeMillis;
+    }
+
+    /** Returns the rules of the block that is executing. A round follows its own, which may be older. */
+    public Rules getRules() {
+        return rules;
+    }
+
+    public ByteString getSaltSeed() {
+        return saltSeed;
     }
 
     /** Appends the next event of {@code actor}, and returns its sequence number. */

@@ -8,6 +8,7 @@ import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.Resources;
 import dev.troth.core.organization.OrganizationHost;
 import dev.troth.core.round.RoundHost;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.validation.Limits;
@@ -29,7 +30,8 @@ final class Actors {
 
     Actors(OrganizationRow organizationRow, MachineRow machineRow, StateReader store) {
         organizationId = organizationRow.getId().intern();
-        streams = new Streams(organizationId, machineRow.getStreamsList());
+        streams = new Streams(
+                organizationId, Rules.decode(machineRow.getInitialRulesVersion()), machineRow.getStreamsList());
         organization = new OrganizationHost(organizationRow, store, log, streams);
         rounds = new RoundHost(organizationId, store, log, streams, Limits.MAX_ROUND_BYTES_PER_HOME);
         List<Participation> liveRounds = new ArrayList<>();

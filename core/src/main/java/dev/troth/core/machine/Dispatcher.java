@@ -57,7 +57,10 @@ final class Dispatcher {
     void deliverMessages() {
         for (PreparedInput.Messages delivery : input.deliveries) {
             actors.streams.recordReceived(
-                    delivery.delivery(), delivery.needsAcknowledgement(), actors.log.getTimeMillis());
+                    delivery.delivery(),
+                    delivery.needsAcknowledgement(),
+                    actors.log.getTimeMillis(),
+                    actors.log.getRules());
             for (int index = 0; index < delivery.messages().size(); index++) {
                 prefetcher.prefetchMessages(Prefetcher.getGroupAt(delivery.messages(), index));
                 PreparedInput.Message message = delivery.messages().get(index);

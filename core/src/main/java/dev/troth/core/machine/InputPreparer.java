@@ -69,7 +69,7 @@ final class InputPreparer {
 
     static boolean isAddressedToHome(StreamMessage message) {
         return switch (message.getKindCase()) {
-            case OFFER, WITHDRAW, VOTES, RECALL, APPLIED, EFFECT_REPORT -> true;
+            case OFFER, WITHDRAW, VOTES, RECALL, APPLIED, EFFECT_REPORT, CONFIRMED, ACTIVATED -> true;
             case ANNOUNCE,
                     PLEDGE_ANSWER,
                     WITHDRAW_ANSWER,
@@ -78,6 +78,8 @@ final class InputPreparer {
                     PRECOMMIT,
                     OUTCOME,
                     ACTIVATE,
+                    CONFIRM,
+                    NOTICE,
                     CONTROL,
                     KIND_NOT_SET -> false;
         };

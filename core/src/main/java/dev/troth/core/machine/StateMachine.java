@@ -2,6 +2,7 @@ package dev.troth.core.machine;
 
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.escrow.EscrowHost;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -41,6 +42,7 @@ public final class StateMachine {
     private Actors actors;
     private long timeMillis;
     private long leaderTerm;
+    private Rules rules;
     private long discontinuityMillis;
     private long evictedHeight;
 
@@ -50,6 +52,7 @@ public final class StateMachine {
         actors = new Actors(organizationRow, machineRow, store);
         timeMillis = machineRow.getTimeMillis();
         leaderTerm = machineRow.getLeaderTerm();
+        rules = Rules.decode(machineRow.getRulesVersion());
         discontinuityMillis = machineRow.getDiscontinuityMillis();
     }
 
@@ -94,6 +97,7 @@ public final class StateMachine {
                 outgoing,
                 pledges.answeredPledges(),
                 pledges.effects(),
+                List.of(),
                 getNextTimerMillis(),
                 nextKeySet,
                 input.block.getCheckpoint() ? captureChanges(input.height) : List.of());
@@ -113,6 +117,11 @@ public final class StateMachine {
         return actors;
     }
 
+    /** Returns the rules of the last block. */
+    Rules getRules() {
+        return rules;
+    }
+
     long getTimeMillis() {
         return timeMillis;
     }
@@ -129,9 +138,16 @@ public final class StateMachine {
             OrganizationRow row = OrganizationRow.newBuilder()
                     .setId(block.getGenesis().getOrganizationId())
                     .build();
-            actors = new Actors(row, MachineRow.getDefaultInstance(), store);
+            actors = new Actors(
+                    row,
+                    MachineRow.newBuilder()
+                            .setInitialRulesVersion(
+                                    block.getGenesis().getFederation().getRulesVersion())
+                            .build(),
+                    store);
         }
-        actors.log.beginBlock(input.height, timeMillis);
+        rules = Rules.decode(block.getRulesVersion());
+        actors.log.beginBlock(input.height, timeMillis, rules, block.getSaltSeed());
         if (input.height == 1) {
             actors.organization.recordGenesis(block.getGenesis());
         }
@@ -146,6 +162,8 @@ public final class StateMachine {
         MachineRow row = MachineRow.newBuilder()
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(leaderTerm)
+                .setRulesVersion(rules.encode())
+                .setInitialRulesVersion(actors.streams.getInitialRules().encode())
                 .setDiscontinuityMillis(discontinuityMillis)
                 .setDecidedRoundCount(actors.participations.getDecidedCount())
                 .addAllStreams(actors.streams.toRows())

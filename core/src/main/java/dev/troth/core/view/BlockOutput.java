@@ -3,6 +3,7 @@ package dev.troth.core.view;
 import dev.troth.core.store.RowSource;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.stream.OutgoingMessages;
+import dev.troth.proto.EffectNotice;
 import dev.troth.proto.KeySet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param outgoing ascending by receiver; includes the organization's stream to itself, which this block also delivered
  * @param answeredPledges this organization's pledges whose offer or withdrawal the home answered in this block
  * @param effects one for each {@code effect_issued} event, in the same order
+ * @param notices in the order of their events; in the feed, they follow the effects of the same block
  * @param nextTimerMillis when the next timer is due, or {@link Long#MAX_VALUE}; not after {@code timeMillis} if the
  *     work bound left a due timer unfired
  * @param nextKeySet set if this block ends a key epoch
@@ -27,6 +29,7 @@ public record BlockOutput(
         List<OutgoingMessages> outgoing,
         List<PledgeView> answeredPledges,
         List<IssuedEffect> effects,
+        List<EffectNotice> notices,
         long nextTimerMillis,
         @Nullable KeySet nextKeySet,
         List<RowSource> changedState) {}

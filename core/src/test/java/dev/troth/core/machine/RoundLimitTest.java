@@ -10,6 +10,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
@@ -18,6 +19,7 @@ import dev.troth.core.actor.Streams;
 import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.Resources;
 import dev.troth.core.round.RoundHost;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
@@ -114,7 +116,7 @@ class RoundLimitTest {
     }
 
     private ParticipationHost loadParticipations() {
-        log.beginBlock(1, START);
+        log.beginBlock(1, START, Rules.VERSION_1, ByteString.EMPTY);
         return new ParticipationHost(store, log, new Resources(store), 0, TWO_ROUNDS_BYTES, _ -> {});
     }
 
@@ -127,8 +129,8 @@ class RoundLimitTest {
     }
 
     private RoundHost loadHost() {
-        log.beginBlock(1, START);
-        return new RoundHost("home", store, log, new Streams("home", List.of()), TWO_ROUNDS_BYTES);
+        log.beginBlock(1, START, Rules.VERSION_1, ByteString.EMPTY);
+        return new RoundHost("home", store, log, new Streams("home", Rules.VERSION_1, List.of()), TWO_ROUNDS_BYTES);
     }
 
     private static CommandResult openRound(RoundHost host, String name) {

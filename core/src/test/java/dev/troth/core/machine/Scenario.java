@@ -11,6 +11,7 @@ import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EscrowHolder;
@@ -31,7 +32,15 @@ abstract class Scenario {
     /** Longer than a round trip. */
     static final long REPLY_MILLIS = 100;
 
-    final TestFederation federation = new TestFederation(1, "home", "east", "west", "north");
+    final TestFederation federation;
+
+    Scenario() {
+        this(Rules.VERSION_1);
+    }
+
+    Scenario(Rules initialRules) {
+        federation = new TestFederation(1, initialRules, "home", "east", "west", "north");
+    }
 
     CommandResult putResource(String resourceId, ResourceTerms.Builder terms) {
         return federation.execute(Identifiers.getOrganizationId(resourceId), ADMIN, createPut(resourceId, terms));

@@ -3,6 +3,7 @@ package dev.troth.core.machine;
 import static dev.troth.core.machine.Requests.START;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.PackedBytes;
@@ -48,9 +49,14 @@ final class TestFederation {
     private long batchCount;
 
     TestFederation(long seed, String... organizationIds) {
+        this(seed, Rules.VERSION_1, organizationIds);
+    }
+
+    TestFederation(long seed, Rules initialRules, String... organizationIds) {
         random = new SplittableRandom(seed);
         Federation.Builder federation = Federation.newBuilder()
                 .setId("test")
+                .setRulesVersion(initialRules.encode())
                 .addOrganizations(Organization.newBuilder().setId(SCRIPTED));
         for (String id : organizationIds) {
             federation.addOrganizations(Organization.newBuilder().setId(id));
@@ -116,8 +122,14 @@ final class TestFederation {
     }
 
     void deliverScripted(String receiver, ByteString message) {
-        Delivery delivery =
-                numberDelivery(receiver, new Delivery(SCRIPTED, 0, PackedBytes.copyOf(List.of(message)), 0));
+        Delivery delivery = numberDelivery(
+                receiver,
+                new Delivery(
+                        SCRIPTED,
+                        0,
+                        PackedBytes.copyOf(List.of(message)),
+                        0,
+                        getOrganization(receiver).rules.getVersion()));
         executeBlock(receiver, List.of(delivery), List.of(), random.nextBoolean());
     }
 
@@ -183,7 +195,12 @@ final class TestFederation {
         int count = delivery.messages().size();
         long firstSequence =
                 deliveredCountByLink.merge(List.of(delivery.sender(), receiver), (long) count, Long::sum) - count;
-        return new Delivery(delivery.sender(), firstSequence, delivery.messages(), delivery.acknowledgedCount());
+        return new Delivery(
+                delivery.sender(),
+                firstSequence,
+                delivery.messages(),
+                delivery.acknowledgedCount(),
+                delivery.rulesVersion());
     }
 
     private BlockOutput executeBlock(
@@ -194,7 +211,11 @@ final class TestFederation {
                 long arrivalMillis = lastArrivalByLink.merge(
                         List.of(id, batch.receiver()), nowMillis + random.nextInt(25, 36), Math::max);
                 Delivery delivery = new Delivery(
-                        id, 0, PackedBytes.copyOf(corruption.apply(batch.messages())), batch.acknowledgedCount());
+                        id,
+                        0,
+                        PackedBytes.copyOf(corruption.apply(batch.messages())),
+                        batch.acknowledgedCount(),
+                        organizations.get(id).rules.getVersion());
                 inFlight.add(new InFlight(arrivalMillis, batchCount++, batch.receiver(), delivery));
             }
         }

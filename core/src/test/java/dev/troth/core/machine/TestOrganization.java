@@ -4,6 +4,7 @@ import static dev.troth.core.machine.Requests.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
@@ -19,6 +20,7 @@ import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Block;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
 import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Genesis;
@@ -44,7 +46,11 @@ final class TestOrganization {
     private final List<Effect> effects = new ArrayList<>();
     final Map<String, List<StreamMessage>> sent = new TreeMap<>();
     final MemoryStateStore store = new MemoryStateStore();
+    final List<EffectNotice> notices = new ArrayList<>();
     long leaderTerm = 1;
+
+    /** Of the next block. */
+    Rules rules;
 
     private final Genesis genesis;
     private final StateMachine machine = StateMachine.load(store);
@@ -58,6 +64,7 @@ final class TestOrganization {
 
     TestOrganization(String id, Federation federation) {
         this.id = id;
+        rules = Rules.decode(federation.getRulesVersion());
         genesis = Genesis.newBuilder()
                 .setFederation(federation)
                 .setOrganizationId(id)
@@ -71,6 +78,7 @@ final class TestOrganization {
         Block.Builder builder = Block.newBuilder()
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(leaderTerm)
+                .setRulesVersion(rules.getVersion())
                 .setSaltSeed(Hashes.sha256(ByteString.copyFromUtf8(id + height)))
                 .setCheckpoint(checkpoint)
                 .addAllCommandBatches(batches);
@@ -103,6 +111,7 @@ final class TestOrganization {
             assertThat(restarted.getNextTimerMillis()).isEqualTo(output.nextTimerMillis());
         }
         events.addAll(output.events().list());
+        notices.addAll(output.notices());
         output.effects().forEach(effect -> effects.add(effect.toProto()));
         assertThat(output.events().list(Event.KindCase.ESCROW))
                 .filteredOn(event -> event.getEscrow().hasEffectIssued())
@@ -176,6 +185,7 @@ final class TestOrganization {
                 results,
                 answered,
                 output.effects(),
+                output.notices(),
                 output.nextTimerMillis());
     }
 

@@ -12,7 +12,11 @@ public enum HashDomain {
     STREAM_HEAD(0x07),
     BLOCK_INPUTS(0x08),
     BLOCK_HEADER(0x09),
-    STATE(0x0A);
+    STATE(0x0A),
+    ROUND_TERMS(0x0B),
+    ROUND_LOG(0x0C),
+    ROUND_OUTCOME(0x0D),
+    ROUND_SALT(0x0E);
 
     final byte tag;
 

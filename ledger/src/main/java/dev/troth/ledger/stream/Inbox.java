@@ -126,7 +126,11 @@ public final class Inbox {
         snapshot = null;
         return new SliceVerdict.Accepted(
                 new Delivery(
-                        stream.getSender(), stream.getReceivedCount(), PackedBytes.concat(messages), acknowledgedCount),
+                        stream.getSender(),
+                        stream.getReceivedCount(),
+                        PackedBytes.concat(messages),
+                        acknowledgedCount,
+                        header.getRulesVersion()),
                 hashed);
     }
 

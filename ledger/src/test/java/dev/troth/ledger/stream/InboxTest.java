@@ -31,8 +31,8 @@ class InboxTest {
                 .containsExactly(createMessage("0"), createMessage("1"));
         InboxState earlierState = inbox.getState();
         assertThat(deliver(sender.buildSlice("b", 1, 3)))
-                .isEqualTo(
-                        new Delivery("a", 2, PackedBytes.copyOf(List.of(createMessage("2"), createMessage("3"))), 2));
+                .isEqualTo(new Delivery(
+                        "a", 2, PackedBytes.copyOf(List.of(createMessage("2"), createMessage("3"))), 2, 0));
         assertThat(inbox.accept(sender.buildSlice("b", 2, 3))).isInstanceOf(SliceVerdict.Stale.class);
         assertThat(earlierState.getReceivedCount("a")).isEqualTo(2);
         assertThat(inbox.getState().getReceivedCount("a")).isEqualTo(4);

@@ -1,0 +1,53 @@
+package dev.troth.core.rules;
+
+/** A difference between rules versions. A version has every feature that it or an earlier one introduced. */
+public enum Feature {
+    // These follow the version that a round opened with.
+
+    /** A decision rests only on organizations that have answered a recent request. */
+    FRESH_CONFIRMATION(2),
+
+    /** A round is settled only when each Activate has been answered. */
+    ACKNOWLEDGED_ACTIVATION(2),
+
+    /** A round that has not precommitted aborts when its window ends. */
+    WINDOW_EXPIRY(2),
+
+    /** A decline can precede the outcome, and the home sends a notice for one that follows it. */
+    ANNOUNCED_DECLINES(2),
+
+    /** A required pledge or resource must hold with an amount. */
+    CONDITION_AMOUNTS(2),
+
+    /** Offers and answers cover the terms, Applied covers the outcome, and a round's events form a hash chain. */
+    CERTIFIED_TERMS(2),
+
+    // These follow the version of the block.
+
+    /** An organization records its peers' versions, and opens each round with the newest that its audience has. */
+    ROUND_VERSIONS(2),
+
+    /** An effect that is declined, or whose window has ended, is not issued, and the feed has notices. */
+    EFFECT_NOTICES(2),
+
+    /** The log of a resource or a participation determines its state. */
+    COMPLETE_ESCROW_LOG(2),
+
+    /** A participant refuses an outcome that contradicts the round's terms or the condition of its own pledge. */
+    CHECKED_OUTCOMES(2),
+
+    /** A condition that names what can never hold is refused. */
+    CHECKED_REFERENCES(2),
+
+    /** A timer prunes commitments and logs that. Version 1 prunes while it captures a checkpoint. */
+    LOGGED_PRUNING(2),
+
+    /** The terms that an admin sets bound those that an agent sets. */
+    RESOURCE_CEILING(2);
+
+    final int firstVersion;
+
+    Feature(int firstVersion) {
+        this.firstVersion = firstVersion;
+    }
+}

@@ -1,0 +1,73 @@
+package dev.troth.core.rules;
+
+import dev.troth.ledger.InvariantViolation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of the rules: which events, messages and state a block gives. A released version never changes. Other
+ * code asks for a {@link Feature} or a limit, and never compares version numbers.
+ */
+public enum Rules {
+    VERSION_1(1),
+    VERSION_2(2);
+
+    public static final Rules NEWEST = VERSION_2;
+
+    private final int version;
+
+    Rules(int version) {
+        this.version = version;
+    }
+
+    /** Returns null for a version that this release lacks. 0 stands for version 1, as in {@link #encode}. */
+    public static @Nullable Rules find(int version) {
+        for (Rules rules : values()) {
+            if (rules.version == version || rules.encode() == version) {
+                return rules;
+            }
+        }
+        return null;
+    }
+
+    /** As {@link #find}, for a version that was checked before it was stored. */
+    public static Rules decode(int version) {
+        Rules rules = find(version);
+        if (rules == null) {
+            throw new InvariantViolation("rules_version=" + Integer.toUnsignedString(version)
+                    + " is newer than this release, which executes versions 1 to " + NEWEST.version);
+        }
+        return rules;
+    }
+
+    public boolean has(Feature feature) {
+        return version >= feature.firstVersion;
+    }
+
+    /** Returns the number that blocks and headers state. */
+    public int getVersion() {
+        return version;
+    }
+
+    /** Returns the value for a field that version 1 lacks, and that its messages, events and rows therefore omit. */
+    public int encode() {
+        return this == VERSION_1 ? 0 : version;
+    }
+
+    /** Returns whether a block with these rules may follow, or take part in a round of, {@code other}. */
+    public boolean includes(Rules other) {
+        return version >= other.version;
+    }
+
+    /** Returns the older of these rules and those of {@code peerVersion}, which this release may lack. */
+    public Rules limitTo(int peerVersion) {
+        return Integer.compareUnsigned(peerVersion, version) < 0 ? decode(peerVersion) : this;
+    }
+
+    /**
+     * Returns the greater of a peer's recorded and newly certified versions, or 0 if neither is after these rules. The
+     * result must not depend on which versions this release has, or two releases would store different rows.
+     */
+    public int trackPeerVersion(int recordedVersion, int certifiedVersion) {
+        return certifiedVersion > Math.max(version, recordedVersion) ? certifiedVersion : recordedVersion;
+    }
+}

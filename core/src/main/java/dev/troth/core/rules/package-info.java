@@ -1,0 +1,2 @@
+/** The rules versions, and what distinguishes them. */
+package dev.troth.core.rules;
