@@ -66,7 +66,7 @@ public final class SigningKey {
         return Signatures.sign(signer, Signatures.HEADER_CONTEXT.concat(headerBytes));
     }
 
-    /** Signs a serialized {@code RelayGrant}, which lets a third organization read part of an incoming stream. */
+    /** Signs a serialized {@code RelayGrant}, which lets a third organization forward part of an incoming stream. */
     public synchronized ByteString signRelayGrant(ByteString grantBytes) {
         return Signatures.sign(signer, Signatures.RELAY_GRANT_CONTEXT.concat(grantBytes));
     }

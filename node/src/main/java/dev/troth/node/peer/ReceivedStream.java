@@ -109,8 +109,8 @@ final class ReceivedStream {
             if (response.hasHeartbeat()) {
                 verifySlices(subscription);
                 onHeartbeat(subscription, response.getHeartbeat());
-            } else {
-                onFragment(subscription, response.getFragment());
+            } else if (response.hasFragment() || response.hasEncryptedFragment()) {
+                onFragment(subscription, subscription.readFragment(response));
             }
         } catch (VerificationException exception) {
             reject(subscription, exception);
@@ -281,10 +281,14 @@ final class ReceivedStream {
         if (cursor.getReceivedCount() == 0) {
             request.setFederationId(context.getFederation().getId());
         }
-        if (subscription.relayed) {
+        Subscription.RelayRoute relay = subscription.relay;
+        if (relay != null) {
             request.setRelay(receiver.getGrants()
-                    .authorizeRelay(request, subscription.link.getOrganizationId())
-                    .setReplicaIndex(subscription.replicaIndex));
+                    .authorizeRelay(
+                            request,
+                            subscription.link.getOrganizationId(),
+                            relay.decryptor().getEncryptionKey())
+                    .setReplicaIndex(relay.replicaIndex()));
         }
         subscription.limitBytes = subscription.receivedBytes + freeBytes;
         subscription.requestAgeMillis = 0;

@@ -22,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Signs and checks the receiver's permission for a relay to read its stream. Without it, any organization could read any
- * stream by claiming to be a relay. A grant covers a range of messages, not a period, so it needs no clock.
+ * Signs and checks the receiver's permission for a relay to fetch its stream, and with it the key to which the stream is
+ * encrypted, so that the relay cannot substitute its own. A grant covers a range of messages, not a period, so it needs no
+ * clock.
  */
 final class RelayGrants {
     /** A grant covers the slices that start within this many messages of its cursor. */
@@ -59,13 +60,15 @@ final class RelayGrants {
     }
 
     /** Returns an unsigned authorization, which the sender refuses, until the credentials are loaded. */
-    RelayAuthorization.Builder authorizeRelay(StreamRequestOrBuilder request, String relayId) {
-        RelayAuthorization.Builder authorization = RelayAuthorization.newBuilder();
+    RelayAuthorization.Builder authorizeRelay(
+            StreamRequestOrBuilder request, String relayId, ByteString encryptionKey) {
+        RelayAuthorization.Builder authorization =
+                RelayAuthorization.newBuilder().setEncryptionKey(encryptionKey);
         Credentials loaded = credentials;
         if (loaded != null) {
             authorization
                     .setPublicKey(loaded.key().getPublicKey())
-                    .setSignature(loaded.key().signRelayGrant(encodeGrant(request, relayId)))
+                    .setSignature(loaded.key().signRelayGrant(encodeGrant(request, relayId, encryptionKey)))
                     .addAllKeyHistory(loaded.keyHistory());
         }
         return authorization;
@@ -88,7 +91,9 @@ final class RelayGrants {
         }
         return hasKey(keySet, authorization.getPublicKey())
                 && SigningKey.isValidRelayGrant(
-                        authorization.getPublicKey(), encodeGrant(request, relayId), authorization.getSignature());
+                        authorization.getPublicKey(),
+                        encodeGrant(request, relayId, authorization.getEncryptionKey()),
+                        authorization.getSignature());
     }
 
     private void loadCredentials() {
@@ -105,13 +110,14 @@ final class RelayGrants {
         loading.set(false);
     }
 
-    private ByteString encodeGrant(StreamRequestOrBuilder request, String relayId) {
+    private ByteString encodeGrant(StreamRequestOrBuilder request, String relayId, ByteString encryptionKey) {
         return RelayGrant.newBuilder()
                 .setFederationId(context.getFederation().getId())
                 .setSender(request.getSender())
                 .setReceiver(request.getReceiver())
                 .setRelay(relayId)
                 .setCursor(request.getCursor())
+                .setEncryptionKey(encryptionKey)
                 .build()
                 .toByteString();
     }

@@ -10,7 +10,7 @@ import dev.troth.proto.StreamResponse;
 
 /**
  * Forwards one subscription between its receiver and a replica of its sender. It keeps no slice and verifies nothing:
- * flow control, authorization and verification are all end to end.
+ * flow control, authorization, encryption and verification are all end to end.
  */
 final class RelayedStream implements StreamSession, Connection.Listener {
     private static final long MAX_QUEUED_BYTES = 16 << 20;

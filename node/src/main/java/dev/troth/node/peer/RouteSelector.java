@@ -74,7 +74,7 @@ final class RouteSelector {
 
     /** Subscribes to one replica. Receivers pass different values of {@code ordinal}, which spreads their load. */
     void start(int ordinal) {
-        active = subscribe(links.get(ordinal % links.size()), false, 0);
+        active = subscribe(links.get(ordinal % links.size()), null);
     }
 
     void onTick(long elapsedMillis) {
@@ -217,7 +217,7 @@ final class RouteSelector {
         }
         for (ReplicaLink link : links) {
             if (link.isAvailable() && findSubscription(link) == null) {
-                subscribe(link, false, 0);
+                subscribe(link, null);
             }
         }
     }
@@ -243,7 +243,7 @@ final class RouteSelector {
             int distance = 1 + standbyFailureCount % (links.size() - 1);
             ReplicaLink link = links.get((links.indexOf(activeLink) + distance) % links.size());
             if (link.isAvailable() && findSubscription(link) == null) {
-                standby = subscribe(link, false, 0);
+                standby = subscribe(link, null);
             }
         }
     }
@@ -271,7 +271,7 @@ final class RouteSelector {
             }
             cancel(existing);
         }
-        subscribe(link, true, nextReplicaIndex++);
+        subscribe(link, new Subscription.RelayRoute(nextReplicaIndex++, new RelayCipher.Decryptor(random)));
     }
 
     /** Returns whether a relayed subscription is still connecting, or is delivering a slice. */
@@ -281,8 +281,8 @@ final class RouteSelector {
                 : subscription.unproductiveMillis < CONNECT_TIMEOUT_MILLIS;
     }
 
-    private Subscription subscribe(ReplicaLink link, boolean relayed, int replicaIndex) {
-        var subscription = new Subscription(receiver.allocateSubscriptionId(), link, relayed, replicaIndex);
+    private Subscription subscribe(ReplicaLink link, Subscription.@Nullable RelayRoute relay) {
+        var subscription = new Subscription(receiver.allocateSubscriptionId(), link, relay);
         subscriptions.add(subscription);
         stream.sendRequest(subscription);
         return subscription;

@@ -1,6 +1,7 @@
 package dev.troth.node.peer;
 
 import com.google.protobuf.ByteString;
+import dev.troth.ledger.VerificationException;
 import dev.troth.node.runtime.Connection;
 import dev.troth.proto.SliceFragment;
 import dev.troth.proto.StreamHeartbeat;
@@ -8,6 +9,7 @@ import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The sender's side of one subscription. Runs on the sending executor. */
 final class ServedStream implements StreamSession {
@@ -18,6 +20,9 @@ final class ServedStream implements StreamSession {
     private final Connection connection;
     private final String receiver;
     private final long subscriptionId;
+
+    /** Null exactly if the connection leads to the receiver itself. */
+    private final RelayCipher.@Nullable Encryptor encryptor;
 
     /** The first message that is in no slice yet. */
     private long nextSequence;
@@ -35,12 +40,19 @@ final class ServedStream implements StreamSession {
     private boolean readFailed;
     private volatile boolean closed;
 
-    ServedStream(StreamServer server, PeerContext context, Connection connection, StreamRequest request) {
+    /** Throws if {@code request} comes from a relay and has no usable encryption key. */
+    ServedStream(StreamServer server, PeerContext context, Connection connection, StreamRequest request)
+            throws VerificationException {
         this.server = server;
         this.context = context;
         this.connection = connection;
         receiver = request.getReceiver();
         subscriptionId = request.getSubscriptionId();
+        encryptor = receiver.equals(connection.getRemoteOrganizationId())
+                ? null
+                : new RelayCipher.Encryptor(
+                        request.getRelay().getEncryptionKey(),
+                        context.getEnvironment().getRandom());
         dueEndSequence = server.getSentCount(receiver);
         // An expired subscription resumes under its old id, with the receiver's count.
         sentBytes = request.getReceivedBytes();
@@ -48,9 +60,8 @@ final class ServedStream implements StreamSession {
 
     @Override
     public void onRequest(StreamRequest request) {
-        boolean relayed = !receiver.equals(connection.getRemoteOrganizationId());
         nextSequence = Math.max(nextSequence, request.getCursor());
-        grantedEndSequence = relayed ? request.getCursor() + RelayGrants.MESSAGES_PER_GRANT : Long.MAX_VALUE;
+        grantedEndSequence = encryptor != null ? request.getCursor() + RelayGrants.MESSAGES_PER_GRANT : Long.MAX_VALUE;
         limitBytes = request.getReceivedBytes() + request.getWindowBytes();
         sendHeartbeat(StreamHeartbeat.newBuilder()
                 .setRequestNanos(request.getRequestNanos())
@@ -82,11 +93,15 @@ final class ServedStream implements StreamSession {
         while (!closed && sentBytes < limitBytes && hasQueueSpace() && (!slice.isEmpty() || prepareSlice())) {
             int end = Math.min(slice.size(), sliceOffset + MAX_FRAGMENT_BYTES);
             boolean last = end == slice.size();
-            sendResponse(StreamResponse.newBuilder()
-                    .setFragment(SliceFragment.newBuilder()
-                            .setOffset(sliceOffset)
-                            .setData(slice.substring(sliceOffset, end))
-                            .setLast(last)));
+            SliceFragment fragment = SliceFragment.newBuilder()
+                    .setOffset(sliceOffset)
+                    .setData(slice.substring(sliceOffset, end))
+                    .setLast(last)
+                    .build();
+            sendResponse(
+                    encryptor == null
+                            ? StreamResponse.newBuilder().setFragment(fragment)
+                            : StreamResponse.newBuilder().setEncryptedFragment(encryptor.encryptFragment(fragment)));
             sentBytes += end - sliceOffset;
             sliceOffset = last ? 0 : end;
             slice = last ? ByteString.EMPTY : slice;

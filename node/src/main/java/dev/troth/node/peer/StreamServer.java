@@ -1,6 +1,7 @@
 package dev.troth.node.peer;
 
 import dev.troth.core.block.ChainState;
+import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.ledger.stream.StreamHeads;
 import dev.troth.node.runtime.Connection;
@@ -200,9 +201,16 @@ final class StreamServer {
                 return;
             }
             if (session == null) {
-                StreamSession stream = isOwnStream
-                        ? new ServedStream(StreamServer.this, context, connection, request)
-                        : createRelay(request);
+                StreamSession stream;
+                try {
+                    stream = isOwnStream
+                            ? new ServedStream(StreamServer.this, context, connection, request)
+                            : createRelay(request);
+                } catch (VerificationException exception) {
+                    LOGGER.debug(
+                            "Not serving {} through {}: {}", request.getReceiver(), remoteId, exception.getMessage());
+                    return;
+                }
                 session = new Session(this, streamId, request.getSubscriptionId(), stream);
                 session.open();
             }

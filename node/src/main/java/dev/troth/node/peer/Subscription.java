@@ -10,6 +10,7 @@ import dev.troth.node.runtime.Network;
 import dev.troth.proto.Slice;
 import dev.troth.proto.SliceFragment;
 import dev.troth.proto.StreamHeartbeat;
+import dev.troth.proto.StreamResponse;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +26,14 @@ final class Subscription {
     /** Bytes outside the schema are not signed, so a relay could use them to pad the receiver's log. */
     private static final Parser<Slice> SLICE_PARSER = DiscardUnknownFieldsParser.wrap(Slice.parser());
 
+    /** {@code replicaIndex} selects the sender's replica at the relay. */
+    record RelayRoute(int replicaIndex, RelayCipher.Decryptor decryptor) {}
+
     final long id;
     final ReplicaLink link;
     final boolean relayed;
-    /** Selects the sender's replica at the relay. */
-    final int replicaIndex;
+    /** Null unless the subscription is relayed. */
+    final @Nullable RelayRoute relay;
 
     /** The last heartbeat, or an instance that is not current before the first. */
     StreamHeartbeat heartbeat = StreamHeartbeat.getDefaultInstance();
@@ -52,11 +56,11 @@ final class Subscription {
 
     private ByteString partialSlice = ByteString.EMPTY;
 
-    Subscription(long id, ReplicaLink link, boolean relayed, int replicaIndex) {
+    Subscription(long id, ReplicaLink link, @Nullable RelayRoute relay) {
         this.id = id;
         this.link = link;
-        this.relayed = relayed;
-        this.replicaIndex = replicaIndex;
+        this.relayed = relay != null;
+        this.relay = relay;
     }
 
     void onTick(long elapsedMillis) {
@@ -71,6 +75,17 @@ final class Subscription {
 
     int getPartialBytes() {
         return partialSlice.size();
+    }
+
+    /** Returns the fragment in {@code response}, which must be encrypted exactly if the subscription is relayed. */
+    SliceFragment readFragment(StreamResponse response) throws VerificationException {
+        if (response.hasEncryptedFragment() != relayed) {
+            throw new VerificationException(
+                    "a subscription with relayed=" + relayed + " received kind=" + response.getKindCase());
+        }
+        return relay == null
+                ? response.getFragment()
+                : relay.decryptor().decryptFragment(response.getEncryptedFragment());
     }
 
     /** Returns the unverified slice that {@code fragment} completes, or null if more fragments follow. */

@@ -20,7 +20,7 @@ class SubscriptionTest {
                 .setLast(true)
                 .build();
 
-        assertThatThrownBy(() -> new Subscription(1, null, false, 0).appendFragment(fragment))
+        assertThatThrownBy(() -> new Subscription(1, null, null).appendFragment(fragment))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining("more than 2097152 messages");
     }

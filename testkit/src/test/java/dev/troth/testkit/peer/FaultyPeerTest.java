@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FaultyPeerTest {
+    /** Any 32 bytes that are not a point of small order are an X25519 public key. */
+    private static final ByteString ENCRYPTION_KEY = ByteString.copyFromUtf8("k".repeat(32));
+
     private final ScriptedFederation federation = new ScriptedFederation(3, 4);
     private final ScriptedGroup sender = federation.groups.get(0);
     private final ScriptedGroup receiver = federation.groups.get(1);
@@ -61,7 +64,7 @@ class FaultyPeerTest {
         federation.network.setFrameInterceptor((from, _, frame) -> from.getOrganizationId()
                                 .equals(relayId)
                         && parseResponse(parseResponse(frame).getRelayed().getResponse())
-                                .hasFragment()
+                                .hasEncryptedFragment()
                 ? List.of()
                 : List.of(frame));
 
@@ -92,6 +95,42 @@ class FaultyPeerTest {
         federation.runForMillis(20);
         assertThat(countFragments(network, signGrant(receiverKey, third.id, 0)))
                 .as("with a retired key")
+                .isZero();
+    }
+
+    @Test
+    void servesARelayNothingWithoutAUsableEncryptionKeyThatTheReceiverSigned() {
+        sender.sendMessage(receiver);
+        federation.awaitDeliveryMillis(sender, receiver);
+        SigningKey key = receiver.listKeys().getFirst();
+        Network network = federation
+                .simulation
+                .addMachine(third.id, "replica-9", "reader:7000")
+                .start()
+                .getNetwork();
+        network.setFederation(federation.definition);
+        RelayAuthorization valid = signGrant(key, third.id, 0);
+
+        assertThat(countFragments(network, valid)).isOne();
+        assertThat(countFragments(network, signGrant(key, third.id, 0, ByteString.EMPTY)))
+                .as("as release 0.1.0 signs it")
+                .isZero();
+        assertThat(countFragments(
+                        network, valid.toBuilder().clearEncryptionKey().build()))
+                .as("with the key removed")
+                .isZero();
+        assertThat(countFragments(
+                        network,
+                        valid.toBuilder()
+                                .setEncryptionKey(ByteString.copyFromUtf8("r".repeat(32)))
+                                .build()))
+                .as("with the relay's key")
+                .isZero();
+        assertThat(countFragments(network, signGrant(key, third.id, 0, ByteString.copyFrom(new byte[32]))))
+                .as("with a point of small order")
+                .isZero();
+        assertThat(countFragments(network, signGrant(key, third.id, 0, ENCRYPTION_KEY.substring(1))))
+                .as("with 31 bytes")
                 .isZero();
     }
 
@@ -165,15 +204,21 @@ class FaultyPeerTest {
     }
 
     private RelayAuthorization signGrant(SigningKey key, String relayId, long cursor) {
+        return signGrant(key, relayId, cursor, ENCRYPTION_KEY);
+    }
+
+    private RelayAuthorization signGrant(SigningKey key, String relayId, long cursor, ByteString encryptionKey) {
         RelayGrant grant = RelayGrant.newBuilder()
                 .setFederationId(federation.definition.getId())
                 .setSender(sender.id)
                 .setReceiver(receiver.id)
                 .setRelay(relayId)
                 .setCursor(cursor)
+                .setEncryptionKey(encryptionKey)
                 .build();
         return RelayAuthorization.newBuilder()
                 .setPublicKey(key.getPublicKey())
+                .setEncryptionKey(encryptionKey)
                 .setSignature(key.signRelayGrant(grant.toByteString()))
                 .build();
     }
@@ -187,7 +232,7 @@ class FaultyPeerTest {
 
     private long countFragments(Network network, RelayAuthorization authorization) {
         return sendRequest(network, sender.leader, createRequest().setRelay(authorization)).stream()
-                .filter(StreamResponse::hasFragment)
+                .filter(response -> !response.hasHeartbeat())
                 .count();
     }
 
