@@ -8,25 +8,32 @@ execute after the caller's next put, and offer capacity that the plant no longer
 
 The request can be delayed before the server reads it, in the socket of a paused replica, or after, on its way to the leader.
 
-## Options
+## First answer: a fence
 
-| Option | Before the read | After the read | Evidence |
+Release 0.1.0 kept the simplest request working. The replica read the version itself, and submitted the put only if the client
+still waited *after* that read. The client gives up before it sends its next put, so that version precedes the next put.
+
+| Option | Delayed before the server reads it | Delayed after | Evidence |
 | --- | --- | --- | --- |
-| Require `if_version` | Safe | Safe | Breaks the simplest request |
 | A time limit, set when the server reads the request | Unsafe | Safe only if the client waits longer than the limit | Reasoning |
 | The version, read when the server reads the request | Unsafe | Safe | The old put won in 3 of 3 tests: HTTP/1.1, HTTP/2, gRPC |
-| **The version, then a check that the client still waits** | Safe | Safe | The later put won in all 3 |
+| The version, then a check that the client still waits (0.1.0) | Safe only if the server sees the client give up | Safe | The later put won in all 3, but the old one won when its connection stayed open |
+| **Require `if_version`** | Safe | Safe | `ResourceWriteTest` |
 
-A paused replica reads the request after the later put has executed, so it reads that put's version too. No bound that the
-server sets at that moment can help. But the client gave up *before* it sent the later put. So if it is still waiting after
-the version was read, that version precedes the later put.
+The check was a ping on HTTP/2, and one more poll of the socket on HTTP/1.1. It cost a linearizable read, a round trip to the
+client, a queue for each subject and resource, and 157 lines in three classes. It was also wrong: a proxy keeps the connection
+open after its client has gone. With a paused follower and such a connection, a put of 50 MW overwrote the next one, of 5 MW.
 
-On HTTP/2 the check is a ping, whose acknowledgement follows any reset that the client sent. HTTP/1.1 has none, so the
-server only polls its socket once more. A close that the network delays longer than the request, or a proxy that keeps
-waiting, defeats that; the manual says to send `if_version` there.
+No fence can work. Take two histories. In one, a client sends 40 kW, gives up, and sends 10 kW, and the first request arrives last, with
+its close still in transit or hidden by a proxy. In the other, it sends 10 kW and then 40 kW. The server receives the same bytes at the
+same times, and must end at 10 kW in one and at 40 kW in the other. Only something that the client sends can separate them.
 
-The cost is one linearizable read and one round trip to the client. Concurrent puts of one resource now conflict, and the
-server repeats the loser for up to 5 s.
+## Decision
+
+The API submits a put without `if_version` with `if_version = 0`. The rules already accept a put with a wrong version if its terms
+are equal, so the request still creates a resource and can be repeated, and every other change gets 409. Doing this in the API instead
+of the rules makes it hold under rules version 1 too, and leaves old blocks, which have puts without a version, to replay as they did.
+While a group still has a replica of 0.1.0, that replica keeps its fence.
 
 ## The same fault with `if_version`
 
@@ -36,12 +43,3 @@ has an old version and equal terms, and still succeeds without a change.
 
 No other command has this fault: names bind rounds, pledges and tokens, a key set has its epoch, and a withdrawal, a
 cancellation and a decline are final.
-
-## Why HTTP/1.1 and proxies stay unsafe
-
-Take two histories. In one, a client sends 40 kW, gives up, and sends 10 kW, and the first request arrives last, with its close
-still in transit or hidden by a proxy. In the other, it sends 10 kW and then 40 kW. The server receives the same bytes at the same
-times, and must end at 10 kW in one and at 40 kW in the other. Only something that the client sends can separate them, and that
-is `if_version`. An interim `100` or `102` response gets no reply from an HTTP/1.1 client, and a proxy accepts it on the client's
-behalf. Refusing a put whose connection is older than the resource's last change would refuse ordinary puts on pooled
-connections, and miss a proxy that connects late.

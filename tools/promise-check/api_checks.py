@@ -62,8 +62,8 @@ def check_resource_writes(history):
             is_newer = capacity_kw > latest[0] and version > latest[1]
             if capacity_kw not in possible_capacities or not (is_newer or (current == latest and not request)):
                 yield f"{resource_id} had (capacity_kw, version)={current} at {entry['sent_at']:.3f}, after {latest}"
-            if request.get("if_version", version - 1) != version - 1:
-                yield f"{resource_id} has version={version} after a PUT with if_version={request['if_version']}"
+            if request and request.get("if_version", 0) != version - 1:
+                yield f"{resource_id} has version={version} after a PUT with if_version={request.get('if_version')}"
             latest = current
 
 

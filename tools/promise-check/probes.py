@@ -77,7 +77,9 @@ def write_resource(workload, organization_id, replica_id, is_finished):
         connection = client.cluster.take_connection(replica_urls[replica_id])
         is_finished.wait(1)
         current = call("read_written_resource", organization_id, "GET", replica_id=random.choice(other_replica_ids))
-        condition = {"if_version": current["response"].get("version", 0)} if random.random() < 0.3 else {}
+        version = current["response"].get("version", 0)
+        # Without `if_version`, the abandoned PUT must be refused whenever it arrives.
+        condition = {"if_version": version} if version == 0 or random.random() < 0.7 else {}
         put = partial(call, "write_resource", organization_id, "PUT")
         put(
             body={"capacity_kw": next(capacities), **condition},
@@ -85,7 +87,7 @@ def write_resource(workload, organization_id, replica_id, is_finished):
             connection=connection,
             timeout_seconds=random.choice(ABANDON_TIMEOUTS_SECONDS),
         )
-        put(body={"capacity_kw": next(capacities), **condition}, replica_id=random.choice(other_replica_ids))
+        put(body={"capacity_kw": next(capacities), "if_version": version}, replica_id=random.choice(other_replica_ids))
 
 
 def create_token(client: RecordingClient, organization_id: str, name: str) -> str:

@@ -84,7 +84,7 @@ public final class TrothService {
     private final AccessControl access;
     private final WaitRegistry roundWaiters;
     private final PledgeDispatcher pledges;
-    private final ResourceWrites resourceWrites;
+
     private final StateReads stateReads;
     private final EffectReads effectReads;
     private final ArchiveReads archiveReads;
@@ -108,7 +108,7 @@ public final class TrothService {
         roundWaiters = new WaitRegistry(environment, executor);
         ReceiptReader receipts = new ReceiptReader(replica, environment.createExecutor("api-receipts"));
         pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters);
-        resourceWrites = new ResourceWrites(environment, replica);
+
         Executor bulkExecutor = environment.createExecutor("api-bulk");
         stateReads = new StateReads(
                 replica, queryExecutor, environment.createExecutor("api-rounds"), bulkExecutor, receipts, roundWaiters);
@@ -140,17 +140,17 @@ public final class TrothService {
         return chain == null ? 0 : chain.getTimeMillis();
     }
 
-    /** For a caller in this process. */
+    /**
+     * A request without {@code if_version} is submitted with 0, the version of a resource that does not exist. It then
+     * creates the resource or finds equal terms, so it cannot overwrite a later request however long it is delayed.
+     */
     public CompletableFuture<Resource> putResource(Caller caller, PutResourceRequest request) {
-        return putResource(caller, request, ClientProbe.IN_PROCESS);
-    }
-
-    public CompletableFuture<Resource> putResource(Caller caller, PutResourceRequest request, ClientProbe client) {
-        return access.runCommand(caller, Permission.USE_RESOURCES, REQUEST_COST + request.getSerializedSize(), () -> {
-                    requireValid(Command.newBuilder().setPutResource(request).build());
-                    return resourceWrites.put(caller, request, client);
-                })
-                .thenApply(result -> ((CommandResult.OfResource) requireAccepted(result)).resource());
+        PutResourceRequest versioned =
+                request.toBuilder().setIfVersion(request.getIfVersion()).build();
+        return execute(caller, Permission.USE_RESOURCES, Command.newBuilder().setPutResource(versioned))
+                .thenApply(result -> ((CommandResult.OfResource) result).resource())
+                .exceptionallyCompose(
+                        failure -> CompletableFuture.failedFuture(explainMissingVersion(request, failure)));
     }
 
     public CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
@@ -385,6 +385,16 @@ public final class TrothService {
     private CompletableFuture<CommandResult> submit(Caller caller, Command command) {
         requireValid(command);
         return replica.submit(caller, List.of(command)).thenApply(results -> requireAccepted(results.getFirst()));
+    }
+
+    private static ApiException explainMissingVersion(PutResourceRequest request, Throwable failure) {
+        ApiError error = Futures.toApiError(failure);
+        if (request.hasIfVersion() || error.getCode() != ErrorCode.ERROR_CODE_INVALID_STATE) {
+            return new ApiException(error);
+        }
+        return ApiErrors.createException(
+                error.getCode(),
+                "if_version is required to change an existing resource, and defaults to 0: " + error.getMessage());
     }
 
     private static CommandResult requireAccepted(CommandResult result) {

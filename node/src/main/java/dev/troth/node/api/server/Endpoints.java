@@ -7,7 +7,6 @@ import static io.vertx.core.http.HttpMethod.PUT;
 
 import com.google.protobuf.Message;
 import dev.troth.node.api.TrothService;
-import dev.troth.proto.Caller;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
@@ -30,7 +29,6 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** The route table from which the gRPC methods, the HTTP routes and the OpenAPI document are all derived. */
 final class Endpoints {
@@ -39,10 +37,7 @@ final class Endpoints {
     private static final String TOKEN = "/v1/tokens/{name}";
 
     static final List<Endpoint<?>> UNARY = List.of(
-            new Endpoint<>(
-                    new Route("PutResource", PUT, RESOURCE),
-                    PutResourceRequest.getDefaultInstance(),
-                    TrothService::putResource),
+            create("PutResource", PUT, RESOURCE, PutResourceRequest.getDefaultInstance(), TrothService::putResource),
             create("GetResource", GET, RESOURCE, GetResourceRequest.getDefaultInstance(), TrothService::getResource),
             create(
                     "ListResources",
@@ -120,19 +115,10 @@ final class Endpoints {
 
     static final Route EXPORT_ROUND = new Route("ExportRound", GET, "/v1/rounds/{round_id}/bundle");
 
-    /** An operation that is safe to execute after its client has abandoned it. */
-    @FunctionalInterface
-    private interface UnprobedOperation<T> {
-        CompletableFuture<? extends Message> call(TrothService service, Caller caller, T request);
-    }
-
     private Endpoints() {}
 
     private static <T extends Message> Endpoint<T> create(
-            String rpcName, HttpMethod httpMethod, String path, T requestPrototype, UnprobedOperation<T> operation) {
-        return new Endpoint<>(
-                new Route(rpcName, httpMethod, path),
-                requestPrototype,
-                (service, caller, request, _) -> operation.call(service, caller, request));
+            String rpcName, HttpMethod httpMethod, String path, T requestPrototype, Endpoint.Operation<T> operation) {
+        return new Endpoint<>(new Route(rpcName, httpMethod, path), requestPrototype, operation);
     }
 }

@@ -3,7 +3,6 @@ package dev.troth.node.api.server;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import dev.troth.node.api.ClientProbe;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.ResponseStream;
 import dev.troth.node.api.TrothService;
@@ -125,10 +124,6 @@ final class GrpcCall<R> implements ResponseStream<R> {
                     endNow(null);
                 }),
                 this::endNow);
-    }
-
-    ClientProbe createProbe() {
-        return new ConnectionProbe(context, input, closed::isDone);
     }
 
     void setReading(boolean reading) {

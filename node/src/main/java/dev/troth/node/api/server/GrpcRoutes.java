@@ -81,9 +81,7 @@ final class GrpcRoutes {
                 endpoint.route().rpc().getName(),
                 GrpcRoutes::encodeMessage,
                 (GrpcCall<Message> call, Caller caller) -> call.readSingle(
-                        parser,
-                        request -> call.reply(
-                                endpoint.call(service, metrics, caller, call.createProbe(), () -> request))));
+                        parser, request -> call.reply(endpoint.call(service, metrics, caller, () -> request))));
     }
 
     private void addStreams() {

@@ -3,7 +3,6 @@ package dev.troth.node.api.server;
 import com.google.protobuf.Message;
 import dev.troth.node.api.ApiLimits;
 import dev.troth.node.api.BodyAccount;
-import dev.troth.node.api.ClientProbe;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
@@ -57,7 +56,6 @@ final class HttpCall {
                                 service,
                                 metrics,
                                 caller,
-                                createProbe(),
                                 () -> parseRequest(
                                                 route,
                                                 endpoint.requestPrototype().newBuilderForType(),
@@ -86,10 +84,6 @@ final class HttpCall {
                 snapshot -> sendFromWorker(
                         200, PrometheusMetrics.CONTENT_TYPE, () -> Buffer.buffer(metrics.scrape(snapshot))),
                 this::sendError));
-    }
-
-    private ClientProbe createProbe() {
-        return new ConnectionProbe(context, request, routing.response()::closed);
     }
 
     /** No body is read before its sender is authenticated. */

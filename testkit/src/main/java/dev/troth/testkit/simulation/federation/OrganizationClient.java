@@ -1,6 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
 import dev.troth.node.api.EncodedResults;
+import dev.troth.node.api.Futures;
 import dev.troth.node.api.PledgeIntake;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
@@ -8,7 +9,9 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.OpenRoundRequest;
@@ -19,6 +22,7 @@ import dev.troth.proto.PledgeResult;
 import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Receipt;
+import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Role;
@@ -68,17 +72,35 @@ final class OrganizationClient {
         return organization.getId();
     }
 
+    /** Reads the resource's version and replaces its terms, and repeats both after a conflict. */
     void putResource(String name, ResourceTerms terms, Runnable onReply) {
-        var request =
-                PutResourceRequest.newBuilder().setName(name).setTerms(terms).build();
-        organization.callWithRetries(
-                Integer.MAX_VALUE, service -> service.putResource(Identities.ADMIN, request), _ -> onReply.run());
+        organization.callWithRetries(Integer.MAX_VALUE, service -> putAtCurrentVersion(service, name, terms), reply -> {
+            if (reply instanceof Reply.Failure<Resource>(ApiError error)
+                    && error.getCode() == ErrorCode.ERROR_CODE_INVALID_STATE
+                    && error.getMessage().startsWith("if_version")) {
+                putResource(name, terms, onReply);
+            } else {
+                onReply.run();
+            }
+        });
     }
 
     void tryPutResource(String name, ResourceTerms terms) {
-        var request =
-                PutResourceRequest.newBuilder().setName(name).setTerms(terms).build();
-        organization.call(service -> service.putResource(Identities.ADMIN, request), _ -> {});
+        organization.call(service -> putAtCurrentVersion(service, name, terms), _ -> {});
+    }
+
+    private static CompletableFuture<Resource> putAtCurrentVersion(
+            TrothService service, String name, ResourceTerms terms) {
+        var put = PutResourceRequest.newBuilder().setName(name).setTerms(terms);
+        return service.getResource(
+                        Identities.ADMIN,
+                        GetResourceRequest.newBuilder().setName(name).build())
+                .thenApply(Resource::getVersion)
+                .exceptionallyCompose(failure -> Futures.toApiError(failure).getCode() == ErrorCode.ERROR_CODE_NOT_FOUND
+                        ? CompletableFuture.completedFuture(0L)
+                        : CompletableFuture.failedFuture(failure))
+                .thenCompose(version -> service.putResource(
+                        Identities.ADMIN, put.setIfVersion(version).build()));
     }
 
     void openRound(String name, RoundTerms terms, Consumer<Reply<Round>> onReply) {

@@ -75,7 +75,7 @@ final class Workload {
         OrganizationClient client = clients.getFirst();
         scheduleOperation(FLOOD_INTERVAL, () -> {
             var terms = ResourceTerms.newBuilder().setCapacityKw(++nameCount).build();
-            // The puts of one resource wait for each other, so only those of many resources sustain the block rate.
+            // The puts of one resource conflict, and those of many resources mostly succeed.
             client.tryPutResource("flood", terms);
             client.tryPutResource("flood-" + nameCount % FLOOD_RESOURCE_COUNT, terms);
             floodBlocks();

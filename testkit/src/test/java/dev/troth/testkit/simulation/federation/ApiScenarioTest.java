@@ -4,7 +4,6 @@ import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.troth.node.api.ClientProbe;
 import dev.troth.node.api.EncodedResults;
 import dev.troth.node.api.MetricsSnapshot;
 import dev.troth.node.api.PledgeIntake;
@@ -27,7 +26,6 @@ import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.Resource;
-import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.Round;
@@ -299,79 +297,6 @@ class ApiScenarioTest extends TwoOrganizationScenario {
         assertRefused(recovering, service -> service.getStatus(leaver), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
     }
 
-    /** At 1,000 kW, the later put leaves the terms as they were. */
-    @ParameterizedTest
-    @ValueSource(ints = {10, 1_000})
-    void putThatTimedOutCannotOverwriteALaterOne(int laterCapacityKw) {
-        SimulatedReplica follower = findFollower();
-        SimulatedReplica leader = participant.findLeader();
-        var earlier = PutResourceRequest.newBuilder()
-                .setName("plant")
-                .setTerms(ResourceTerms.newBuilder().setCapacityKw(40))
-                .build();
-        // The client's first confirmation is delayed, and by the second it has given up.
-        CompletableFuture<Boolean> firstConfirmation = new CompletableFuture<>();
-        ClientProbe client =
-                () -> firstConfirmation.isDone() ? CompletableFuture.completedFuture(false) : firstConfirmation;
-        var delayed = send(follower, service -> service.putResource(ADMIN, earlier, client));
-        simulation.runFor(Duration.ofSeconds(1));
-
-        call(leader, putResource("plant", ResourceTerms.newBuilder().setCapacityKw(laterCapacityKw)));
-        follower.execute(_ -> firstConfirmation.complete(true));
-
-        assertThatThrownBy(() -> await(delayed)).hasMessageContaining("this request changed nothing");
-        var read = GetResourceRequest.newBuilder().setName("plant").build();
-        assertThat(call(leader, service -> service.getResource(ADMIN, read))
-                        .getTerms()
-                        .getCapacityKw())
-                .isEqualTo(laterCapacityKw);
-    }
-
-    @Test
-    void concurrentPutsWithoutAVersionAllSucceed() {
-        var puts = IntStream.rangeClosed(1, 9)
-                .mapToObj(index -> send(
-                        getReplica(index % 3),
-                        putResource("plant", ResourceTerms.newBuilder().setCapacityKw(index))))
-                .toList();
-
-        assertThat(puts).extracting(put -> await(put).getVersion()).doesNotHaveDuplicates();
-    }
-
-    @Test
-    void concurrentPutsOfOneSubjectConflictAtMostOnceWithEachOtherReplica() {
-        int putCount = 60;
-        var puts = IntStream.rangeClosed(1, putCount)
-                .mapToObj(index -> send(
-                        getReplica(index % 3),
-                        putResource("plant", ResourceTerms.newBuilder().setCapacityKw(index))))
-                .toList();
-
-        assertThat(puts).extracting(put -> await(put).getVersion()).doesNotHaveDuplicates();
-        assertThat(context.getCounters().get("event.organization.COMMAND_REFUSED"))
-                .isLessThanOrEqualTo(2L * putCount);
-    }
-
-    @Test
-    void everyPutThatTimesOutInALongQueueIsAnswered() {
-        var first = PutResourceRequest.newBuilder()
-                .setName("plant")
-                .setTerms(ResourceTerms.newBuilder().setCapacityKw(40))
-                .build();
-        CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
-        var delayed = send(getReplica(0), service -> service.putResource(ADMIN, first, () -> confirmation));
-        var queued = IntStream.range(0, 10_000)
-                .mapToObj(_ -> send(getReplica(0), putResource("plant")))
-                .toList();
-        simulation.runFor(Duration.ofSeconds(6));
-
-        getReplica(0).execute(_ -> confirmation.complete(true));
-
-        assertThat(await(delayed).getVersion()).isEqualTo(2);
-        assertThat(call(getReplica(0), putResource("plant")).getVersion()).isEqualTo(3);
-        assertThat(queued).allMatch(CompletableFuture::isCompletedExceptionally);
-    }
-
     @Test
     void clientThatDoesNotReadIsRefusedAndOthersAreNot() {
         String secret = createToken("other");
@@ -459,6 +384,7 @@ class ApiScenarioTest extends TwoOrganizationScenario {
         var grant = PutResourceRequest.newBuilder()
                 .setName("plant")
                 .setTerms(TermsGenerator.LARGE_RESOURCE)
+                .setIfVersion(1)
                 .build();
         call(getReplica(1), service -> service.putResource(ADMIN, grant));
         openRound(Duration.ofSeconds(2));

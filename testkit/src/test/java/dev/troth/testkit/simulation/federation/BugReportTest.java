@@ -231,7 +231,7 @@ class BugReportTest extends TwoOrganizationScenario {
         for (int index = 0; index < 160; index++) {
             call(
                     participant.findLeader(),
-                    putResource("large", largeTerms.toBuilder().setCapacityKw(index + 1)));
+                    putResource("large", largeTerms.toBuilder().setCapacityKw(index + 1), index));
         }
         var frameSizes = new IntSummaryStatistics();
         simulation.getNetwork().setFrameInterceptor((_, receiver, frame) -> {

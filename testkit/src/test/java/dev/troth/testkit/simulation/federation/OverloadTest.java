@@ -6,7 +6,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.node.replication.LogOptions;
-import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
@@ -38,9 +37,8 @@ class OverloadTest extends TwoOrganizationScenario {
         List<CompletableFuture<Resource>> replies = new ArrayList<>();
 
         for (int index = 0; index < 600; index++) {
-            // One subject's puts of a resource run one at a time, and would never fill the leader's queue.
-            Caller caller = ADMIN.toBuilder().setSubject("subject-" + index).build();
-            replies.add(send(home.findLeader(), service -> service.putResource(caller, largePut)));
+
+            replies.add(send(home.findLeader(), service -> service.putResource(ADMIN, largePut)));
             simulation.runFor(ofMillis(10));
         }
 

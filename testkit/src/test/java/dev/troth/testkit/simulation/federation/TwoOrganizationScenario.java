@@ -125,6 +125,16 @@ abstract class TwoOrganizationScenario {
         return service -> service.putResource(ADMIN, request);
     }
 
+    static Function<TrothService, CompletableFuture<Resource>> putResource(
+            String name, ResourceTerms.Builder terms, long ifVersion) {
+        var request = PutResourceRequest.newBuilder()
+                .setName(name)
+                .setTerms(terms)
+                .setIfVersion(ifVersion)
+                .build();
+        return service -> service.putResource(ADMIN, request);
+    }
+
     static Function<TrothService, CompletableFuture<Pledge>> submit(String name) {
         return submit(ROUND_ID, name, "org-2:plant");
     }
