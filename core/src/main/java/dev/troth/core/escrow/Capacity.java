@@ -26,6 +26,8 @@ final class Capacity {
         final long budgetKwh;
         BigInteger unreserved;
         BigInteger locked = BigInteger.ZERO;
+        /** A part of {@link #locked}. */
+        BigInteger precommitted = BigInteger.ZERO;
 
         EnergyPeriod(EnergyBudget budget) {
             period = budget.getPeriod();
@@ -43,6 +45,15 @@ final class Capacity {
             return remaining.signum() < 0
                     ? -1
                     : remaining.divide(getEnergy(window, 1)).min(MAX_KW).longValueExact();
+        }
+
+        /** Returns the energy of the locks that {@code level} includes. */
+        BigInteger getLockedEnergy(UsageLevel level) {
+            return switch (level) {
+                case RESERVED -> BigInteger.ZERO;
+                case PRECOMMITTED -> precommitted;
+                case LOCKED -> locked;
+            };
         }
 
         EnergyBalance toBalance() {
@@ -65,7 +76,7 @@ final class Capacity {
     Capacity(ResourceTerms terms) {
         UsageTree schedule = new UsageTree();
         defaultKw = terms.getCapacityKw();
-        terms.getScheduleList().forEach(step -> schedule.add(step.getWindow(), defaultKw - step.getCapacityKw(), 0));
+        terms.getScheduleList().forEach(step -> schedule.add(step.getWindow(), defaultKw - step.getCapacityKw(), 0, 0));
         usage = new UsageCache(schedule);
         hasEnergyBudget = terms.getEnergyBudgetsCount() > 0;
         terms.getEnergyBudgetsList()
@@ -76,10 +87,21 @@ final class Capacity {
         if (reservedKw == 0 && lockedKw == 0) {
             return;
         }
-        usage.add(window, reservedKw, lockedKw);
+        usage.add(window, reservedKw, 0, lockedKw);
         for (EnergyPeriod period : listPeriods(window)) {
             period.unreserved = period.unreserved.subtract(period.getEnergy(window, reservedKw));
             period.locked = period.locked.add(period.getEnergy(window, lockedKw));
+        }
+    }
+
+    /** Marks {@code kw} of the locks in {@code window} as precommitted. */
+    void addPrecommitted(Window window, long kw) {
+        if (kw == 0) {
+            return;
+        }
+        usage.add(window, 0, kw, 0);
+        for (EnergyPeriod period : listPeriods(window)) {
+            period.precommitted = period.precommitted.add(period.getEnergy(window, kw));
         }
     }
 
@@ -100,12 +122,17 @@ final class Capacity {
 
     /** Returns what fits beside commitments and firm holds. */
     long getUnreservedKw(Window window) {
-        return getFreeKw(window, /* withLocks= */ false);
+        return getFreeKw(window, UsageLevel.RESERVED);
+    }
+
+    /** Returns what fits beside commitments, firm holds and precommitted locks. No lock request can get more. */
+    long getAttainableKw(Window window) {
+        return getFreeKw(window, UsageLevel.PRECOMMITTED);
     }
 
     /** Returns what fits beside commitments, firm holds and locks. */
     long getUnlockedKw(Window window) {
-        return getFreeKw(window, /* withLocks= */ true);
+        return getFreeKw(window, UsageLevel.LOCKED);
     }
 
     /** Returns the most that {@code window} can reserve while {@code otherKw}, which fits now, fits in {@code other}. */
@@ -114,9 +141,7 @@ final class Capacity {
         if (Windows.overlap(window, other)) {
             long startMillis = Math.max(window.getStartMillis(), other.getStartMillis());
             long endMillis = Math.min(window.getEndMillis(), other.getEndMillis());
-            freeKw = defaultKw
-                    - usage.getPeakKw(Windows.create(startMillis, endMillis), /* withLocks= */ false)
-                    - otherKw;
+            freeKw = defaultKw - usage.getPeakKw(Windows.create(startMillis, endMillis), UsageLevel.RESERVED) - otherKw;
         }
         for (EnergyPeriod period : listPeriods(window)) {
             if (Windows.overlap(period.period, other)) {
@@ -137,10 +162,10 @@ final class Capacity {
                 Math.max(window.getEndMillis(), periods.getLast().period.getEndMillis()));
     }
 
-    private long getFreeKw(Window window, boolean withLocks) {
-        long freeKw = defaultKw - usage.getPeakKw(window, withLocks);
+    private long getFreeKw(Window window, UsageLevel level) {
+        long freeKw = defaultKw - usage.getPeakKw(window, level);
         for (EnergyPeriod period : listPeriods(window)) {
-            freeKw = Math.min(freeKw, period.getFreeKw(window, withLocks ? period.locked : BigInteger.ZERO));
+            freeKw = Math.min(freeKw, period.getFreeKw(window, period.getLockedEnergy(level)));
         }
         return freeKw;
     }

@@ -43,7 +43,10 @@ final class Holdings {
             long committedKw = reservation.committedKw - (withDeclined ? 0 : reservation.declinedKw);
             result.add(reservation.window, committedKw + reservation.firmKw, 0);
         }
-        claims.getWindows().forEach(claimed -> result.add(claimed.getWindow(), 0, claimed.lockedKw));
+        for (WindowClaims claimed : claims.getWindows()) {
+            result.add(claimed.getWindow(), 0, claimed.lockedKw);
+            result.addPrecommitted(claimed.getWindow(), claimed.precommittedKw);
+        }
         return result;
     }
 
@@ -56,7 +59,8 @@ final class Holdings {
     void updatePledge(OwnPledge pledge, OwnPledge.Contribution before, OwnPledge.Contribution after) {
         long heldKw = after.heldKw() - before.heldKw();
         long lockedKw = after.lockedKw() - before.lockedKw();
-        if (before.live() == after.live() && heldKw == 0 && lockedKw == 0) {
+        long precommittedKw = after.precommittedKw() - before.precommittedKw();
+        if (before.live() == after.live() && heldKw == 0 && lockedKw == 0 && precommittedKw == 0) {
             return;
         }
         // Only a live pledge is committed, by the change that ends its life.
@@ -67,7 +71,8 @@ final class Holdings {
             }
             int liveCount = (after.live() ? 1 : 0) - (before.live() ? 1 : 0);
             sharedPledgeCount += liveCount;
-            claims.updatePledge(pledge, liveCount, heldKw, lockedKw);
+            claims.updatePledge(pledge, liveCount, heldKw, lockedKw, precommittedKw);
+            capacity.addPrecommitted(pledge.getWindow(), precommittedKw);
             capacity.add(pledge.getWindow(), committedKw, lockedKw);
         } else {
             Reservation reservation = reservations.getOrCreate(pledge.getWindow());
@@ -167,14 +172,14 @@ final class Holdings {
     }
 
     /** Returns the ids of a few rounds that have committed or firm capacity in {@code span}, and then of {@code others}. */
-    List<String> listHolderIds(Window span, Stream<Participation> others) {
+    List<String> listHolderIds(Window span, Stream<RoundPledges> others) {
         Set<String> roundIds = new LinkedHashSet<>();
         Iterator<Reservation> overlapping = reservations.streamOverlapping(span).iterator();
         while (roundIds.size() < Holders.MAX_NAMED_ROUNDS && overlapping.hasNext()) {
             overlapping.next().collectRoundIds(roundIds);
         }
         if (roundIds.size() < Holders.MAX_NAMED_ROUNDS) {
-            others.map(Participation::getId)
+            others.map(RoundPledges::getId)
                     .distinct()
                     .limit(Holders.MAX_NAMED_ROUNDS)
                     .forEach(roundIds::add);

@@ -10,7 +10,6 @@ import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -49,9 +48,6 @@ final class LockPass {
     /** A pass changes no commitment and no firm hold, so all requests for one window name the same rounds. */
     private final Map<Window, LockChanged> takenByWindow = new TreeMap<>(Windows.BY_END);
 
-    /** The part of each round's locks that is precommitted. */
-    private final Map<Participation, Long> precommittedKwByRound = new HashMap<>();
-
     private boolean mayBeTaken;
     private long changeCount;
     private long visitCount;
@@ -77,7 +73,7 @@ final class LockPass {
             // Its round has parked, or its home is unreachable. Either way it must not block or take capacity.
             changeState(queue.getFirstToExpire(), LOCK_STATE_SUBSCRIBED);
         }
-        countPrecommittedAsReserved(1);
+
         List<LockQueue.Requests> windows = queue.listRequests();
         mayBeTaken = mayAnyBeTaken(windows);
         grantLocks(windows);
@@ -90,7 +86,7 @@ final class LockPass {
                 changeState(subscribers.first(), LOCK_STATE_UNLOCKED);
             }
         }
-        countPrecommittedAsReserved(-1);
+
         recallLocks();
         return canChange();
     }
@@ -102,15 +98,6 @@ final class LockPass {
     /** Returns the number of steps that the next pass may have to repeat. It is the same on every replica. */
     long getVisitCount() {
         return visitCount;
-    }
-
-    /** A precommitted lock is as good as a commitment to the requests behind it, and is a lock for every other purpose. */
-    private void countPrecommittedAsReserved(int sign) {
-        for (OwnPledge holder : queue.precommitted) {
-            long kw = sign * holder.getKw();
-            capacity.add(holder.getWindow(), kw, -kw);
-            precommittedKwByRound.merge(holder.getRound(), kw, Long::sum);
-        }
     }
 
     /** Serves the waiters in priority order. Those behind a blocked one for the same window are blocked as well. */
@@ -145,7 +132,7 @@ final class LockPass {
     /** Finds the requests that do not fit beside their own round's locks, which the order by kW does not reveal. */
     private void refuseRestOfClaim(SharedClaim claim) {
         visitCount++;
-        if (canChange() && claim.sharedKw > capacity.getUnreservedKw(claim.round.getWindow())) {
+        if (canChange() && claim.sharedKw > capacity.getAttainableKw(claim.round.getWindow())) {
             visitCount += claim.pledgeCount;
             claim.streamPledges()
                     .filter(pledge -> pledge.isRequestingLock() && isTaken(pledge))
@@ -163,23 +150,25 @@ final class LockPass {
 
     /** Recalls each lock that competes with a blocked round of higher priority. */
     private void recallLocks() {
-        WindowUnion rivalWindows = new WindowUnion();
-        int rivalCount = 0;
+        WindowUnion conflictingWindows = new WindowUnion();
+        int conflictingCount = 0;
         for (OwnPledge holder = blocked.isEmpty() ? null : queue.recallable.higher(blocked.getFirst());
                 holder != null && canChange();
                 holder = queue.recallable.higher(holder)) {
             visitCount++;
-            while (rivalCount < blocked.size()
-                    && Participation.PRIORITY.compare(blocked.get(rivalCount).getRound(), holder.getRound()) < 0) {
-                rivalWindows.add(blocked.get(rivalCount++).getWindow());
+            while (conflictingCount < blocked.size()
+                    && RoundPledges.PRIORITY.compare(
+                                    blocked.get(conflictingCount).getRound(), holder.getRound())
+                            < 0) {
+                conflictingWindows.add(blocked.get(conflictingCount++).getWindow());
             }
-            if (rivalWindows.overlaps(capacity.getConflictSpan(holder.getWindow()))) {
+            if (conflictingWindows.overlaps(capacity.getConflictSpan(holder.getWindow()))) {
                 changeState(holder, LOCK_STATE_RECALLED);
             }
         }
     }
 
-    /** Returns false if every claim fits throughout all the windows, which spares a search of each. */
+    /** Returns false if every claim fits throughout all the windows, which avoids a search of each. */
     private boolean mayAnyBeTaken(List<LockQueue.Requests> windows) {
         if (windows.size() <= 1 || capacity.hasEnergyBudget()) {
             return true;
@@ -189,19 +178,18 @@ final class LockPass {
                 .min()
                 .orElseThrow();
         Window allWindows = Windows.create(startMillis, windows.getLast().window.getEndMillis());
-        return holdings.getClaims().getUpperBoundKw() > capacity.getUnreservedKw(allWindows);
+        return holdings.getClaims().getUpperBoundKw() > capacity.getAttainableKw(allWindows);
     }
 
     private boolean isTaken(OwnPledge request) {
         if (!mayBeTaken) {
             return false;
         }
-        long ownLockedKw = Objects.requireNonNull(holdings.getClaims().find(request.getRound())).lockedKw
-                - precommittedKwByRound.getOrDefault(request.getRound(), 0L);
-        return request.getKw() + ownLockedKw > capacity.getUnreservedKw(request.getWindow());
+        SharedClaim claim = Objects.requireNonNull(holdings.getClaims().find(request.getRound()));
+        return request.getKw() + claim.lockedKw - claim.precommittedKw > capacity.getAttainableKw(request.getWindow());
     }
 
-    /** A request that passed a blocked rival would be recalled for it, and then granted again, forever. */
+    /** A request that passed a blocked, conflicting one would be recalled for it, and then granted again, forever. */
     private boolean isFree(OwnPledge request) {
         return !blockedWindows.overlaps(capacity.getConflictSpan(request.getWindow()))
                 && request.getKw() <= capacity.getUnlockedKw(request.getWindow());

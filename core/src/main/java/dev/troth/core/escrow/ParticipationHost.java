@@ -9,7 +9,6 @@ import dev.troth.core.state.Table;
 import dev.troth.core.state.WriteOnceIndex;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
-import dev.troth.proto.ClosingObserved;
 import dev.troth.proto.DecidedRoundRow;
 import dev.troth.proto.Event;
 import dev.troth.proto.ParticipationEvent;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Holds every round that was announced to this organization, and records their participation events. */
@@ -34,7 +34,7 @@ public final class ParticipationHost {
     private final @Nullable Window[] recentWindows = new Window[RECENT_WINDOW_COUNT];
 
     private final StateReader store;
-    private final Resources resources;
+    private final IntFunction<String> resourceIds;
     private final EventLog log;
     private final ActorTable<Participation> rounds;
     private final NavigableSet<Participation> undecided = new TreeSet<>(Participation.PRIORITY);
@@ -61,7 +61,7 @@ public final class ParticipationHost {
             Consumer<Participation> liveRoundVisitor) {
         this.store = store;
         this.log = log;
-        this.resources = resources;
+        resourceIds = resources::getId;
         this.decidedCount = decidedCount;
         this.maxRoundBytes = maxRoundBytes;
         decided = new WriteOnceIndex<>(
@@ -76,7 +76,7 @@ public final class ParticipationHost {
         });
         Table.LIVE_PARTICIPATION.scanRows(store, ParticipationRow.parser(), row -> {
             Participation round = createRound(row);
-            round.indexPledges();
+            round.getPledges().indexPledges();
             rounds.add(round);
             if (round.getOutcome() == null) {
                 addUndecided(round);
@@ -110,26 +110,31 @@ public final class ParticipationHost {
                 .setTerms(terms)
                 .build());
         rounds.add(round);
-        recordEvent(round, inbound, ParticipationEvent.newBuilder().setAnnounced(terms));
-        addUndecided(round);
-    }
-
-    public void recordClosing(Participation round, InboundMessage prepare) {
         recordEvent(
                 round,
-                prepare,
-                ParticipationEvent.newBuilder().setClosingObserved(ClosingObserved.getDefaultInstance()));
-    }
-
-    public void recordOutcome(Participation round, InboundMessage outcome) {
-        recordEvent(
-                round,
-                outcome,
                 ParticipationEvent.newBuilder()
-                        .setOutcomeApplied(outcome.message().getOutcome().getSummary()));
-        undecided.remove(round);
-        getBudget(round.getHomeId()).removeRound(round.getTerms());
-        decided.put(Long.toString(++decidedCount), round.getId());
+                        .setSequence(inbound.sequence())
+                        .setAnnounced(terms)
+                        .build());
+    }
+
+    /** Logs and applies {@code event}, and updates the indexes of rounds. */
+    public void recordEvent(Participation round, ParticipationEvent event) {
+        if (!event.hasFirmPledgesConfirmed()) {
+            log.append(
+                    round,
+                    Event.KindCase.PARTICIPATION,
+                    event.toBuilder().clearHasDeferredEffects().build());
+        }
+        round.applyEvent(event, log.getHeight());
+        rounds.markChanged(round);
+        if (event.hasAnnounced()) {
+            addUndecided(round);
+        } else if (event.hasOutcomeApplied()) {
+            undecided.remove(round);
+            getBudget(round.getHomeId()).removeRound(round.getTerms());
+            decided.put(Long.toString(++decidedCount), round.getId());
+        }
     }
 
     /** Returns the undecided rounds in priority order. The caller must not change the set. */
@@ -143,7 +148,7 @@ public final class ParticipationHost {
                 .setRoundId(roundId)
                 .setTerms(RoundTerms.newBuilder().setDeadlineMillis(deadlineMillis))
                 .build();
-        return undecided.tailSet(new Participation(position, Window.getDefaultInstance(), store, resources), false);
+        return undecided.tailSet(createRound(position, Window.getDefaultInstance()), false);
     }
 
     public long getDecidedCount() {
@@ -174,7 +179,11 @@ public final class ParticipationHost {
             recent = Windows.create(window.getStartMillis(), window.getEndMillis());
             recentWindows[slot] = recent;
         }
-        return new Participation(row, recent, store, resources);
+        return createRound(row, recent);
+    }
+
+    private Participation createRound(ParticipationRow row, Window window) {
+        return new Participation(row, new RoundPledges(row, window, store, resourceIds));
     }
 
     private void addUndecided(Participation round) {
@@ -184,12 +193,5 @@ public final class ParticipationHost {
 
     private RoundBudget getBudget(String homeId) {
         return budgets.computeIfAbsent(homeId, _ -> new RoundBudget(maxRoundBytes));
-    }
-
-    private void recordEvent(Participation round, InboundMessage cause, ParticipationEvent.Builder event) {
-        ParticipationEvent logged = event.setSequence(cause.sequence()).build();
-        log.append(round, Event.KindCase.PARTICIPATION, logged);
-        round.applyEvent(logged, log.getHeight());
-        rounds.markChanged(round);
     }
 }

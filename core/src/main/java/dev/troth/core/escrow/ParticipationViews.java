@@ -1,9 +1,11 @@
 package dev.troth.core.escrow;
 
-import static dev.troth.core.escrow.PledgePage.CAPACITY;
+import static dev.troth.core.escrow.page.PledgePage.CAPACITY;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 
+import dev.troth.core.escrow.page.PledgeField;
+import dev.troth.core.escrow.page.PledgePage;
 import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.Pledge;
@@ -22,8 +24,8 @@ public final class ParticipationViews {
         Round.Builder view = Round.newBuilder()
                 .setId(round.getId())
                 .setTerms(round.getTerms())
-                .setPledgedKw(round.getPledgedKw())
-                .setPledgeCount(round.getAcceptedCount());
+                .setPledgedKw(round.getPledges().getPledgedKw())
+                .setPledgeCount(round.getPledges().getAcceptedCount());
         OutcomeSummary outcome = round.getOutcome();
         if (outcome == null) {
             return view.setStatus(round.isClosed() ? ROUND_STATUS_CLOSING : ROUND_STATUS_OPEN);
@@ -37,16 +39,16 @@ public final class ParticipationViews {
 
     /** Returns the number of this organization's offers to the round, including the pending and refused ones. */
     public static int getOfferedCount(Participation round) {
-        return round.getOfferedCount();
+        return round.getPledges().getOfferedCount();
     }
 
     /** Visits pages, and no pledge. Requires {@code firstIndex <= endIndex <= getOfferedCount(round)}. */
-    public static PledgeRange capturePledges(Participation round, int firstIndex, int endIndex) {
+    public static PledgeRange capturePledges(Resources resources, Participation round, int firstIndex, int endIndex) {
         String roundId = round.getId();
-        IntFunction<String> resourceIds = round.getResources().captureIds();
+        IntFunction<String> resourceIds = resources.captureIds();
         List<Supplier<PledgePage>> pages = new ArrayList<>();
         for (int pageIndex = firstIndex / CAPACITY; pageIndex * CAPACITY < endIndex; pageIndex++) {
-            pages.add(round.capturePageForRead(pageIndex));
+            pages.add(round.getPledges().capturePageForRead(pageIndex));
         }
         return resourceFilter -> {
             List<PledgePage> decoded = pages.stream().map(Supplier::get).toList();

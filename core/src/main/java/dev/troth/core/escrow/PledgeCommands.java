@@ -6,16 +6,23 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.clearing.ConditionReferences;
+import dev.troth.core.escrow.event.NewPledge;
+import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.PledgeView;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeNameRow;
@@ -32,50 +39,52 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides an agent's commands. In each method, {@code storedNames} holds the prefetched rows of the pledge names that
+ * Decides an agent's commands, and changes nothing. In each method, {@code storedNames} holds the prefetched rows of the pledge names that
  * the command mentions.
  */
-public final class PledgeCommands {
+final class PledgeCommands {
     /** About 280,000 plain pledges. It bounds memory and the outbox while a home does not answer. */
     static final long MAX_PENDING_BYTES_PER_HOME = 64L << 20;
 
-    private final EscrowHost escrow;
+    private final Resources resources;
     private final ActorTable<Participation> rounds;
+    private final PledgeIndexes indexes;
 
-    public PledgeCommands(EscrowHost escrow, ActorTable<Participation> rounds) {
-        this.escrow = escrow;
+    PledgeCommands(Resources resources, ActorTable<Participation> rounds, PledgeIndexes indexes) {
+        this.resources = resources;
         this.rounds = rounds;
+        this.indexes = indexes;
     }
 
-    public CommandResult submitPledge(
-            Caller caller, SubmitPledgeRequest request, Map<String, PledgeNameRow> storedNames) {
+    CommandDecision decideSubmission(
+            Caller caller, SubmitPledgeRequest request, Map<String, PledgeNameRow> storedNames, long nowMillis) {
         PledgeTerms terms = request.getTerms();
-        ResourceActor resource = escrow.getResources().find(terms.getResource());
+        ResourceActor resource = resources.find(terms.getResource());
         if (resource == null) {
-            return Refusals.refuse(ERROR_CODE_NOT_FOUND, "resource=" + terms.getResource() + " does not exist");
+            return refuse(ERROR_CODE_NOT_FOUND, "resource=" + terms.getResource() + " does not exist");
         }
         if (!resource.isOperatedBy(caller)) {
-            return Refusals.denyPermission(caller, "pledge resource " + resource.getId());
+            return denyPermission(caller, "pledge resource " + resource.getId());
         }
-        NameBinding binding = escrow.getNames().find(request.getName(), storedNames);
+        NameBinding binding = indexes.getNames().find(request.getName(), storedNames);
         if (binding != null) {
             return repeatSubmission(caller, request, binding);
         }
         Participation round = rounds.find(request.getRoundId());
         if (round == null) {
-            return new CommandResult.Refused(Refusals.createUnknownRoundError(request.getRoundId()));
+            return refuse(Refusals.createUnknownRoundError(request.getRoundId()));
         }
         for (String name : ConditionReferences.listOwnPledgeNames(terms)) {
-            NameBinding required = escrow.getNames().find(name, storedNames);
+            NameBinding required = indexes.getNames().find(name, storedNames);
             if (required != null && !required.roundId().equals(round.getId())) {
-                return Refusals.refuse(
+                return refuse(
                         ERROR_CODE_INVALID_ARGUMENT,
                         "requires_pledge must name a pledge of round " + round.getId() + ", but name=" + name
                                 + " is bound to another round");
             }
         }
-        if (escrow.getPendingBytes(round.getHomeId()) >= MAX_PENDING_BYTES_PER_HOME) {
-            return Refusals.refuse(
+        if (indexes.getPendingBytes(round.getHomeId()) >= MAX_PENDING_BYTES_PER_HOME) {
+            return refuse(
                     ERROR_CODE_OVERLOADED,
                     "pledges that await an answer from " + round.getHomeId() + " have reached the limit of "
                             + MAX_PENDING_BYTES_PER_HOME + " bytes");
@@ -83,70 +92,76 @@ public final class PledgeCommands {
         OwnPledge replaced = terms.getReplaces().isEmpty()
                 ? null
                 : findPledge(Identifiers.getName(terms.getReplaces()), storedNames);
-        ApiError refusal = checkNewPledge(resource, round, terms, replaced);
+        ApiError refusal = checkNewPledge(resource, round, terms, replaced, nowMillis);
         if (refusal != null) {
             PledgeRefused refused = PledgeRefused.newBuilder()
                     .setTerms(terms)
                     .setSubject(caller.getSubject())
                     .setRefusal(refusal)
                     .build();
-            escrow.recordEvent(
+            return new CommandDecision.RefusePledge(
                     resource,
                     EscrowEvent.newBuilder()
                             .setRoundId(round.getId())
                             .setPledgeName(request.getName())
-                            .setRefused(refused));
-            return new CommandResult.OfPledge(new RefusedPledge(round.getId(), request.getName(), refused));
+                            .setRefused(refused)
+                            .build());
         }
-        return new CommandResult.OfPledge(
-                escrow.recordNewPledge(resource, round, request, caller.getSubject(), replaced)
-                        .toView());
+        NewPledge event = new NewPledge(
+                round.getId(),
+                request.getName(),
+                terms,
+                caller.getSubject(),
+                round.getWindow(),
+                round.getDeadlineMillis(),
+                !resource.getProduct().equals(round.getProduct()));
+        return new CommandDecision.RecordPledge(resource, round, event, replaced);
     }
 
-    public CommandResult withdrawPledge(
-            Caller caller, WithdrawPledgeRequest request, Map<String, PledgeNameRow> storedNames) {
+    CommandDecision decideWithdrawal(
+            Caller caller, WithdrawPledgeRequest request, Map<String, PledgeNameRow> storedNames, long nowMillis) {
         OwnPledge pledge = findPledge(request.getName(), storedNames);
         if (pledge == null || !pledge.getRound().getId().equals(request.getRoundId())) {
-            return Refusals.refuse(
+            return refuse(
                     ERROR_CODE_NOT_FOUND,
                     "no pledge with name=" + request.getName() + " was offered to round " + request.getRoundId());
         }
 
-        if (!pledge.getResource().isOperatedBy(caller)) {
-            return Refusals.denyPermission(caller, "withdraw pledge " + pledge.getId());
+        if (!resources.getOwner(pledge).isOperatedBy(caller)) {
+            return denyPermission(caller, "withdraw pledge " + pledge.getId());
         }
         if (!pledge.isWithdrawn() && !pledge.isWithdrawalPending()) {
-            ApiError refusal =
-                    pledge.getRound().isClosed() ? createClosedError(pledge.getRound()) : checkChangeable(pledge);
+            Participation round = getRound(request.getRoundId());
+            ApiError refusal = round.isClosed() ? createClosedError(round, nowMillis) : checkChangeable(pledge);
             if (refusal != null) {
-                return new CommandResult.Refused(refusal);
+                return refuse(refusal);
             }
-            escrow.recordEvent(
+            return new CommandDecision.ChangePledge(
                     pledge,
                     new PledgeEvent.WithdrawalRequested(WithdrawRequested.newBuilder()
                             .setSubject(caller.getSubject())
                             .build()));
         }
-        return new CommandResult.OfPledge(pledge.toView());
+        return reply(pledge.toView());
     }
 
-    public CommandResult respondToEffect(
+    CommandDecision decideResponse(
             Caller caller, RespondToEffectRequest request, Map<String, PledgeNameRow> storedNames) {
         OwnPledge pledge = findPledge(Identifiers.getName(request.getEffectId()), storedNames);
         if (pledge == null || !pledge.isEffectIssued()) {
-            return Refusals.refuse(ERROR_CODE_NOT_FOUND, "effect_id=" + request.getEffectId() + " was not issued");
+            return refuse(ERROR_CODE_NOT_FOUND, "effect_id=" + request.getEffectId() + " was not issued");
         }
-        if (!pledge.getResource().isOperatedBy(caller)) {
-            return Refusals.denyPermission(caller, "respond to effect " + request.getEffectId());
+        if (!resources.getOwner(pledge).isOperatedBy(caller)) {
+            return denyPermission(caller, "respond to effect " + request.getEffectId());
         }
         EffectResponse previous = pledge.getEffectResponse();
         if (previous != request.getResponse()) {
             if (!EffectResponses.canFollow(previous, request.getResponse())) {
-                return Refusals.refuse(
+                return refuse(
                         ERROR_CODE_INVALID_STATE,
                         "effect_id=" + request.getEffectId() + " was declined, which is final");
             }
-            escrow.recordEvent(
+            return new CommandDecision.ChangePledge(
                     pledge,
                     new PledgeEvent.Responded(EffectResponded.newBuilder()
                             .setResponse(request.getResponse())
@@ -154,49 +169,55 @@ public final class PledgeCommands {
                             .setReason(request.getReason())
                             .build()));
         }
-        return new CommandResult.OfPledge(pledge.toView());
+        return reply(pledge.toView());
     }
 
-    private CommandResult repeatSubmission(Caller caller, SubmitPledgeRequest request, NameBinding binding) {
+    private CommandDecision repeatSubmission(Caller caller, SubmitPledgeRequest request, NameBinding binding) {
         if (binding.roundId().equals(request.getRoundId())) {
             PledgeRefused refused = binding.refused();
             if (refused == null) {
                 OwnPledge pledge = getPledge(binding);
-                if (pledge.getSubject().equals(caller.getSubject()) && pledge.hasTerms(request.getTerms())) {
-                    return new CommandResult.OfPledge(pledge.toView());
+                if (resources
+                                .getOwner(pledge)
+                                .getSubject(pledge.getSubjectIndex())
+                                .equals(caller.getSubject())
+                        && pledge.hasTerms(request.getTerms())) {
+                    return reply(pledge.toView());
                 }
             } else if (refused.getSubject().equals(caller.getSubject())
                     && refused.getTerms().equals(request.getTerms())) {
-                return new CommandResult.OfPledge(new RefusedPledge(binding.roundId(), request.getName(), refused));
+                return reply(new RefusedPledge(binding.roundId(), request.getName(), refused));
             }
         }
-        return Refusals.refuse(
+        return refuse(
                 ERROR_CODE_ID_CONFLICT,
                 "name=" + request.getName() + " is bound to a pledge with another round, caller or body");
     }
 
-    private @Nullable ApiError checkNewPledge(
-            ResourceActor resource, Participation round, PledgeTerms terms, @Nullable OwnPledge replaced) {
+    private static @Nullable ApiError checkNewPledge(
+            ResourceActor resource,
+            Participation round,
+            PledgeTerms terms,
+            @Nullable OwnPledge replaced,
+            long nowMillis) {
         if (round.isClosed()) {
-            return createClosedError(round);
+            return createClosedError(round, nowMillis);
         }
         if (round.getWindow().getStartMillis() < resource.getHoldings().getPrunedUntilMillis()) {
             return ApiErrors.create(
-                    escrow.getTimeMillis() >= round.getDeadlineMillis()
-                            ? ERROR_CODE_DEADLINE_PASSED
-                            : ERROR_CODE_INVALID_STATE,
+                    nowMillis >= round.getDeadlineMillis() ? ERROR_CODE_DEADLINE_PASSED : ERROR_CODE_INVALID_STATE,
                     "window " + Windows.format(round.getWindow())
                             + " starts before the end of a past commitment of resource " + resource.getId());
         }
         ApiError refusal = terms.getReplaces().isEmpty() ? null : checkReplacement(round, terms, replaced);
-        return refusal != null ? refusal : Admission.checkPledge(resource, round, terms, replaced);
+        return refusal != null ? refusal : Admission.checkPledge(resource, round.getPledges(), terms, replaced);
     }
 
     /** The escrow class cannot change: a pending firm hold could make the shared original TAKEN before it is refused. */
     private static @Nullable ApiError checkReplacement(
             Participation round, PledgeTerms terms, @Nullable OwnPledge replaced) {
         if (replaced == null
-                || !replaced.getRound().equals(round)
+                || !replaced.getRound().equals(round.getPledges())
                 || !replaced.getResourceId().equals(terms.getResource())
                 || replaced.getEscrow() != terms.getEscrow()) {
             return ApiErrors.create(
@@ -218,20 +239,40 @@ public final class PledgeCommands {
                 : ApiErrors.create(ERROR_CODE_INVALID_STATE, "pledge " + pledge.getId() + " " + problem);
     }
 
-    private ApiError createClosedError(Participation round) {
+    private static ApiError createClosedError(Participation round, long nowMillis) {
         OutcomeSummary outcome = round.getOutcome();
-        boolean pastDeadline = outcome == null
-                || Math.max(outcome.getDecidedAtMillis(), escrow.getTimeMillis()) >= round.getDeadlineMillis();
+        boolean pastDeadline =
+                outcome == null || Math.max(outcome.getDecidedAtMillis(), nowMillis) >= round.getDeadlineMillis();
         return Refusals.createRoundClosedError(round.getId(), round.getTerms(), pastDeadline);
     }
 
     /** Returns null for a name that is unbound, or whose pledge this organization refused and never offered. */
     private @Nullable OwnPledge findPledge(String name, Map<String, PledgeNameRow> storedNames) {
-        NameBinding binding = escrow.getNames().find(name, storedNames);
+        NameBinding binding = indexes.getNames().find(name, storedNames);
         return binding == null || binding.refused() != null ? null : getPledge(binding);
     }
 
     private OwnPledge getPledge(NameBinding binding) {
-        return Objects.requireNonNull(rounds.find(binding.roundId())).getPledge(binding.index());
+        return getRound(binding.roundId()).getPledges().getPledge(binding.index());
+    }
+
+    private Participation getRound(String roundId) {
+        return Objects.requireNonNull(rounds.find(roundId));
+    }
+
+    private static CommandDecision reply(PledgeView pledge) {
+        return new CommandDecision.Reply(new CommandResult.OfPledge(pledge));
+    }
+
+    private static CommandDecision refuse(ErrorCode code, String message) {
+        return refuse(ApiErrors.create(code, message));
+    }
+
+    private static CommandDecision refuse(ApiError error) {
+        return new CommandDecision.Reply(new CommandResult.Refused(error));
+    }
+
+    private static CommandDecision denyPermission(Caller caller, String action) {
+        return new CommandDecision.Reply(Refusals.denyPermission(caller, action));
     }
 }

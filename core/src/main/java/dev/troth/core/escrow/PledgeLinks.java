@@ -23,7 +23,7 @@ final class PledgeLinks {
     private static final int FIELD_COUNT = 4;
     private static final int INITIAL_NODE_COUNT = 64;
 
-    private final List<@Nullable Participation> rounds = new ArrayList<>();
+    private final List<@Nullable RoundPledges> rounds = new ArrayList<>();
     private final Deque<Integer> freeRoundSlots = new ArrayDeque<>();
 
     /** The fields of {@link #NONE} absorb the writes to a missing neighbor. */
@@ -47,7 +47,7 @@ final class PledgeLinks {
     }
 
     /** Joins the neighbors of {@code node}, which belongs to a pledge of {@code round}, and frees it. */
-    void remove(int node, Participation round) {
+    void remove(int node, RoundPledges round) {
         set(getPrevious(node), NEXT, getNext(node));
         set(getNext(node), PREVIOUS, getPrevious(node));
         freeNodes[freeNodeCount++] = node;
@@ -80,7 +80,7 @@ final class PledgeLinks {
         return nodeCount++;
     }
 
-    private int retainRound(Participation round) {
+    private int retainRound(RoundPledges round) {
         if (round.linkCount++ == 0) {
             if (freeRoundSlots.isEmpty()) {
                 round.linkSlot = rounds.size();

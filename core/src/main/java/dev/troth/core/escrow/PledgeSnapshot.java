@@ -1,5 +1,7 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.escrow.page.PledgeField;
+import dev.troth.core.escrow.page.PledgePage;
 import dev.troth.core.view.PledgeView;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.MessageLocation;

@@ -3,6 +3,10 @@ package dev.troth.core.escrow;
 import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
+import com.google.protobuf.ByteString;
+import dev.troth.core.codec.PledgeTermsCodec;
+import dev.troth.core.escrow.page.PledgeField;
+import dev.troth.core.escrow.page.PledgePage;
 import dev.troth.ledger.Protobufs;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectResponse;
@@ -29,6 +33,10 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return page.getName(slot);
     }
 
+    final ByteString getNameBytes() {
+        return page.getNameBytes(slot);
+    }
+
     final String getId() {
         return Identifiers.join(Identifiers.getOrganizationId(getResourceId()), getName());
     }
@@ -46,7 +54,11 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return terms.getKw() == getKw()
                 && terms.getEscrow() == getEscrow()
                 && terms.getResource().equals(getResourceId())
-                && PledgeOptions.encode(terms).equals(page.getOptions(slot));
+                && PledgeTermsCodec.encodeOptions(terms).equals(page.getOptions(slot));
+    }
+
+    final int getResourceNumber() {
+        return (int) get(PledgeField.RESOURCE_NUMBER);
     }
 
     final long getKw() {
@@ -176,7 +188,7 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return get(field) != 0;
     }
 
-    private boolean isCommitted() {
+    final boolean isCommitted() {
         return get(PledgeField.DISPOSITION) == Disposition.DISPOSITION_COMMITTED_VALUE;
     }
 

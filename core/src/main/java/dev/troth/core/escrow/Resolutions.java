@@ -7,6 +7,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.Disposition;
@@ -33,9 +34,10 @@ final class Resolutions {
             throw new InvalidMessageException("summary has an invalid status, abort_reason or decided_at");
         }
         Dispositions dispositions = outcome.getDispositions();
-        if (pledges.size() != round.getAcceptedCount() || dispositions.getDispositionsCount() != pledges.size()) {
-            throw new InvalidMessageException(
-                    "the outcome does not list the receiver's " + round.getAcceptedCount() + " accepted pledges");
+        if (pledges.size() != round.getPledges().getAcceptedCount()
+                || dispositions.getDispositionsCount() != pledges.size()) {
+            throw new InvalidMessageException("the outcome does not list the receiver's "
+                    + round.getPledges().getAcceptedCount() + " accepted pledges");
         }
         List<PledgeEvent.Resolved> resolutions = new ArrayList<>(pledges.size());
         int detailCount = 0;

@@ -5,7 +5,9 @@ import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.CommitmentRow;
+import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourceRow;
@@ -75,8 +77,12 @@ public final class Resources {
         return table.prefetchActors(resourceIds, prefetcher);
     }
 
-    ResourceActor get(int number) {
-        return byNumber.get(number);
+    ResourceActor getOwner(OwnPledge pledge) {
+        return byNumber.get(pledge.getResourceNumber());
+    }
+
+    String getId(int number) {
+        return idsByNumber[number];
     }
 
     /** The caller must not change the map. */
@@ -99,7 +105,18 @@ public final class Resources {
                         subject, _ -> Collections.unmodifiableNavigableSet(new TreeSet<>(ids)));
     }
 
-    void applyPut(ResourceActor resource, ResourcePut event) {
+    /** Applies an event of {@code resource} that changes no recorded pledge. */
+    void applyEvent(ResourceActor resource, EscrowEvent event) {
+        switch (event.getKindCase()) {
+            case RESOURCE_PUT -> applyPut(resource, event.getResourcePut());
+            case RESOURCE_PUT_REFUSED, REFUSED -> {}
+            default ->
+                throw new InvariantViolation(
+                        "kind=" + event.getKindCase() + " is not an event of the whole resource " + resource.getId());
+        }
+    }
+
+    private void applyPut(ResourceActor resource, ResourcePut event) {
         for (String subject : resource.getTerms().getAgentsList()) {
             capturedIdsByAgent.remove(subject);
             idsByAgent.computeIfPresent(

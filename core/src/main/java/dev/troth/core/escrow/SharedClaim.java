@@ -7,10 +7,13 @@ import org.jspecify.annotations.Nullable;
 final class SharedClaim extends PledgeList {
     private static final long UNKNOWN = Long.MIN_VALUE;
 
-    final Participation round;
+    final RoundPledges round;
     final WindowClaims siblings;
     long sharedKw;
     long lockedKw;
+    /** A part of {@link #lockedKw}. */
+    long precommittedKw;
+
     int pledgeCount;
 
     // Maintained by WindowClaims: the claim's key while it is sorted, and otherwise its position among the unsorted.
@@ -21,7 +24,7 @@ final class SharedClaim extends PledgeList {
     private long fittingKw;
     private long fittedInKw = UNKNOWN;
 
-    SharedClaim(Participation round, WindowClaims siblings, PledgeLinks links) {
+    SharedClaim(RoundPledges round, WindowClaims siblings, PledgeLinks links) {
         super(links);
         this.round = round;
         this.siblings = siblings;

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** The claims on one resource, by round and by window. */
 final class SharedClaims {
     private final PledgeLinks links;
-    private final Map<Participation, SharedClaim> byRound = new HashMap<>();
+    private final Map<RoundPledges, SharedClaim> byRound = new HashMap<>();
     private final WindowMap<WindowClaims> byWindow = new WindowMap<>(WindowClaims::new);
-    private final NavigableMap<Participation, SharedClaim> partlyLocked = new TreeMap<>(Participation.PRIORITY);
+    private final NavigableMap<RoundPledges, SharedClaim> partlyLocked = new TreeMap<>(RoundPledges.PRIORITY);
     private long upperBoundKw;
 
     SharedClaims(PledgeLinks links) {
@@ -23,7 +23,7 @@ final class SharedClaims {
     }
 
     @Nullable
-    SharedClaim find(Participation round) {
+    SharedClaim find(RoundPledges round) {
         return byRound.get(round);
     }
 
@@ -46,11 +46,13 @@ final class SharedClaims {
     }
 
     /** Accounts for a change to a shared pledge. The count and the amounts are differences. */
-    void updatePledge(OwnPledge pledge, int liveCount, long heldKw, long lockedKw) {
+    void updatePledge(OwnPledge pledge, int liveCount, long heldKw, long lockedKw, long precommittedKw) {
         SharedClaim claim = byRound.computeIfAbsent(pledge.getRound(), this::createClaim);
         boolean wasPartlyLocked = claim.isPartlyLocked();
         claim.updatePledge(pledge, liveCount, heldKw, lockedKw);
+        claim.precommittedKw += precommittedKw;
         claim.siblings.lockedKw += lockedKw;
+        claim.siblings.precommittedKw += precommittedKw;
         upperBoundKw = Math.max(upperBoundKw, claim.sharedKw);
         if (claim.isPartlyLocked()) {
             partlyLocked.put(claim.round, claim);
@@ -64,7 +66,7 @@ final class SharedClaims {
         }
     }
 
-    private SharedClaim createClaim(Participation round) {
+    private SharedClaim createClaim(RoundPledges round) {
         SharedClaim claim = new SharedClaim(round, byWindow.getOrCreate(round.getWindow()), links);
         claim.siblings.add(claim);
         return claim;

@@ -20,11 +20,11 @@ final class UsageCache {
     private static final int END_MILLIS = 1;
     // What the tree does not hold yet.
     private static final int ADDED_RESERVED_KW = 2;
-    private static final int ADDED_LOCKED_KW = 3;
-    // The tree's peaks in the window, or UNKNOWN.
-    private static final int RESERVED_PEAK_KW = 4;
-    private static final int TOTAL_PEAK_KW = 5;
-    private static final int FIELD_COUNT = 6;
+    private static final int ADDED_PRECOMMITTED_KW = 3;
+    private static final int ADDED_LOCKED_KW = 4;
+    // For each UsageLevel, the tree's peak in the window, or UNKNOWN.
+    private static final int FIRST_PEAK_KW = 5;
+    private static final int FIELD_COUNT = 8;
 
     private final UsageTree tree;
     private final long[] entries = new long[ENTRY_COUNT * FIELD_COUNT];
@@ -34,22 +34,27 @@ final class UsageCache {
         this.tree = tree;
     }
 
-    void add(Window window, long reservedKw, long lockedKw) {
+    void add(Window window, long reservedKw, long precommittedKw, long lockedKw) {
         int entry = loadEntry(window);
         entries[entry + ADDED_RESERVED_KW] += reservedKw;
+        entries[entry + ADDED_PRECOMMITTED_KW] += precommittedKw;
         entries[entry + ADDED_LOCKED_KW] += lockedKw;
     }
 
     /** Returns the maximum in {@code window}, which must not be empty. */
-    long getPeakKw(Window window, boolean withLocks) {
+    long getPeakKw(Window window, UsageLevel level) {
         int entry = loadEntry(window);
-        int peakIndex = entry + (withLocks ? TOTAL_PEAK_KW : RESERVED_PEAK_KW);
+        int peakIndex = entry + FIRST_PEAK_KW + level.ordinal();
         if (entries[peakIndex] == UNKNOWN) {
-            entries[peakIndex] = tree.getPeakKw(window.getStartMillis(), window.getEndMillis(), withLocks);
+            entries[peakIndex] = tree.getPeakKw(window.getStartMillis(), window.getEndMillis(), level);
         }
         return entries[peakIndex]
                 + entries[entry + ADDED_RESERVED_KW]
-                + (withLocks ? entries[entry + ADDED_LOCKED_KW] : 0);
+                + switch (level) {
+                    case RESERVED -> 0;
+                    case PRECOMMITTED -> entries[entry + ADDED_PRECOMMITTED_KW];
+                    case LOCKED -> entries[entry + ADDED_LOCKED_KW];
+                };
     }
 
     void prefetchWindow(Window window, Prefetcher prefetcher) {
@@ -77,15 +82,19 @@ final class UsageCache {
         }
         entries[entry + START_MILLIS] = window.getStartMillis();
         entries[entry + END_MILLIS] = window.getEndMillis();
-        entries[entry + RESERVED_PEAK_KW] = UNKNOWN;
-        entries[entry + TOTAL_PEAK_KW] = UNKNOWN;
+        Arrays.fill(entries, entry + FIRST_PEAK_KW, entry + FIELD_COUNT, UNKNOWN);
     }
 
     private void evictEntry(int entry) {
         long reservedKw = entries[entry + ADDED_RESERVED_KW];
+        long precommittedKw = entries[entry + ADDED_PRECOMMITTED_KW];
         long lockedKw = entries[entry + ADDED_LOCKED_KW];
-        if (reservedKw != 0 || lockedKw != 0) {
-            tree.add(Windows.create(entries[entry + START_MILLIS], entries[entry + END_MILLIS]), reservedKw, lockedKw);
+        if (reservedKw != 0 || precommittedKw != 0 || lockedKw != 0) {
+            tree.add(
+                    Windows.create(entries[entry + START_MILLIS], entries[entry + END_MILLIS]),
+                    reservedKw,
+                    precommittedKw,
+                    lockedKw);
         }
         Arrays.fill(entries, entry, entry + FIELD_COUNT, 0);
     }

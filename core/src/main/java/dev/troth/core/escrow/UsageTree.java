@@ -4,7 +4,7 @@ import dev.troth.proto.Window;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two step functions of time, reserved and locked kW, with range addition and range maximum in O(log n) of the number
+ * A step function of time for each {@link UsageLevel}, with range addition and range maximum in O(log n) of the number
  * of steps. It is a treap of the functions' increments in which each node summarizes its subtree's prefix sums. Results
  * do not depend on the order of the additions.
  */
@@ -19,13 +19,16 @@ final class UsageTree {
 
         @Nullable
         Node right;
-        // The increments at timeMillis. "Total" is reserved plus locked.
+        // The increments at timeMillis, for each level. "Total" is the level LOCKED.
         long reserved;
+        long precommitted;
         long total;
         // The sums and the largest prefix sums of the subtree's increments.
         long reservedSum;
+        long precommittedSum;
         long totalSum;
         long reservedPeak;
+        long precommittedPeak;
         long totalPeak;
 
         Node(long timeMillis) {
@@ -41,13 +44,17 @@ final class UsageTree {
 
         Node summarize() {
             reservedSum = reserved + (left == null ? 0 : left.reservedSum);
+            precommittedSum = precommitted + (left == null ? 0 : left.precommittedSum);
             totalSum = total + (left == null ? 0 : left.totalSum);
             reservedPeak = Math.max(reservedSum, left == null ? NO_PEAK : left.reservedPeak);
+            precommittedPeak = Math.max(precommittedSum, left == null ? NO_PEAK : left.precommittedPeak);
             totalPeak = Math.max(totalSum, left == null ? NO_PEAK : left.totalPeak);
             if (right != null) {
                 reservedPeak = Math.max(reservedPeak, reservedSum + right.reservedPeak);
+                precommittedPeak = Math.max(precommittedPeak, precommittedSum + right.precommittedPeak);
                 totalPeak = Math.max(totalPeak, totalSum + right.totalPeak);
                 reservedSum += right.reservedSum;
+                precommittedSum += right.precommittedSum;
                 totalSum += right.totalSum;
             }
             return this;
@@ -56,23 +63,26 @@ final class UsageTree {
 
     private @Nullable Node root;
 
-    void add(Window window, long reservedKw, long lockedKw) {
-        root = addIncrement(root, window.getStartMillis(), reservedKw, reservedKw + lockedKw);
-        root = addIncrement(root, window.getEndMillis(), -reservedKw, -reservedKw - lockedKw);
+    /** A {@code precommittedKw} marks locked capacity as precommitted, and so does not change the level LOCKED. */
+    void add(Window window, long reservedKw, long precommittedKw, long lockedKw) {
+        root = addIncrement(
+                root, window.getStartMillis(), reservedKw, reservedKw + precommittedKw, reservedKw + lockedKw);
+        root = addIncrement(
+                root, window.getEndMillis(), -reservedKw, -reservedKw - precommittedKw, -reservedKw - lockedKw);
     }
 
     /** Returns the maximum in [{@code startMillis}, {@code endMillis}), which must not be empty. */
-    long getPeakKw(long startMillis, long endMillis, boolean withLocks) {
+    long getPeakKw(long startMillis, long endMillis, UsageLevel level) {
         long valueAtStart = 0;
         for (Node node = root; node != null; ) {
             if (node.timeMillis <= startMillis) {
-                valueAtStart += getSumThrough(node, withLocks);
+                valueAtStart += getSumThrough(node, level);
                 node = node.right;
             } else {
                 node = node.left;
             }
         }
-        return Math.max(valueAtStart, getPeakBetween(root, 0, startMillis, endMillis, withLocks));
+        return Math.max(valueAtStart, getPeakBetween(root, 0, startMillis, endMillis, level));
     }
 
     /**
@@ -80,39 +90,52 @@ final class UsageTree {
      * subtree is known to be on its inner side.
      */
     private static long getPeakBetween(
-            @Nullable Node node, long base, long afterMillis, long beforeMillis, boolean withLocks) {
+            @Nullable Node node, long base, long afterMillis, long beforeMillis, UsageLevel level) {
         if (node == null) {
             return NO_PEAK;
         }
         if (afterMillis == Long.MIN_VALUE && beforeMillis == Long.MAX_VALUE) {
-            return base + (withLocks ? node.totalPeak : node.reservedPeak);
+            return base
+                    + switch (level) {
+                        case RESERVED -> node.reservedPeak;
+                        case PRECOMMITTED -> node.precommittedPeak;
+                        case LOCKED -> node.totalPeak;
+                    };
         }
         if (node.timeMillis >= beforeMillis) {
-            return getPeakBetween(node.left, base, afterMillis, beforeMillis, withLocks);
+            return getPeakBetween(node.left, base, afterMillis, beforeMillis, level);
         }
-        long value = base + getSumThrough(node, withLocks);
+        long value = base + getSumThrough(node, level);
         if (node.timeMillis <= afterMillis) {
-            return getPeakBetween(node.right, value, afterMillis, beforeMillis, withLocks);
+            return getPeakBetween(node.right, value, afterMillis, beforeMillis, level);
         }
-        long leftPeak = getPeakBetween(node.left, base, afterMillis, Long.MAX_VALUE, withLocks);
-        long rightPeak = getPeakBetween(node.right, value, Long.MIN_VALUE, beforeMillis, withLocks);
+        long leftPeak = getPeakBetween(node.left, base, afterMillis, Long.MAX_VALUE, level);
+        long rightPeak = getPeakBetween(node.right, value, Long.MIN_VALUE, beforeMillis, level);
         return Math.max(value, Math.max(leftPeak, rightPeak));
     }
 
-    private static long getSumThrough(Node node, boolean withLocks) {
-        long leftSum = node.left == null ? 0 : withLocks ? node.left.totalSum : node.left.reservedSum;
-        return leftSum + (withLocks ? node.total : node.reserved);
+    private static long getSumThrough(Node node, UsageLevel level) {
+        Node left = node.left;
+        return switch (level) {
+            case RESERVED -> node.reserved + (left == null ? 0 : left.reservedSum);
+            case PRECOMMITTED -> node.precommitted + (left == null ? 0 : left.precommittedSum);
+            case LOCKED -> node.total + (left == null ? 0 : left.totalSum);
+        };
     }
 
-    private static @Nullable Node addIncrement(@Nullable Node subtree, long timeMillis, long reserved, long total) {
+    private static @Nullable Node addIncrement(
+            @Nullable Node subtree, long timeMillis, long reserved, long precommitted, long total) {
         Node node = subtree == null ? new Node(timeMillis) : subtree;
         if (timeMillis == node.timeMillis) {
             node.reserved += reserved;
+            node.precommitted += precommitted;
             node.total += total;
-            return node.reserved == 0 && node.total == 0 ? merge(node.left, node.right) : node.summarize();
+            return node.reserved == 0 && node.precommitted == 0 && node.total == 0
+                    ? merge(node.left, node.right)
+                    : node.summarize();
         }
         if (timeMillis < node.timeMillis) {
-            Node child = addIncrement(node.left, timeMillis, reserved, total);
+            Node child = addIncrement(node.left, timeMillis, reserved, precommitted, total);
             node.left = child;
             if (child != null && child.getPriority() > node.getPriority()) {
                 node.left = child.right;
@@ -120,7 +143,7 @@ final class UsageTree {
                 return child.summarize();
             }
         } else {
-            Node child = addIncrement(node.right, timeMillis, reserved, total);
+            Node child = addIncrement(node.right, timeMillis, reserved, precommitted, total);
             node.right = child;
             if (child != null && child.getPriority() > node.getPriority()) {
                 node.right = child.left;

@@ -29,6 +29,8 @@ final class WindowClaims implements WindowMap.Value {
     }
 
     long lockedKw;
+    /** A part of {@link #lockedKw}. */
+    long precommittedKw;
 
     private final Window window;
     // Each claim is in exactly one of these.

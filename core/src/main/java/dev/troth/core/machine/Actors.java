@@ -43,7 +43,7 @@ final class Actors {
                 machineRow.getDecidedRoundCount(),
                 Limits.MAX_ROUND_BYTES_PER_HOME,
                 liveRounds::add);
-        escrow = new EscrowHost(store, log, streams, resources, participations.getTable(), liveRounds);
+        escrow = new EscrowHost(store, log, streams, resources, participations, liveRounds);
     }
 
     long getNextTimerMillis() {

@@ -1,6 +1,7 @@
 package dev.troth.core.machine;
 
 import static dev.troth.proto.ErrorCode.ERROR_CODE_DEADLINE_PASSED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAUTHENTICATED;
@@ -8,8 +9,6 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAUTHENTICATED;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Refusals;
-import dev.troth.core.escrow.HomeMessages;
-import dev.troth.core.escrow.PledgeCommands;
 import dev.troth.core.escrow.ResourceCommands;
 import dev.troth.core.organization.OrganizationHost;
 import dev.troth.core.state.Prefetcher;
@@ -42,16 +41,12 @@ final class Dispatcher {
 
     private final Actors actors;
     private final PreparedInput input;
-    private final HomeMessages homeMessages;
-    private final PledgeCommands pledgeCommands;
     private final InputPrefetcher prefetcher;
 
     Dispatcher(Actors actors, PreparedInput input) {
         this.actors = actors;
         this.input = input;
         prefetcher = new InputPrefetcher(actors);
-        homeMessages = new HomeMessages(actors.escrow, actors.participations);
-        pledgeCommands = new PledgeCommands(actors.escrow, actors.participations.getTable());
     }
 
     void deliverMessages() {
@@ -128,7 +123,7 @@ final class Dispatcher {
             } else if (message.hasAnnounce()) {
                 actors.participations.handleAnnounce(inbound, input.retiredRoundIds);
             } else if (!message.hasControl()) {
-                homeMessages.handleMessage(inbound);
+                actors.escrow.handleMessage(inbound);
             }
         } catch (InvalidMessageException e) {
             rejectMessage(inbound, e.getReason());
@@ -160,11 +155,11 @@ final class Dispatcher {
     private CommandResult routeCommand(Caller caller, Command command) {
         OrganizationHost organization = actors.organization;
         return switch (command.getKindCase()) {
-            case SUBMIT_PLEDGE -> pledgeCommands.submitPledge(caller, command.getSubmitPledge(), input.storedNames);
+            case SUBMIT_PLEDGE -> actors.escrow.submitPledge(caller, command.getSubmitPledge(), input.storedNames);
             case WITHDRAW_PLEDGE ->
-                pledgeCommands.withdrawPledge(caller, command.getWithdrawPledge(), input.storedNames);
+                actors.escrow.withdrawPledge(caller, command.getWithdrawPledge(), input.storedNames);
             case RESPOND_TO_EFFECT ->
-                pledgeCommands.respondToEffect(caller, command.getRespondToEffect(), input.storedNames);
+                actors.escrow.respondToEffect(caller, command.getRespondToEffect(), input.storedNames);
             case PUT_RESOURCE ->
                 new ResourceCommands(actors.organizationId, actors.escrow)
                         .putResource(caller, command.getPutResource());

@@ -36,8 +36,9 @@ final class InputPrefetcher {
             pledgeNames[index] = inbound.message().getOffer().getName();
         }
         actors.rounds.prefetchMessages(homeRoundIds, senders, pledgeNames, prefetcher);
-        Participation.prefetchAnswers(
-                actors.participations.getTable().prefetchActors(participationIds, prefetcher), prefetcher);
+        actors.escrow
+                .getPrefetcher()
+                .prefetchAnswers(actors.participations.getTable().prefetchActors(participationIds, prefetcher));
     }
 
     void prefetchCommands(List<PreparedInput.CheckedCommand> group) {
@@ -65,7 +66,6 @@ final class InputPrefetcher {
             pledgeNames[index] = requests.get(index).getName();
         }
         actors.rounds.prefetchMessages(homeRoundIds, senders, pledgeNames, prefetcher);
-        Participation.prefetchLastPages(participations, prefetcher);
-        actors.escrow.prefetchSubmissions(requests, participations, prefetcher);
+        actors.escrow.getPrefetcher().prefetchSubmissions(requests, participations);
     }
 }

@@ -36,7 +36,7 @@ final class RoundSnapshot implements RoundView {
             pledges = _ -> List.of();
         } else {
             pledges = round == null
-                    ? ParticipationViews.capturePledges(participation, firstIndex, endIndex)
+                    ? ParticipationViews.capturePledges(actors.resources, participation, firstIndex, endIndex)
                     : RoundViews.capturePledges(round, firstIndex, endIndex);
             summary.setNextCursor(endIndex < count ? Integer.toString(endIndex) : "");
         }

@@ -16,14 +16,15 @@ class UsageCacheTest {
         for (int step = 0; step < 50_000; step++) {
             Window added = chooseWindow(random);
             long reservedKw = random.nextInt(-1, 2);
+            long precommittedKw = random.nextInt(-1, 2);
             long lockedKw = random.nextInt(-1, 2);
-            expected.add(added, reservedKw, lockedKw);
-            cache.add(added, reservedKw, lockedKw);
+            expected.add(added, reservedKw, precommittedKw, lockedKw);
+            cache.add(added, reservedKw, precommittedKw, lockedKw);
 
             Window queried = chooseWindow(random);
-            boolean withLocks = random.nextBoolean();
-            assertThat(cache.getPeakKw(queried, withLocks))
-                    .isEqualTo(expected.getPeakKw(queried.getStartMillis(), queried.getEndMillis(), withLocks));
+            UsageLevel level = UsageLevel.values()[random.nextInt(UsageLevel.values().length)];
+            assertThat(cache.getPeakKw(queried, level))
+                    .isEqualTo(expected.getPeakKw(queried.getStartMillis(), queried.getEndMillis(), level));
         }
     }
 

@@ -15,22 +15,27 @@ class UsageTreeTest {
         SplittableRandom random = new SplittableRandom(1);
         UsageTree tree = new UsageTree();
         long[] reserved = new long[TIME_COUNT];
+        long[] precommitted = new long[TIME_COUNT];
         long[] total = new long[TIME_COUNT];
         for (int step = 0; step < 20_000; step++) {
             Window added = chooseWindow(random);
             long reservedKw = random.nextInt(-1, 2);
+            long precommittedKw = random.nextInt(-1, 2);
             long lockedKw = random.nextInt(-1, 2);
-            tree.add(added, reservedKw, lockedKw);
+            tree.add(added, reservedKw, precommittedKw, lockedKw);
             for (int time = (int) added.getStartMillis(); time < added.getEndMillis(); time++) {
                 reserved[time] += reservedKw;
+                precommitted[time] += reservedKw + precommittedKw;
                 total[time] += reservedKw + lockedKw;
             }
             Window queried = chooseWindow(random);
             int start = (int) queried.getStartMillis();
             int end = (int) queried.getEndMillis();
-            assertThat(tree.getPeakKw(start, end, false))
+            assertThat(tree.getPeakKw(start, end, UsageLevel.RESERVED))
                     .isEqualTo(Arrays.stream(reserved, start, end).max().orElseThrow());
-            assertThat(tree.getPeakKw(start, end, true))
+            assertThat(tree.getPeakKw(start, end, UsageLevel.PRECOMMITTED))
+                    .isEqualTo(Arrays.stream(precommitted, start, end).max().orElseThrow());
+            assertThat(tree.getPeakKw(start, end, UsageLevel.LOCKED))
                     .isEqualTo(Arrays.stream(total, start, end).max().orElseThrow());
         }
     }

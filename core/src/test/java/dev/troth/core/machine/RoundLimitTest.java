@@ -26,8 +26,8 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.Announce;
 import dev.troth.proto.ApiError;
-import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.StreamMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,16 +80,11 @@ class RoundLimitTest {
         assertThatThrownBy(() -> announceRound(host, "faulty", "third")).isInstanceOf(InvalidMessageException.class);
         assertThat(host.getTable().find("faulty:third")).isNull();
         announceRound(host, "honest", "first");
-        host.recordOutcome(
+        host.recordEvent(
                 host.getTable().find("faulty:first"),
-                new InboundMessage(
-                        "faulty",
-                        0,
-                        "faulty:first",
-                        StreamMessage.newBuilder()
-                                .setOutcome(Outcome.newBuilder()
-                                        .setSummary(OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_ABORTED)))
-                                .build()));
+                ParticipationEvent.newBuilder()
+                        .setOutcomeApplied(OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_ABORTED))
+                        .build());
         announceRound(host, "faulty", "fourth");
     }
 

@@ -1,15 +1,15 @@
-package dev.troth.core.escrow;
+package dev.troth.core.codec;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.actor.WireWriter;
 import dev.troth.proto.PledgeTerms;
 
-/** The fields of {@link PledgeTerms} that follow {@code escrow}. Most pledges have none, and take a short path. */
-final class PledgeOptions {
-    private PledgeOptions() {}
+/** Encodes {@link PledgeTerms}. Most have no options, the fields that follow {@code escrow}, and take a short path. */
+public final class PledgeTermsCodec {
+    private PledgeTermsCodec() {}
 
     /** Returns the serialized options of {@code terms}, the form in which a page keeps them. */
-    static ByteString encode(PledgeTerms terms) {
+    public static ByteString encodeOptions(PledgeTerms terms) {
         return hasOptions(terms)
                 ? terms.toBuilder()
                         .clearResource()
@@ -21,7 +21,7 @@ final class PledgeOptions {
     }
 
     /** Writes the same bytes as {@link WireWriter#writeMessage}, several times faster if there are no options. */
-    static void writeTerms(WireWriter output, int fieldNumber, PledgeTerms terms) {
+    public static void writeTerms(WireWriter output, int fieldNumber, PledgeTerms terms) {
         if (hasOptions(terms)) {
             output.writeMessage(fieldNumber, terms);
             return;

@@ -1,10 +1,9 @@
-package dev.troth.core.escrow;
+package dev.troth.core.escrow.page;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.troth.core.actor.WireWriter;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.PledgeDetails;
 import dev.troth.proto.PledgePageRow;
@@ -15,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Consecutive pledges of one round, in two primitive arrays, so that the garbage collector has no object to trace for a
  * pledge. A pledge's position in its page is its slot. journal/pledge-layout.md has the measurements.
  */
-final class PledgePage {
+public final class PledgePage {
     /** A checkpoint rewrites a whole page if one of its pledges changed. */
-    static final int CAPACITY = 64;
+    public static final int CAPACITY = 64;
 
     private static final int INITIAL_CAPACITY = 4;
     private static final int EXPECTED_RECORD_BYTES = 20;
@@ -82,7 +81,7 @@ final class PledgePage {
         return row.build();
     }
 
-    int size() {
+    public int size() {
         return size;
     }
 
@@ -105,31 +104,31 @@ final class PledgePage {
         return slot;
     }
 
-    long get(int slot, PledgeField field) {
+    public long get(int slot, PledgeField field) {
         return field.read(words[slot * PledgeField.WORD_COUNT + field.word()]);
     }
 
-    void set(int slot, PledgeField field, long value) {
+    public void set(int slot, PledgeField field, long value) {
         prepareChange(slot);
         int index = slot * PledgeField.WORD_COUNT + field.word();
         words[index] = field.write(words[index], value);
     }
 
-    int getLink(int slot) {
+    public int getLink(int slot) {
         return (int) get(slot, PledgeField.LINK);
     }
 
     /** No capture reads the link, so this is not a change. */
-    void setLink(int slot, int link) {
+    public void setLink(int slot, int link) {
         words[slot * PledgeField.WORD_COUNT + PledgeField.LINK.word()] = link;
     }
 
-    PledgeDetails getDetails(int slot) {
+    public PledgeDetails getDetails(int slot) {
         PledgeDetails found = details == null ? null : details[slot];
         return found != null ? found : PledgeDetails.getDefaultInstance();
     }
 
-    void setDetails(int slot, PledgeDetails value) {
+    public void setDetails(int slot, PledgeDetails value) {
         prepareChange(slot);
         if (details == null) {
             details = new PledgeDetails[CAPACITY];
@@ -137,7 +136,7 @@ final class PledgePage {
         details[slot] = value;
     }
 
-    String getName(int slot) {
+    public String getName(int slot) {
         return new String(records, getRecordOffset(slot), getNameLength(slot), UTF_8);
     }
 
@@ -145,11 +144,12 @@ final class PledgePage {
         return (int) get(slot, PledgeField.NAME_LENGTH);
     }
 
-    void writeName(int slot, int fieldNumber, WireWriter output) {
-        output.writeBytes(fieldNumber, records, getRecordOffset(slot), getNameLength(slot));
+    /** Returns the name in UTF-8, without copying it. */
+    public ByteString getNameBytes(int slot) {
+        return UnsafeByteOperations.unsafeWrap(records, getRecordOffset(slot), getNameLength(slot));
     }
 
-    ByteString getOptions(int slot) {
+    public ByteString getOptions(int slot) {
         int length = (int) get(slot, PledgeField.OPTIONS_LENGTH);
         return length == 0
                 ? ByteString.EMPTY
@@ -157,7 +157,7 @@ final class PledgePage {
     }
 
     /** Returns a page that has only the pledge at {@code slot}, at slot 0, and that later changes do not affect. */
-    PledgePage copyPledge(int slot) {
+    public PledgePage copyPledge(int slot) {
         long[] pledgeWords =
                 Arrays.copyOfRange(words, slot * PledgeField.WORD_COUNT, (slot + 1) * PledgeField.WORD_COUNT);
         return new PledgePage(
@@ -182,7 +182,7 @@ final class PledgePage {
     }
 
     /** Prefetches the pledge at {@code slot}. */
-    void prefetchPledge(int slot, Prefetcher prefetcher) {
+    public void prefetchPledge(int slot, Prefetcher prefetcher) {
         prefetcher.touch(words[slot * PledgeField.WORD_COUNT]);
         prefetcher.touch(words[(slot + 1) * PledgeField.WORD_COUNT - 1]);
         prefetcher.touch(records[getRecordOffset(slot)]);

@@ -1,4 +1,4 @@
-package dev.troth.core.escrow;
+package dev.troth.core.codec;
 
 import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +10,7 @@ import dev.troth.proto.Condition;
 import dev.troth.proto.PledgeTerms;
 import org.junit.jupiter.api.Test;
 
-class PledgeOptionsTest {
+class PledgeTermsCodecTest {
     private static final PledgeTerms PLAIN = PledgeTerms.newBuilder()
             .setResource("east:battery")
             .setKw(40)
@@ -27,10 +27,12 @@ class PledgeOptionsTest {
             WireWriter expected = new WireWriter();
             expected.writeMessage(1, terms);
             WireWriter actual = new WireWriter();
-            PledgeOptions.writeTerms(actual, 1, terms);
+            PledgeTermsCodec.writeTerms(actual, 1, terms);
 
             assertThat(actual.toByteString()).as(field.getName()).isEqualTo(expected.toByteString());
-            assertThat(PLAIN.toBuilder().mergeFrom(PledgeOptions.encode(terms)).build())
+            assertThat(PLAIN.toBuilder()
+                            .mergeFrom(PledgeTermsCodec.encodeOptions(terms))
+                            .build())
                     .isEqualTo(terms);
         }
     }

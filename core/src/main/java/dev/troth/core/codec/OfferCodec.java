@@ -1,0 +1,22 @@
+package dev.troth.core.codec;
+
+import dev.troth.core.actor.WireWriter;
+import dev.troth.core.escrow.event.NewPledge;
+import dev.troth.proto.Offer;
+import dev.troth.proto.StreamMessage;
+
+/** Encodes the {@link StreamMessage} that offers a pledge to its round's home. */
+public final class OfferCodec {
+    private OfferCodec() {}
+
+    /** The {@code product} and the {@code zone} are the resource's. */
+    public static void writeOffer(WireWriter output, String roundName, NewPledge pledge, String product, String zone) {
+        output.writeString(StreamMessage.ROUND_NAME_FIELD_NUMBER, roundName);
+        int mark = output.beginMessage(StreamMessage.OFFER_FIELD_NUMBER);
+        output.writeString(Offer.NAME_FIELD_NUMBER, pledge.name());
+        PledgeTermsCodec.writeTerms(output, Offer.TERMS_FIELD_NUMBER, pledge.terms());
+        output.writeString(Offer.PRODUCT_FIELD_NUMBER, product);
+        output.writeString(Offer.ZONE_FIELD_NUMBER, zone);
+        output.endMessage(mark);
+    }
+}

@@ -1,0 +1,90 @@
+package dev.troth.core.escrow;
+
+import dev.troth.core.escrow.page.PledgePages;
+import dev.troth.core.state.Prefetcher;
+import dev.troth.proto.SubmitPledgeRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prefetches the state that a group of inputs will read, and has no other effect. Each loop follows one level of
+ * references, so that the processor overlaps its cache misses.
+ */
+public final class EscrowPrefetcher {
+    private final Resources resources;
+    private final PledgeIndexes indexes;
+    private final Prefetcher prefetcher = new Prefetcher();
+
+    EscrowPrefetcher(Resources resources, PledgeIndexes indexes) {
+        this.resources = resources;
+        this.indexes = indexes;
+    }
+
+    /** @param rounds for each request, probably its round */
+    public void prefetchSubmissions(List<SubmitPledgeRequest> requests, List<@Nullable Participation> rounds) {
+        PledgePages.prefetchLastPages(listUndecidedPledges(rounds), prefetcher);
+        String[] resourceIds = new String[requests.size()];
+        for (int index = 0; index < requests.size(); index++) {
+            indexes.getNames().prefetch(requests.get(index).getName(), prefetcher);
+            resourceIds[index] = requests.get(index).getTerms().getResource();
+        }
+        List<@Nullable ResourceActor> found = resources.prefetchActors(resourceIds, prefetcher);
+        for (ResourceActor resource : found) {
+            if (resource != null) {
+                resource.prefetchHoldings(prefetcher);
+            }
+        }
+        for (int index = 0; index < requests.size(); index++) {
+            ResourceActor resource = found.get(index);
+            Participation round = rounds.get(index);
+            if (resource != null && round != null) {
+                resource.prefetchWindow(round.getWindow(), prefetcher);
+            }
+        }
+    }
+
+    /** Prefetches what checking and applying the home's next answer to each of {@code rounds} reads. */
+    public void prefetchAnswers(List<@Nullable Participation> rounds) {
+        List<RoundPledges> undecided = listUndecidedPledges(rounds);
+        for (RoundPledges round : undecided) {
+            prefetcher.touch(round.getOfferedCount());
+        }
+        List<OwnPledge> pledges = new ArrayList<>(undecided.size());
+        for (RoundPledges round : undecided) {
+            OwnPledge pledge = round.findOldestPending();
+            if (pledge != null) {
+                pledges.add(pledge);
+            }
+        }
+        for (OwnPledge pledge : pledges) {
+            pledge.page.prefetchPledge(pledge.slot, prefetcher);
+        }
+        for (OwnPledge pledge : pledges) {
+            prefetcher.touch(pledge.getResourceId());
+            prefetcher.touch(resources.getOwner(pledge).getNumber());
+        }
+    }
+
+    /** Prefetches what applying {@code changes}, which end the holds of their pledges, reads. */
+    void prefetchResolutions(List<PledgeChange> changes) {
+        for (PledgeChange change : changes) {
+            resources.getOwner(change.pledge()).prefetchHoldings(prefetcher);
+        }
+        for (PledgeChange change : changes) {
+            ResourceActor resource = resources.getOwner(change.pledge());
+            prefetcher.touch(resource.getId());
+            resource.prefetchWindow(change.pledge().getWindow(), prefetcher);
+        }
+    }
+
+    private static List<RoundPledges> listUndecidedPledges(List<@Nullable Participation> rounds) {
+        List<RoundPledges> pledges = new ArrayList<>(rounds.size());
+        for (Participation round : rounds) {
+            if (round != null && round.getOutcome() == null) {
+                pledges.add(round.getPledges());
+            }
+        }
+        return pledges;
+    }
+}

@@ -1,0 +1,11 @@
+package dev.troth.core.escrow;
+
+import dev.troth.proto.ParticipationEvent;
+import java.util.List;
+
+/** The events for one message from a round's home. Those of the participation are recorded first. */
+record MessageDecision(List<ParticipationEvent> participationEvents, List<PledgeChange> pledgeChanges) {
+    static MessageDecision changePledges(List<PledgeChange> changes) {
+        return new MessageDecision(List.of(), changes);
+    }
+}

@@ -1,0 +1,62 @@
+package dev.troth.core.escrow;
+
+import dev.troth.core.escrow.event.NewPledge;
+import dev.troth.core.escrow.page.PledgeField;
+import dev.troth.core.state.Table;
+import dev.troth.core.state.WriteOnceIndex;
+import dev.troth.core.store.StateReader;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.PledgeNameRow;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What derives from the events of all resources together: the names of pledges, and the memory of the pending ones. */
+final class PledgeIndexes {
+    /** The approximate memory of a pending pledge and its offer, apart from its options. */
+    private static final long PENDING_OVERHEAD_BYTES = 240;
+
+    private static final class ByteCounter {
+        long byteCount;
+    }
+
+    private final WriteOnceIndex<NameBinding, PledgeNameRow> names;
+    private final Map<String, ByteCounter> pendingBytesByHome = new HashMap<>();
+
+    PledgeIndexes(StateReader store) {
+        names = new WriteOnceIndex<>(
+                Table.PLEDGE_NAME, PledgeNameRow.parser(), NameBinding::toRow, NameBinding::fromRow, store);
+    }
+
+    /** The caller must not add a name. */
+    WriteOnceIndex<NameBinding, PledgeNameRow> getNames() {
+        return names;
+    }
+
+    long getPendingBytes(String homeId) {
+        ByteCounter counter = pendingBytesByHome.get(homeId);
+        return counter == null ? 0 : counter.byteCount;
+    }
+
+    void applyRecorded(Participation round, NewPledge event, OwnPledge pledge) {
+        names.put(event.name(), new NameBinding(event.roundId(), pledge.getIndex(), null));
+        addPendingBytes(round, pledge, 1);
+    }
+
+    void applyRefused(EscrowEvent event) {
+        names.put(event.getPledgeName(), new NameBinding(event.getRoundId(), 0, event.getRefused()));
+    }
+
+    void applyAnswered(Participation round, OwnPledge pledge) {
+        addPendingBytes(round, pledge, -1);
+    }
+
+    /** Restores a pending pledge after a restart. */
+    void restorePending(Participation round, OwnPledge pledge) {
+        addPendingBytes(round, pledge, 1);
+    }
+
+    private void addPendingBytes(Participation round, OwnPledge pledge, int sign) {
+        pendingBytesByHome.computeIfAbsent(round.getHomeId(), _ -> new ByteCounter()).byteCount +=
+                sign * (PENDING_OVERHEAD_BYTES + pledge.get(PledgeField.OPTIONS_LENGTH));
+    }
+}

@@ -1,0 +1,163 @@
+package dev.troth.core.escrow;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.escrow.page.PledgeField;
+import dev.troth.core.escrow.page.PledgePages;
+import dev.troth.core.store.StateReader;
+import dev.troth.proto.ParticipationRow;
+import dev.troth.proto.Window;
+import java.util.AbstractList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pledges that this organization's resources have in one round, with their totals. Each pledge is part of its
+ * resource's state, and only that actor's events change it. They are stored by round because messages name them so.
+ */
+final class RoundPledges extends PledgePages {
+    /** The order in which rounds get shared capacity: earliest deadline first. */
+    static final Comparator<RoundPledges> PRIORITY = (first, second) -> first.deadlineMillis != second.deadlineMillis
+            ? Long.compare(first.deadlineMillis, second.deadlineMillis)
+            : first.getId().compareTo(second.getId());
+
+    private final IntFunction<String> resourceIds;
+    private final Window window;
+    private final long deadlineMillis;
+
+    private int acceptedCount;
+    private long pledgedKw;
+
+    // Not stored, and not rebuilt for a retired round, whose pledges expect no message.
+    private int lastNumber;
+    private int answeredCount;
+    private int unfinishedCount;
+
+    // Maintained by PledgeLinks.
+    int linkSlot;
+    int linkCount;
+
+    /**
+     * @param window equal to that of the row's terms
+     * @param resourceIds returns the id of the resource that has a number
+     */
+    RoundPledges(ParticipationRow row, Window window, StateReader store, IntFunction<String> resourceIds) {
+        super(row, store);
+        this.resourceIds = resourceIds;
+        this.window = window;
+        deadlineMillis = row.getTerms().getDeadlineMillis();
+        acceptedCount = row.getAcceptedCount();
+        pledgedKw = row.getPledgedKw();
+    }
+
+    /** Reads every pledge of a round that was stored as live. */
+    void indexPledges() {
+        for (OwnPledge pledge : listPledges()) {
+            unfinishedCount += pledge.isFinished() ? 0 : 1;
+            if (!pledge.isPending()) {
+                answeredCount++;
+                lastNumber = pledge.getNumber();
+            }
+        }
+    }
+
+    /** Adds a pledge that has only a name and options. */
+    OwnPledge addPledge(String name, ByteString options) {
+        int index = getOfferedCount();
+        return new OwnPledge(this, index, appendPledge(name, options));
+    }
+
+    /** Accounts for a change to {@code pledge}. */
+    void updatePledge(OwnPledge pledge, OwnPledge.Contribution before, OwnPledge.Contribution after) {
+        unfinishedCount += (before.finished() ? 1 : 0) - (after.finished() ? 1 : 0);
+        pledgedKw += after.countedKw() - before.countedKw();
+        if (before.pending() && !after.pending()) {
+            answeredCount++;
+            if (pledge.wasAccepted()) {
+                acceptedCount++;
+                lastNumber = pledge.getNumber();
+            } else {
+                // A refused pledge has no number. This is only its key for findPledge.
+                pledge.page.set(pledge.slot, PledgeField.NUMBER, lastNumber);
+            }
+        }
+    }
+
+    OwnPledge getPledge(int index) {
+        return new OwnPledge(this, index, getPage(index));
+    }
+
+    /** Returns a view of all pledges, in the order in which they were offered. */
+    List<OwnPledge> listPledges() {
+        return new AbstractList<>() {
+            @Override
+            public OwnPledge get(int index) {
+                return getPledge(index);
+            }
+
+            @Override
+            public int size() {
+                return getOfferedCount();
+            }
+        };
+    }
+
+    /** Returns the pledge that the home's next answer concerns, or null. The home answers offers in order. */
+    @Nullable
+    OwnPledge findOldestPending() {
+        return answeredCount < getOfferedCount() ? getPledge(answeredCount) : null;
+    }
+
+    /** Returns the pledge at or after {@code firstIndex} to which the home gave {@code number}, or null. */
+    @Nullable
+    OwnPledge findPledge(int number, int firstIndex) {
+        int low = firstIndex;
+        int high = answeredCount;
+        // A message usually lists consecutive pledges, so the search starts at firstIndex and not in the middle.
+        for (int probe = low; low < high; probe = (low + high) >>> 1) {
+            if (getPage(probe).get(getSlot(probe), PledgeField.NUMBER) < number) {
+                low = probe + 1;
+            } else {
+                high = probe;
+            }
+        }
+        OwnPledge pledge = low < answeredCount ? getPledge(low) : null;
+        return pledge != null && pledge.wasAccepted() && pledge.getNumber() == number ? pledge : null;
+    }
+
+    String getResourceId(int resourceNumber) {
+        return resourceIds.apply(resourceNumber);
+    }
+
+    Window getWindow() {
+        return window;
+    }
+
+    long getDeadlineMillis() {
+        return deadlineMillis;
+    }
+
+    int getAcceptedCount() {
+        return acceptedCount;
+    }
+
+    long getPledgedKw() {
+        return pledgedKw;
+    }
+
+    /** Returns the highest number that the home gave to a pledge of this organization, or 0. */
+    int getLastNumber() {
+        return lastNumber;
+    }
+
+    /** Returns whether a pledge can still be committed. */
+    boolean hasLivePledge() {
+        return linkCount > 0;
+    }
+
+    /** Returns whether no pledge expects a further message from the home. */
+    boolean isFinished() {
+        return unfinishedCount == 0;
+    }
+}
