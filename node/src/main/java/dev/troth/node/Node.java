@@ -60,7 +60,8 @@ public final class Node {
                 files::readSigningKeys,
                 config.getAdminToken(),
                 Duration.ofMillis(Math.max(0, config.getMinBlockIntervalMillis())));
-        var environment = new ProcessEnvironment(files.getDataDirectory(), identity, config.getPeerListenAddress());
+        var environment = new ProcessEnvironment(
+                files.getDataDirectory(), files.createMembershipDirectory(), identity, config.getPeerListenAddress());
         files.claimDataDirectory();
         CompletableFuture.allOf(storeLibrary, signatureLibrary).join();
         LoadedReplica loaded = loadReplica(environment, replicaConfig);

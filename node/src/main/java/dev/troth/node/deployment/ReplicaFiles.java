@@ -1,6 +1,7 @@
 package dev.troth.node.deployment;
 
 import dev.troth.core.validation.Validation;
+import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.key.TlsKeys;
@@ -16,18 +17,26 @@ import dev.troth.proto.Organization;
 import dev.troth.proto.Role;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the files that a {@code node.json} names, and refuses those that do not belong together. */
 public final class ReplicaFiles {
     /** In the data directory: the federation's id, and the organization with its initial keys. */
     private static final String OWNER_FILE = "owner.json";
+
+    private static final String DEFAULT_MEMBERSHIP_DIRECTORY = "membership";
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
 
     private final Path configFile;
     private final NodeConfig config;
@@ -60,6 +69,37 @@ public final class ReplicaFiles {
 
     public Path getDataDirectory() {
         return resolvePath("data_directory", config.getDataDirectory());
+    }
+
+    /**
+     * Returns the directory for the copy of the membership record that outlives the data directory. Its name is a hash of
+     * the data's owner, so that a record of another federation is never read.
+     *
+     * <p>The systemd unit of release 0.1.0 makes the default directory read-only. Such a replica must still start after an
+     * upgrade, so it keeps both copies in its data directory.
+     */
+    public Path createMembershipDirectory() {
+        boolean configured = !config.getMembershipDirectory().isEmpty();
+        Path parent =
+                configFile.resolveSibling(configured ? config.getMembershipDirectory() : DEFAULT_MEMBERSHIP_DIRECTORY);
+        Path directory = parent.resolve(
+                UUID.nameUUIDFromBytes(createOwner().toByteArray()).toString());
+        try {
+            var _ = new LocalDisk(directory);
+            directory.getFileSystem().provider().checkAccess(directory, AccessMode.WRITE);
+            return directory;
+        } catch (IOException | UncheckedIOException e) {
+            if (configured) {
+                throw new DeploymentException("cannot write to membership_directory=" + parent, e);
+            }
+            LOGGER.error(
+                    "Cannot write to membership_directory={}, so the replica will forget its group's members if its"
+                            + " data directory is lost. Install the current troth.service, or set the field in {}: {}",
+                    parent,
+                    configFile,
+                    e.toString());
+            return getDataDirectory().resolve("membership-fallback");
+        }
     }
 
     /** Returns the certificate and the key only if they are a pair that the federation accepts for this replica. */
@@ -112,12 +152,7 @@ public final class ReplicaFiles {
      */
     public void claimDataDirectory() {
         Path ownerFile = getDataDirectory().resolve(OWNER_FILE);
-        Federation expected = Federation.newBuilder()
-                .setId(federation.getId())
-                .addOrganizations(Organization.newBuilder()
-                        .setId(config.getOrganizationId())
-                        .setKeySet(initialKeySet))
-                .build();
+        Federation expected = createOwner();
         if (!Files.exists(ownerFile)) {
             ConfigFiles.writePublic(ownerFile, expected);
         }
@@ -130,6 +165,15 @@ public final class ReplicaFiles {
                             : ", not to " + describeOwner(expected))
                     + "; correct the configuration, or use an empty directory");
         }
+    }
+
+    private Federation createOwner() {
+        return Federation.newBuilder()
+                .setId(federation.getId())
+                .addOrganizations(Organization.newBuilder()
+                        .setId(config.getOrganizationId())
+                        .setKeySet(initialKeySet))
+                .build();
     }
 
     /** The first block records the token unchecked. One with an invalid name could never be revoked. */

@@ -9,16 +9,24 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.LinkHeartbeat;
 import dev.troth.proto.Member;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the replicas of one organization. Each replica sends on the connections that it opens, and a frame is one
  * channel byte followed by the message. Heartbeats detect silent connections and carry the latest key set, so a replica
  * that knows only an old one learns the members from any replica that it reaches or that reaches it.
+ *
+ * <p>A revoked replica still has a valid TLS certificate. It receives only heartbeats, from which it learns of its removal,
+ * and everything that it sends is dropped.
  */
 public final class GroupMesh implements GroupLinks {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
@@ -35,10 +43,9 @@ public final class GroupMesh implements GroupLinks {
     private final long incarnation;
     private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
     private final Map<String, OutboundLink> outboundLinks = new ConcurrentSkipListMap<>();
-    private final Map<String, Member> knownMembers = new ConcurrentSkipListMap<>();
     private final Map<String, Connection> inboundConnections = new ConcurrentHashMap<>();
 
-    private volatile KeySet keySet;
+    private final AtomicReference<Roster> roster;
     private volatile Consumer<String> disconnectListener = _ -> {};
     private boolean started;
 
@@ -48,25 +55,39 @@ public final class GroupMesh implements GroupLinks {
         this.organizationId = organizationId;
         this.replicaId = replicaId;
         this.incarnation = environment.getRandom().nextLong();
-        this.keySet = members;
+        this.roster = new AtomicReference<>(Roster.of(members));
     }
 
     public void start() {
         executor.execute(() -> {
             started = true;
-            updateLinks(keySet);
+            updateLinks();
             executor.repeat(HEARTBEAT_INTERVAL, () -> outboundLinks.values().forEach(OutboundLink::sendHeartbeat));
         });
     }
 
     /** Reports a certified key set. One of an earlier epoch only supplies the addresses of former members. */
     public void setKeySet(KeySet reported) {
-        executor.execute(() -> updateLinks(reported));
+        updateRoster(current -> current.addKeySet(reported));
+    }
+
+    /** Adds what a stored roster knows. It is in force when this returns. */
+    public void mergeRoster(LinkHeartbeat stored) {
+        updateRoster(current -> current.merge(stored));
+    }
+
+    /** Revokes former members that are no longer Raft voters in key epoch {@code epoch}. Heartbeats inform the others. */
+    public void revoke(Collection<String> replicaIds, long epoch) {
+        updateRoster(current -> current.revoke(replicaIds, epoch));
+    }
+
+    public Roster getRoster() {
+        return Objects.requireNonNull(roster.get());
     }
 
     /** Returns the latest key set known, which may be ahead of the blocks that this replica has executed. */
     public KeySet getKeySet() {
-        return keySet;
+        return getRoster().keySet();
     }
 
     /** Returns the IDs of the members of {@code keySet}, in its order. */
@@ -76,7 +97,7 @@ public final class GroupMesh implements GroupLinks {
 
     /** Returns whether the latest key set lists {@code memberId}. */
     public boolean isMember(String memberId) {
-        for (Member member : keySet.getMembersList()) {
+        for (Member member : getKeySet().getMembersList()) {
             if (member.getId().equals(memberId)) {
                 return true;
             }
@@ -86,14 +107,14 @@ public final class GroupMesh implements GroupLinks {
 
     /** Returns whether a message to {@code targetId} could be sent now. A caller uses it to skip encoding one. */
     public boolean isConnected(String targetId) {
-        OutboundLink link = outboundLinks.get(targetId);
+        OutboundLink link = findTrustedLink(targetId);
         return link != null && link.prepareToSend();
     }
 
     /** Returns the other replicas to which a link is open, in ascending order. */
     public List<String> getConnectedReplicaIds() {
         return outboundLinks.entrySet().stream()
-                .filter(link -> link.getValue().isOpen())
+                .filter(link -> link.getValue().isOpen() && !getRoster().isRevoked(link.getKey()))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -123,7 +144,7 @@ public final class GroupMesh implements GroupLinks {
 
     @Override
     public void send(String targetId, GroupChannel channel, ByteString message) {
-        OutboundLink link = outboundLinks.get(targetId);
+        OutboundLink link = findTrustedLink(targetId);
         if (link != null) {
             boolean bulk = channel == GroupChannel.BLOCK_TRANSFER || channel == GroupChannel.COMMANDS;
             link.send(createFrame(channel.getCode(), message), bulk ? MAX_QUEUED_BULK_BYTES : MAX_QUEUED_BYTES);
@@ -140,66 +161,55 @@ public final class GroupMesh implements GroupLinks {
         }
     }
 
-    private void updateLinks(KeySet reported) {
-        keySet.getMembersList().forEach(this::addMember);
-        reported.getMembersList().forEach(this::addMember);
-        if (reported.getEpoch() > keySet.getEpoch()) {
-            keySet = reported;
-        }
-        outboundLinks.values().forEach(link -> link.setMember(false));
-        for (Member member : keySet.getMembersList()) {
-            knownMembers.put(member.getId(), extractAddress(member));
-            OutboundLink link = outboundLinks.get(member.getId());
-            if (link != null && started) {
-                link.setMember(true);
-                link.setAddress(member.getPeerAddress());
+    private @Nullable OutboundLink findTrustedLink(String targetId) {
+        return getRoster().isRevoked(targetId) ? null : outboundLinks.get(targetId);
+    }
+
+    private void updateRoster(UnaryOperator<Roster> update) {
+        roster.updateAndGet(update);
+        executor.execute(this::updateLinks);
+    }
+
+    private void updateLinks() {
+        getRoster().addresses().forEach((targetId, address) -> {
+            if (targetId.equals(replicaId)) {
+                return;
+            }
+            OutboundLink link = outboundLinks.computeIfAbsent(targetId, _ -> createLink(targetId, address));
+            link.setMember(started && isMember(targetId));
+            link.setAddress(address);
+            if (started && isMember(targetId)) {
                 link.connectIfNeeded();
             }
-        }
+        });
     }
 
-    private void addMember(Member member) {
-        String targetId = member.getId();
-        if (knownMembers.putIfAbsent(targetId, extractAddress(member)) == null && !targetId.equals(replicaId)) {
-            outboundLinks.put(
-                    targetId,
-                    new OutboundLink(
-                            executor,
-                            member.getPeerAddress(),
-                            (address, listener) -> network.connect(organizationId, targetId, address, listener),
-                            this::createHeartbeat,
-                            frame -> receiveHeartbeat(targetId, frame)));
-        }
-    }
-
-    private static Member extractAddress(Member member) {
-        return Member.newBuilder()
-                .setId(member.getId())
-                .setPeerAddress(member.getPeerAddress())
-                .build();
+    private OutboundLink createLink(String targetId, String initialAddress) {
+        return new OutboundLink(
+                executor,
+                initialAddress,
+                (address, listener) -> network.connect(organizationId, targetId, address, listener),
+                this::createHeartbeat,
+                frame -> receiveHeartbeat(targetId, frame));
     }
 
     private ByteString createHeartbeat() {
         return createFrame(
                 HEARTBEAT_CODE,
-                LinkHeartbeat.newBuilder()
-                        .setIncarnation(incarnation)
-                        .setKeySet(keySet)
-                        .addAllKnownMembers(knownMembers.values())
-                        .build()
-                        .toByteString());
+                getRoster().encode().setIncarnation(incarnation).build().toByteString());
     }
 
     private void receiveHeartbeat(String senderId, ByteString frame) {
-        LinkHeartbeat heartbeat =
-                frame.isEmpty() ? null : GroupMessages.parse(LinkHeartbeat.parser(), senderId, frame.substring(1));
+        Roster previous = getRoster();
+        LinkHeartbeat heartbeat = frame.isEmpty() || previous.isRevoked(senderId)
+                ? null
+                : GroupMessages.parse(LinkHeartbeat.parser(), senderId, frame.substring(1));
         if (heartbeat == null) {
             return;
         }
-        if (heartbeat.getKeySet().getEpoch() != keySet.getEpoch()) {
-            updateLinks(heartbeat.getKeySet());
+        if (!previous.equals(roster.updateAndGet(current -> current.merge(heartbeat)))) {
+            updateLinks();
         }
-        heartbeat.getKnownMembersList().forEach(this::addMember);
         OutboundLink link = outboundLinks.get(senderId);
         if (link != null) {
             link.onRemoteIncarnation(heartbeat.getIncarnation());
@@ -219,7 +229,9 @@ public final class GroupMesh implements GroupLinks {
             int code = frame.byteAt(0);
             Receiver receiver = receivers.get(code);
             if (receiver != null) {
-                receiver.receive(connection.getRemoteReplicaId(), frame.substring(1));
+                if (!getRoster().isRevoked(connection.getRemoteReplicaId())) {
+                    receiver.receive(connection.getRemoteReplicaId(), frame.substring(1));
+                }
             } else if (code == HEARTBEAT_CODE && connection.getQueuedBytes() < MAX_QUEUED_BULK_BYTES) {
                 connection.send(createHeartbeat());
                 executor.execute(() -> receiveHeartbeat(connection.getRemoteReplicaId(), frame));

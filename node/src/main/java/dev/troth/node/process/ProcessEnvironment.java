@@ -44,14 +44,16 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessEnvironment.class);
 
     private final Path dataDirectory;
+    private final Path hostDirectory;
     private final TlsNetwork network;
     private final FileChannel lockFile;
     private final SecureRandom random = new SecureRandom();
     private final WorkerPool workers;
     private @Nullable RocksStateStore stateStore;
 
-    public ProcessEnvironment(Path dataDirectory, TlsIdentity identity, String peerListenAddress) {
+    public ProcessEnvironment(Path dataDirectory, Path hostDirectory, TlsIdentity identity, String peerListenAddress) {
         this.dataDirectory = dataDirectory.toAbsolutePath();
+        this.hostDirectory = hostDirectory.toAbsolutePath();
         this.network = new TlsNetwork(identity, peerListenAddress, this::halt);
         try {
             this.lockFile = lockDirectory(this.dataDirectory);
@@ -91,6 +93,11 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     @Override
     public Disk openDisk(String name) {
         return new LocalDisk(createDirectory(dataDirectory.resolve(name)), workers::runBlocking);
+    }
+
+    @Override
+    public Disk openHostDisk() {
+        return new LocalDisk(createDirectory(hostDirectory), workers::runBlocking);
     }
 
     @Override

@@ -165,18 +165,20 @@ public final class Replica implements ReplicaService {
         if (loadedState != null) {
             applyKeySet(loadedState.getKeySet());
         }
-        log.start(new LogListener());
+        log.start(new LogListener(), loadedState != null || history.hasBlock(1));
         history.start();
         repair.start();
         clock.start();
         peers.start();
         pipeline.start();
+        var formerMembers = new FormerMemberFilter(history);
         environment
                 .getNetwork()
                 .listen(connection -> connection.getRemoteOrganizationId().equals(config.organizationId())
                         ? links.accept(connection)
-                        : peers.accept(connection));
+                        : formerMembers.accept(connection, peers::accept));
         links.start();
+        stages.publish().repeat(TICK_INTERVAL, formerMembers::closeRevokedConnections);
         stages.publish().repeat(TICK_INTERVAL, this::onTick);
     }
 

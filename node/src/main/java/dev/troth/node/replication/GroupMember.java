@@ -31,6 +31,7 @@ final class GroupMember {
     private final Recovery recovery;
     private final QuorumGate gate;
     private final long incarnation;
+    private final boolean hasArchive;
     private final Map<String, Long> answeredIncarnations = new TreeMap<>();
     private @Nullable RaftParticipant participant;
 
@@ -41,19 +42,23 @@ final class GroupMember {
             String replicaId,
             KeySet initialKeySet,
             LogOptions options,
-            CommittedBlocks blocks) {
+            CommittedBlocks blocks,
+            MembershipStore membership,
+            boolean hasArchive) {
         this.environment = environment;
         this.executor = executor;
         this.mesh = mesh;
         this.replicaId = replicaId;
         this.initialKeySet = initialKeySet;
+        this.hasArchive = hasArchive;
         FailureLatch failures = new FailureLatch();
-        local = new LocalLog(options, new LogStore(environment, options, failures, restored), blocks, failures);
-        recovery = new Recovery(replicaId, getRestoredVoterIds(), restored.getLastPosition());
-        gate = new QuorumGate(environment.getRandom());
-        incarnation = environment.getRandom().nextLong();
+        local = new LocalLog(
+                options, new LogStore(environment, options, failures, restored), membership, blocks, failures);
         mesh.setKeySet(initialKeySet);
         restored.getKeySets().forEach(mesh::setKeySet);
+        recovery = new Recovery(replicaId, describeState().build());
+        gate = new QuorumGate(environment.getRandom());
+        incarnation = environment.getRandom().nextLong();
         executor.execute(this::requestAnswers);
     }
 
@@ -68,6 +73,9 @@ final class GroupMember {
             answerRecovery(senderId, probe);
         } else if (probe.getNonce() == incarnation && !recovery.isRecovered()) {
             recovery.addAnswer(senderId, probe.getState());
+            if (recovery.isFirstStart()) {
+                local.membership().saveRoster();
+            }
         }
     }
 
@@ -79,6 +87,7 @@ final class GroupMember {
         local.store().retireSegments();
         if (participant != null) {
             participant.tick();
+            local.membership().saveRoster();
         }
     }
 
@@ -137,12 +146,21 @@ final class GroupMember {
         }
         // The requester will wait for the reported position, so it must not be one that a power loss takes back.
         local.store().flush();
-        RaftReplicaState.Builder state = participant == null ? describeRestoredState() : participant.describeState();
-        state.setRecovered(recovery.isRecovered());
+        RaftReplicaState.Builder state = describeState().setRecovered(recovery.isRecovered());
         mesh.send(
                 senderId,
                 GroupChannel.RECOVERY,
                 request.toBuilder().setState(state).build().toByteString());
+    }
+
+    private RaftReplicaState.Builder describeState() {
+        RaftReplicaState.Builder state = participant == null ? describeRestoredState() : participant.describeState();
+        // A data directory of release 0.1.0 has a log and no membership record.
+        boolean hasIntactLog = state.getLastLogIndex() > 0 && !local.store().isCorrupt();
+        return state.setRecordedVoters(local.membership().getVoters().encode())
+                .setDiskKept(local.membership().hasDataCopy() || hasIntactLog)
+                .setHasArchive(hasArchive)
+                .setKeySet(mesh.getKeySet());
     }
 
     private RaftReplicaState.Builder describeRestoredState() {
@@ -150,14 +168,11 @@ final class GroupMember {
                 .setTerm(local.store().getVote().getTerm())
                 .setLastLogTerm(restored.getLastPosition().term())
                 .setLastLogIndex(restored.getLastPosition().index())
-                .addAllVoterIds(getRestoredVoterIds());
-    }
-
-    private List<String> getRestoredVoterIds() {
-        return restored.getVoterIds(GroupMesh.getMemberIds(initialKeySet));
+                .addAllVoterIds(restored.getVoterIds(GroupMesh.getMemberIds(initialKeySet)));
     }
 
     private RaftParticipant startParticipant() {
+        local.membership().save(recovery.getLatestVoters());
         // The replica may have voted in this term. A vote for itself, which no candidacy uses, prevents a second one.
         int highestTerm = recovery.getHighestTerm();
         if (highestTerm >= local.store().getVote().getTerm()) {

@@ -149,6 +149,7 @@ final class RaftMessenger implements Transport {
             envelope.getAppendRejectedBuilder().setLastLogIndex(position.index());
         }
         local.store().syncVote();
+        local.membership().observeLog(new VoterSet(position, ReplicaEndpoint.toIds(state.votingMembers())));
         envelope.setGeneration(gate.getGeneration())
                 .setSession(
                         envelope.hasAppendAccepted() || envelope.hasVoteGranted() ? handledSession : gate.getSession())

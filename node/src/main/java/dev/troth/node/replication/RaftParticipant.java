@@ -15,6 +15,7 @@ import io.microraft.RaftNodeStatus;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -36,6 +37,7 @@ final class RaftParticipant {
     private final RaftTimers timers;
     private final RaftNodeImpl node;
     private final ElectionTrigger electionTrigger;
+    private final Revoker revoker;
     private @Nullable Leadership leadership;
 
     RaftParticipant(
@@ -51,6 +53,7 @@ final class RaftParticipant {
         this.mesh = mesh;
         this.local = local;
         this.initialKeySet = initialKeySet;
+        revoker = new Revoker(mesh, local.blocks());
         peers = new PeerHealth(environment);
         messenger = new RaftMessenger(mesh, local, recovery, gate, peers, this::getNode);
         stateMachine = new BlockStateMachine(local, () -> getNode().state(), mesh::setKeySet);
@@ -141,6 +144,9 @@ final class RaftParticipant {
             return;
         }
         KeySet keySet = getLoggedKeySet();
+        List<String> possibleVoterIds = new ArrayList<>(getVoterIds());
+        possibleVoterIds.addAll(getCommittedVoterIds());
+        revoker.revokeFormerMembers(keySet.getEpoch(), possibleVoterIds);
         if (!new TreeSet<>(GroupMesh.getMemberIds(keySet)).equals(new TreeSet<>(getVoterIds()))) {
             mesh.broadcast(
                     GroupChannel.READ_INDEX, StateProbe.getDefaultInstance().toByteString());

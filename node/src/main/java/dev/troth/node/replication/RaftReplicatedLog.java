@@ -73,11 +73,13 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public void start(Listener logListener) {
+    public void start(Listener logListener, boolean hasArchive) {
+        // This precedes the first connection, so that a revoked replica is never trusted again after a restart.
+        var membership = new MembershipStore(environment, mesh, GroupMesh.getMemberIds(initialKeySet));
         executor.execute(() -> {
             listener = logListener;
-            GroupMember started =
-                    new GroupMember(environment, executor, mesh, replicaId, initialKeySet, options, blocks);
+            GroupMember started = new GroupMember(
+                    environment, executor, mesh, replicaId, initialKeySet, options, blocks, membership, hasArchive);
             member = started;
             executor.repeat(TICK_INTERVAL, () -> {
                 readHeights.retryRound();
@@ -153,6 +155,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         for (RaftEntry entry : envelope.getAppend().getEntriesList()) {
             if (listener != null && entry.hasBlock()) {
                 listener.onReceived(entry.getBlock().getData());
+            } else if (entry.hasKeySet()) {
+                mesh.setKeySet(entry.getKeySet());
             }
         }
         runIfParticipating(participant -> participant.receive(senderId, envelope));

@@ -1,11 +1,15 @@
 package dev.troth.node.replication;
 
+import dev.troth.node.group.GroupMesh;
+import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftReplicaState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,45 +18,69 @@ import org.jspecify.annotations.Nullable;
  * asks the others for their terms and log positions, and takes part in Raft only once the answers bound its own past.
  * They do when they come from a majority of the voters that have themselves recovered, or from all the other voters.
  *
+ * <p>The voters that it knows may have been replaced long ago. So the answers must suffice for the voters of the most
+ * recent log and for those of the most recent {@link MembershipStore}. And except at the group's first start, the answers
+ * of all voters count only if enough of them have kept their disks that one would know of a replacement.
+ *
  * <p>From then on the replica accepts entries, but it supports no candidate, itself included, whose log ends before the
  * <em>minimum position</em>. It has recovered when its own log reaches that position.
  */
 final class Recovery {
     private final String replicaId;
+    private final boolean startedWithDisk;
     private final Map<String, RaftReplicaState> answers = new TreeMap<>();
-    private List<String> voterIds;
-    private LogPosition votersPosition;
+    private VoterSet logVoters;
+    private VoterSet latestVoters;
+    private KeySet latestKeySet;
+    private boolean historyKnown;
+    private boolean firstStartSeen;
     private @Nullable LogPosition minimumPosition;
     private boolean recovered;
 
-    /** @param voterIds the voters as of {@code position}, the end of this replica's log */
-    Recovery(String replicaId, List<String> voterIds, LogPosition position) {
+    /** @param ownState what this replica would answer */
+    Recovery(String replicaId, RaftReplicaState ownState) {
         this.replicaId = replicaId;
-        this.voterIds = voterIds;
-        this.votersPosition = position;
+        this.startedWithDisk = hasKeptDisk(ownState);
+        this.logVoters = VoterSet.ofLog(ownState);
+        this.latestVoters = logVoters;
+        this.latestKeySet = ownState.getKeySet();
+        observeState(ownState);
     }
 
-    /** Returns the voters according to the most recent log known. */
-    List<String> getVoterIds() {
-        return voterIds;
+    /** Returns the replicas whose answers count. */
+    SortedSet<String> getVoterIds() {
+        SortedSet<String> ids = new TreeSet<>(logVoters.ids());
+        ids.addAll(latestVoters.ids());
+        return ids;
+    }
+
+    /** Returns the voters according to the most recent log or membership record known. */
+    VoterSet getLatestVoters() {
+        return latestVoters;
     }
 
     void addAnswer(String senderId, RaftReplicaState answer) {
         answers.put(senderId, answer);
-        if (votersPosition.isBefore(LogPosition.of(answer))) {
-            votersPosition = LogPosition.of(answer);
-            voterIds = answer.getVoterIdsList();
+        observeState(answer);
+        firstStartSeen |= isFirstStart();
+        LogPosition logBound = findBound(logVoters.ids());
+        LogPosition latestBound = findBound(latestVoters.ids());
+        if (logBound != null && latestBound != null) {
+            // Each sufficient set of answers gives a safe bound. The lowest is kept, because a higher one may include
+            // an uncommitted entry whose only copy is then lost.
+            minimumPosition = findLowest(minimumPosition, logBound.isBefore(latestBound) ? latestBound : logBound);
         }
-        // Each sufficient set of answers gives a safe bound. The lowest is kept, because a higher one may include an
-        // uncommitted entry whose only copy is then lost.
-        minimumPosition = Stream.of(minimumPosition, findBoundFromMajority(), findBoundFromAll())
-                .filter(Objects::nonNull)
-                .min(Comparator.naturalOrder())
-                .orElse(null);
     }
 
+    /** A replica that started without a disk still waits for the most recent log that has answered. */
     void declareDiskIntact() {
-        minimumPosition = LogPosition.EMPTY;
+        minimumPosition = findLowest(
+                minimumPosition, startedWithDisk ? LogPosition.EMPTY : findLatestPosition(answers.values().stream()));
+    }
+
+    /** Returns whether all voters have answered and none knows of an entry or a block, so nothing can be forgotten. */
+    boolean isFirstStart() {
+        return !historyKnown && getSilentIds(latestVoters.ids()).isEmpty();
     }
 
     /** Returns whether the answers suffice for the replica to take part in Raft. */
@@ -82,8 +110,19 @@ final class Recovery {
     }
 
     String describeWait(boolean corrupt) {
+        List<String> silentIds = getSilentIds(List.copyOf(getVoterIds()));
+        if (minimumPosition == null && isFirstStart()) {
+            return "waiting for the other replicas to confirm the organization's first start";
+        }
+        if (minimumPosition == null && silentIds.isEmpty()) {
+            return "waiting for other members, because the organization has a history and replicas "
+                    + String.join(", ", getDisklessIds(List.copyOf(getVoterIds())))
+                    + " have lost their disks. Start every current member. If there is no other,"
+                    + " `troth replica declare-disk-intact` for those replicas continues from the most recent log that"
+                    + " remains, and may lose acknowledged data";
+        }
         String wait = minimumPosition == null
-                ? "waiting for replicas " + String.join(", ", getSilentVoterIds()) + " to report their logs"
+                ? "waiting for replicas " + String.join(", ", silentIds) + " to report their logs"
                 : "waiting for a leader to supply the log up to index " + minimumPosition.index();
         return corrupt
                 ? wait + ", because this replica's log is corrupt. `troth replica declare-disk-intact` ends the wait,"
@@ -92,12 +131,25 @@ final class Recovery {
                         + " lost nothing, run `troth replica declare-disk-intact`";
     }
 
+    private void observeState(RaftReplicaState state) {
+        logVoters = logVoters.selectLatest(VoterSet.ofLog(state));
+        latestVoters = latestVoters.selectLatest(logVoters).selectLatest(VoterSet.decode(state.getRecordedVoters()));
+        if (state.getKeySet().getEpoch() > latestKeySet.getEpoch()) {
+            latestKeySet = state.getKeySet();
+        }
+        historyKnown |= state.getHasArchive() || LogPosition.EMPTY.isBefore(latestVoters.position());
+    }
+
     private boolean isReached(LogPosition position) {
         return minimumPosition != null && !position.isBefore(minimumPosition);
     }
 
-    private @Nullable LogPosition findBoundFromMajority() {
-        return getVoterAnswers()
+    private @Nullable LogPosition findBound(List<String> voterIds) {
+        return findLowest(findBoundFromMajority(voterIds), findBoundFromAll(voterIds));
+    }
+
+    private @Nullable LogPosition findBoundFromMajority(List<String> voterIds) {
+        return getAnswers(voterIds)
                 .filter(RaftReplicaState::getRecovered)
                 .map(LogPosition::of)
                 .sorted()
@@ -106,22 +158,54 @@ final class Recovery {
                 .orElse(null);
     }
 
-    private @Nullable LogPosition findBoundFromAll() {
-        return getSilentVoterIds().isEmpty()
-                ? getVoterAnswers()
-                        .map(LogPosition::of)
-                        .max(Comparator.naturalOrder())
-                        .orElseThrow()
-                : null;
+    private @Nullable LogPosition findBoundFromAll(List<String> voterIds) {
+        // A history starts only once every voter has a membership record. Otherwise one that was merely slow would
+        // later
+        // count as a lost disk.
+        boolean hasEnoughDisks = historyKnown
+                ? getDisklessIds(voterIds).size() <= getMaxDisklessCount(voterIds)
+                : getAnswers(voterIds).noneMatch(answer -> answer.hasDiskKept() && !answer.getDiskKept());
+        return hasEnoughDisks && getSilentIds(voterIds).isEmpty() ? findLatestPosition(getAnswers(voterIds)) : null;
     }
 
-    private Stream<RaftReplicaState> getVoterAnswers() {
+    /**
+     * Two of 4 voters can commit their successors, so the other two may know nothing of them. But 3 have first logged the
+     * key set that causes the change, so 2 disks suffice while the latest key set lists exactly the voters.
+     */
+    private int getMaxDisklessCount(List<String> voterIds) {
+        boolean votersAreFinal = getAnswers(voterIds).allMatch(RaftReplicaState::hasKeySet)
+                && new TreeSet<>(GroupMesh.getMemberIds(latestKeySet)).equals(new TreeSet<>(voterIds));
+        return (votersAreFinal ? voterIds.size() : voterIds.size() - 1) / 2;
+    }
+
+    private Stream<RaftReplicaState> getAnswers(List<String> voterIds) {
         return voterIds.stream().map(answers::get).filter(Objects::nonNull);
     }
 
-    private List<String> getSilentVoterIds() {
+    private List<String> getSilentIds(List<String> voterIds) {
         return voterIds.stream()
                 .filter(id -> !id.equals(replicaId) && !answers.containsKey(id))
                 .toList();
+    }
+
+    private List<String> getDisklessIds(List<String> voterIds) {
+        return voterIds.stream()
+                .filter(id -> id.equals(replicaId)
+                        ? !startedWithDisk && !firstStartSeen
+                        : !hasKeptDisk(answers.getOrDefault(id, RaftReplicaState.getDefaultInstance())))
+                .toList();
+    }
+
+    /** A replica of release 0.1.0 does not set {@code disk_kept}. */
+    private static boolean hasKeptDisk(RaftReplicaState state) {
+        return state.hasDiskKept() ? state.getDiskKept() : state.getRecovered() || state.getLastLogIndex() > 0;
+    }
+
+    private static LogPosition findLatestPosition(Stream<RaftReplicaState> states) {
+        return states.map(LogPosition::of).max(Comparator.naturalOrder()).orElse(LogPosition.EMPTY);
+    }
+
+    private static @Nullable LogPosition findLowest(@Nullable LogPosition first, @Nullable LogPosition second) {
+        return first == null || (second != null && second.isBefore(first)) ? second : first;
     }
 }

@@ -10,8 +10,12 @@ public interface ReplicatedLog {
     /** The leader never has more blocks than this proposed and not yet certified. */
     int MAX_UNCERTIFIED_BLOCKS = 16;
 
-    /** Restores the log from disk and starts the recovery handshake. */
-    void start(Listener listener);
+    /**
+     * Restores the log from disk and starts the recovery handshake. Call it before the replica accepts connections.
+     *
+     * @param hasArchive whether the replica has a certified block, which shows that this is not the group's first start
+     */
+    void start(Listener listener, boolean hasArchive);
 
     /**
      * Appends {@code block} if this replica still leads in {@code term}. The blocks proposed in one term get

@@ -33,6 +33,9 @@ public interface Environment {
     /** Opens the subdirectory {@code name} of the data directory, and creates it if it does not exist. */
     Disk openDisk(String name);
 
+    /** Opens a directory for small files, which is kept with the replica's keys and outlives the data directory. */
+    Disk openHostDisk();
+
     StateStore openStateStore();
 
     Network getNetwork();

@@ -77,6 +77,11 @@ final class SimulatedProcess implements Environment {
     }
 
     @Override
+    public Disk openHostDisk() {
+        return machine.getStorage().openHostDisk(this::beginMutation);
+    }
+
+    @Override
     public StateStore openStateStore() {
         return machine.getStorage().openStateStore(this::beginMutation);
     }

@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A machine's data directory and state store, with the faults that they can suffer. */
+/** A machine's data directory, state store and host directory, with the faults that they can suffer. */
 public final class SimulatedStorage {
     public static final Duration DEFAULT_SYNC_LATENCY = Duration.ofMillis(1);
 
@@ -27,6 +27,7 @@ public final class SimulatedStorage {
     private final RandomGenerator random;
     private final Runnable powerSwitch;
     private SortedMap<String, SimulatedDirectory> directories = new TreeMap<>();
+    private SimulatedDirectory hostDirectory = new SimulatedDirectory();
     private List<List<EncodedRow>> stateBatches = new ArrayList<>();
     private int durableBatchCount;
     private long syncLatencyNanos = DEFAULT_SYNC_LATENCY.toNanos();
@@ -78,30 +79,44 @@ public final class SimulatedStorage {
 
     /** Takes an atomic snapshot of everything that has been written, synced or not. */
     public Snapshot takeSnapshot() {
-        return new Snapshot(copyDirectories(directories), List.copyOf(stateBatches));
+        return new Snapshot(copyDirectories(directories), List.copyOf(stateBatches), hostDirectory.copy());
     }
 
-    /** Rolls the disk back. The machine must have no running process. */
+    /** Rolls the data directory and the state store back. The machine must have no running process. */
     public void restoreSnapshot(Snapshot snapshot) {
         directories = copyDirectories(snapshot.directories);
         stateBatches = new ArrayList<>(snapshot.stateBatches);
         durableBatchCount = stateBatches.size();
     }
 
-    /** Replaces the disk with an empty one. The machine must have no running process. */
+    /** Rolls the host directory back, as restoring a replica's keys from a backup does. */
+    public void restoreHostDirectory(Snapshot snapshot) {
+        hostDirectory = snapshot.hostDirectory.copy();
+    }
+
+    /** Empties the host directory, as installing a replica's keys on a new machine does. */
+    public void eraseHostDirectory() {
+        hostDirectory = new SimulatedDirectory();
+    }
+
+    /** Empties the data directory and the state store. The machine must have no running process. */
     public void erase() {
-        restoreSnapshot(new Snapshot(new TreeMap<>(), List.of()));
+        restoreSnapshot(new Snapshot(new TreeMap<>(), List.of(), hostDirectory));
     }
 
     /** Empties the state store alone. The machine must have no running process. */
     public void eraseStateStore() {
-        restoreSnapshot(new Snapshot(directories, List.of()));
+        restoreSnapshot(new Snapshot(directories, List.of(), hostDirectory));
     }
 
     Disk openDisk(String name, Runnable beforeMutation) {
         return mount != null
                 ? new LocalDisk(mount.dataDirectory().resolve(name))
                 : new SimulatedDisk(this, getDirectory(name), beforeMutation);
+    }
+
+    Disk openHostDisk(Runnable beforeMutation) {
+        return new SimulatedDisk(this, hostDirectory, beforeMutation);
     }
 
     StateStore openStateStore(Runnable beforeMutation) {
@@ -152,6 +167,7 @@ public final class SimulatedStorage {
     void losePower() {
         mutationsUntilPowerLoss = 0;
         directories.values().forEach(directory -> directory.losePower(random));
+        hostDirectory.losePower(random);
         durableBatchCount = Math.max(durableBatchCount, stateBatches.size() - random.nextInt(MAX_LOST_BATCHES + 1));
         stateBatches.subList(durableBatchCount, stateBatches.size()).clear();
     }
@@ -170,10 +186,15 @@ public final class SimulatedStorage {
     public static final class Snapshot {
         private final SortedMap<String, SimulatedDirectory> directories;
         private final List<List<EncodedRow>> stateBatches;
+        private final SimulatedDirectory hostDirectory;
 
-        private Snapshot(SortedMap<String, SimulatedDirectory> directories, List<List<EncodedRow>> stateBatches) {
+        private Snapshot(
+                SortedMap<String, SimulatedDirectory> directories,
+                List<List<EncodedRow>> stateBatches,
+                SimulatedDirectory hostDirectory) {
             this.directories = directories;
             this.stateBatches = stateBatches;
+            this.hostDirectory = hostDirectory;
         }
     }
 

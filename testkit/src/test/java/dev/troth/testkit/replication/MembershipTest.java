@@ -12,8 +12,8 @@ class MembershipTest {
     void toleratesTwoFailuresAfterGrowingFromThreeToFive() {
         var group = SimulatedGroup.start(1, 3);
         List<TestReplica> members = new ArrayList<>(group.getMembers());
-        members.addAll(List.of(startReplica(group), startReplica(group)));
-        changeMembers(group, members);
+        members.addAll(List.of(group.startReplica(), group.startReplica()));
+        group.changeMembersAndWait(members);
 
         members.subList(0, 2).forEach(member -> member.getMachine().losePower());
         group.waitUntilCommitting(members.subList(2, 5));
@@ -25,8 +25,8 @@ class MembershipTest {
         TestReplica dead = group.getFollowers().getFirst();
         dead.getMachine().losePower();
         List<TestReplica> members = group.getMembersExcept(dead);
-        members.add(startReplica(group));
-        changeMembers(group, members);
+        members.add(group.startReplica());
+        group.changeMembersAndWait(members);
 
         members.getFirst().getMachine().losePower();
         group.waitUntilCommitting(members.subList(1, 3));
@@ -35,8 +35,8 @@ class MembershipTest {
     @Test
     void replacesEveryMemberOfEpochZeroAndRestartsWithoutThem() {
         var group = SimulatedGroup.start(3, 3);
-        List<TestReplica> members = List.of(startReplica(group), startReplica(group), startReplica(group));
-        changeMembers(group, members);
+        List<TestReplica> members = List.of(group.startReplica(), group.startReplica(), group.startReplica());
+        group.changeMembersAndWait(members);
 
         group.getReplicas().forEach(replica -> replica.getMachine().losePower());
         members.getFirst().eraseDisk();
@@ -47,8 +47,8 @@ class MembershipTest {
     @Test
     void admitsAMemberThatNeverSawTheEpochOfTheCurrentVoters() {
         var group = SimulatedGroup.start(7, 3);
-        List<TestReplica> second = List.of(startReplica(group), startReplica(group), startReplica(group));
-        changeMembers(group, second);
+        List<TestReplica> second = List.of(group.startReplica(), group.startReplica(), group.startReplica());
+        group.changeMembersAndWait(second);
         List<TestReplica> third = List.of(second.getFirst(), group.addReplica(), group.addReplica());
         group.changeMembers(third, group.getLeader());
         group.runFor(ofSeconds(2));
@@ -62,7 +62,7 @@ class MembershipTest {
         var group = SimulatedGroup.start(4, 5);
         TestReplica formerLeader = group.getLeader();
         List<TestReplica> members = group.getFollowers().subList(0, 3);
-        changeMembers(group, members);
+        group.changeMembersAndWait(members);
         assertThat(formerLeader.getStatus().waitReason()).contains("key epoch 1 does not list");
 
         group.isolate(members.get(0), members.get(1));
@@ -73,8 +73,8 @@ class MembershipTest {
     void ignoresAKeySetOfAnEarlierEpoch() {
         var group = SimulatedGroup.start(5, 3);
         List<TestReplica> members = group.getFollowers();
-        members.add(startReplica(group));
-        changeMembers(group, members);
+        members.add(group.startReplica());
+        group.changeMembersAndWait(members);
 
         members.forEach(member -> member.getLog().setKeySet(group.getInitialKeySet()));
         group.runFor(ofSeconds(3));
@@ -94,17 +94,5 @@ class MembershipTest {
 
         original.getFirst().getMachine().losePower();
         group.waitUntilCommitting(original.subList(1, 3));
-    }
-
-    private static TestReplica startReplica(SimulatedGroup group) {
-        TestReplica replica = group.addReplica();
-        replica.start();
-        return replica;
-    }
-
-    private static void changeMembers(SimulatedGroup group, List<TestReplica> members) {
-        group.changeMembers(members, group.getLeader());
-        group.waitUntilCommitting(members);
-        group.runFor(ofSeconds(2));
     }
 }

@@ -36,6 +36,11 @@ final class SimulatedGroup {
         keySet = initialKeySet;
     }
 
+    /** Creates a group whose replicas have not started. */
+    static SimulatedGroup create(long seed, int size) {
+        return new SimulatedGroup(seed, size);
+    }
+
     /** Starts a group with empty disks, and waits until all its replicas commit blocks. */
     static SimulatedGroup start(long seed, int size) {
         var group = new SimulatedGroup(seed, size);
@@ -50,6 +55,20 @@ final class SimulatedGroup {
         var replica = new TestReplica(this, simulation.addMachine("org", id, id + ":7000"));
         replicas.add(replica);
         return replica;
+    }
+
+    /** Adds and starts a machine that is not a member. */
+    TestReplica startReplica() {
+        TestReplica replica = addReplica();
+        replica.start();
+        return replica;
+    }
+
+    /** Starts the next key epoch, and waits until the voters have followed it. */
+    void changeMembersAndWait(List<TestReplica> newMembers) {
+        changeMembers(newMembers, getLeader());
+        waitUntilCommitting(newMembers);
+        runFor(Duration.ofSeconds(2));
     }
 
     /** Starts the next key epoch. Only {@code informed} hears of it directly. */

@@ -50,6 +50,11 @@ final class SyncTimingEnvironment implements Environment {
     }
 
     @Override
+    public Disk openHostDisk() {
+        return delegate.openHostDisk();
+    }
+
+    @Override
     public StateStore openStateStore() {
         return delegate.openStateStore();
     }

@@ -23,6 +23,7 @@ final class TestReplica {
 
     private final SimulatedGroup group;
     private final SimulatedMachine machine;
+    private GroupMesh mesh;
     private ReplicatedLog log;
     private GroupClock clock;
     private LogUser user;
@@ -37,7 +38,7 @@ final class TestReplica {
     void start() {
         Environment environment = machine.start();
         KeySet keySet = group.getInitialKeySet();
-        var mesh = new GroupMesh(environment, machine.getOrganizationId(), getId(), keySet);
+        mesh = new GroupMesh(environment, machine.getOrganizationId(), getId(), keySet);
         log = new RaftReplicatedLog(
                 new SyncTimingEnvironment(environment, machine.getStorage()), mesh, getId(), keySet, SMALL_SIZES);
         clock = new GroupClock(environment, mesh, getId(), keySet);
@@ -48,7 +49,7 @@ final class TestReplica {
                         .addOrganizations(Organization.newBuilder().setId(machine.getOrganizationId()))
                         .build());
         environment.getNetwork().listen(mesh::accept);
-        log.start(user);
+        log.start(user, archivedHeight > 0);
         clock.start();
         mesh.start();
     }
@@ -79,6 +80,10 @@ final class TestReplica {
 
     ReplicatedLog getLog() {
         return log;
+    }
+
+    GroupMesh getMesh() {
+        return mesh;
     }
 
     GroupClock getClock() {

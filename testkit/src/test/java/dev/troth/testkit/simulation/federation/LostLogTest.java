@@ -1,11 +1,13 @@
 package dev.troth.testkit.simulation.federation;
 
+import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.proto.ReplicaRole;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
@@ -66,6 +68,14 @@ class LostLogTest extends TwoOrganizationScenario {
                 }))
                 .toList();
         restarts.forEach(Runnable::run);
+        simulation.runFor(ofSeconds(60));
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            if (!replica.equals(survivor)) {
+                assertThat(replica.getStatus().getRole()).isEqualTo(ReplicaRole.REPLICA_ROLE_RECOVERING);
+                var declaration = replica.signDiskIntact("a false declaration");
+                replica.call(service -> service.declareDiskIntact(ADMIN, declaration), _ -> {});
+            }
+        }
 
         assertThatThrownBy(() -> simulation.runFor(ofSeconds(60)))
                 .rootCause()

@@ -1,0 +1,48 @@
+package dev.troth.node.replication;
+
+import dev.troth.node.group.GroupMesh;
+import dev.troth.node.group.Roster;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Revokes former members once the group needs nothing more from them. Only a leader may run it: a follower cannot rule
+ * out an entry, still in flight, that makes a member of the previous epoch a voter.
+ */
+final class Revoker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Revoker.class);
+
+    /** Until the blocks up to {@code height} are archived, a power loss could require these replicas' signatures again. */
+    private record Revocation(List<String> replicaIds, long epoch, long height) {}
+
+    private final GroupMesh mesh;
+    private final CommittedBlocks blocks;
+    private @Nullable Revocation pending;
+
+    Revoker(GroupMesh mesh, CommittedBlocks blocks) {
+        this.mesh = mesh;
+        this.blocks = blocks;
+    }
+
+    /**
+     * @param loggedEpoch the epoch of the last committed key set
+     * @param voterIds the committed voters, and those of an uncommitted change
+     */
+    void revokeFormerMembers(long loggedEpoch, Collection<String> voterIds) {
+        Roster roster = mesh.getRoster();
+        if (pending == null && roster.keySet().getEpoch() == loggedEpoch) {
+            List<String> replicaIds = new ArrayList<>(roster.getUnrevokedFormerIds());
+            replicaIds.removeAll(voterIds);
+            pending = replicaIds.isEmpty() ? null : new Revocation(replicaIds, loggedEpoch, blocks.getHeight());
+        }
+        if (pending != null && blocks.getArchivedHeight() >= pending.height()) {
+            LOGGER.info("Revoking former members: replicas={} key_epoch={}", pending.replicaIds(), pending.epoch());
+            mesh.revoke(pending.replicaIds(), pending.epoch());
+            pending = null;
+        }
+    }
+}

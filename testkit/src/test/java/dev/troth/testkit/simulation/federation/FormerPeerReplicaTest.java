@@ -1,0 +1,87 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.troth.node.runtime.Connection;
+import dev.troth.node.runtime.Network;
+import dev.troth.proto.Federation;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.Member;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Another organization must stop trusting the TLS certificate of a replica that was removed. */
+class FormerPeerReplicaTest extends TwoOrganizationScenario {
+    private final AtomicInteger closedCount = new AtomicInteger();
+
+    @Test
+    void closesAndRefusesTheConnectionsOfARemovedReplica() {
+        SimulatedReplica retired = getReplica(2);
+        retired.decommission();
+        Network network = startNetwork(retired.getMachine());
+        connectToHome(network);
+        assertThat(closedCount).hasValue(0);
+
+        Member added = participant.createNextMember();
+        participant.startReplica(added, createFederation());
+        KeySet next = participant.getKeySet().toBuilder()
+                .setEpoch(1)
+                .setMembers(2, added)
+                .build();
+        call(getReplica(0), service -> service.changeKeySet(ADMIN, next));
+        simulation.runFor(ofSeconds(3));
+        assertThat(closedCount).hasValue(3);
+
+        connectToHome(network);
+        assertThat(closedCount).hasValue(6);
+        openRound(ofSeconds(10));
+        simulation.runFor(ofSeconds(1));
+        assertThat(call(getReplica(0), submit("pledge")).hasReceipt()).isTrue();
+    }
+
+    @Test
+    void acceptsAReplicaThatNoKnownEpochLists() {
+        call(
+                getReplica(0),
+                service -> service.changeKeySet(
+                        ADMIN, participant.getKeySet().toBuilder().setEpoch(1).build()));
+        simulation.runFor(ofSeconds(3));
+
+        connectToHome(startNetwork(simulation.addMachine(participant.getId(), "replica-4", "new-host:1")));
+
+        assertThat(closedCount).hasValue(0);
+    }
+
+    private Network startNetwork(SimulatedMachine machine) {
+        Network network = machine.start().getNetwork();
+        network.setFederation(createFederation());
+        return network;
+    }
+
+    private void connectToHome(Network network) {
+        for (Member member : home.getKeySet().getMembersList()) {
+            network.connect(home.getId(), member.getId(), member.getPeerAddress(), new Connection.Listener() {
+                @Override
+                public void onFrame(Connection connection, ByteString frame) {}
+
+                @Override
+                public void onClosed(Connection connection) {
+                    closedCount.incrementAndGet();
+                }
+            });
+        }
+        simulation.runFor(ofSeconds(3));
+    }
+
+    private Federation createFederation() {
+        return Federation.newBuilder()
+                .setId(SimulatedFederation.ID)
+                .addAllOrganizations(List.of(home.getDescription(), participant.getDescription()))
+                .build();
+    }
+}
