@@ -14,6 +14,7 @@ import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourcePutRefused;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.protocol.Identifiers;
+import java.util.Set;
 
 /** Decides the creation of a resource and changes to its terms. */
 public final class ResourceCommands {
@@ -50,6 +51,7 @@ public final class ResourceCommands {
         if (resource == null) {
             resource = escrow.getResources().create(resourceId);
         }
+        Set<String> previousAgents = Set.copyOf(resource.getTerms().getAgentsList());
         if (!isRepeat) {
             ApiError refusal = isUnchanged ? null : Admission.checkTerms(resource, terms, escrow.getTimeMillis());
             if (refusal != null) {
@@ -68,11 +70,15 @@ public final class ResourceCommands {
                             .setResourcePut(
                                     ResourcePut.newBuilder().setTerms(terms).setCaller(caller)));
         }
-        return new CommandResult.OfResource(Resource.newBuilder()
-                .setId(resourceId)
-                .setTerms(terms)
-                .setVersion(resource.getVersion())
-                .build());
+        return new CommandResult.OfResource(
+                Resource.newBuilder()
+                        .setId(resourceId)
+                        .setTerms(terms)
+                        .setVersion(resource.getVersion())
+                        .build(),
+                terms.getAgentsList().stream()
+                        .filter(agent -> !previousAgents.contains(agent))
+                        .toList());
     }
 
     private static ResourceTerms clearLimits(ResourceTerms terms) {

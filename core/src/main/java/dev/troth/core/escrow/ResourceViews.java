@@ -14,6 +14,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -61,15 +62,24 @@ public final class ResourceViews {
 
     /** Lists resources in id order. The cursor is the name of the last one listed. */
     public static ListResourcesResponse listResources(Resources resources, String afterId, int limit) {
+        return listPage(resources, resources.getSorted().navigableKeySet(), afterId, limit);
+    }
+
+    public static ListResourcesResponse listResourcesOfAgent(
+            Resources resources, String subject, String afterId, int limit) {
+        return listPage(resources, resources.getIdsOfAgent(subject), afterId, limit);
+    }
+
+    private static ListResourcesResponse listPage(
+            Resources resources, NavigableSet<String> resourceIds, String afterId, int limit) {
         ListResourcesResponse.Builder page = ListResourcesResponse.newBuilder();
         String cursor = Identifiers.getName(afterId);
-        for (ResourceActor resource :
-                resources.getSorted().tailMap(afterId, false).values()) {
+        for (String resourceId : resourceIds.tailSet(afterId, false)) {
             if (page.getResourcesCount() >= limit) {
                 return page.setNextCursor(cursor).build();
             }
-            page.addResources(summarize(resource));
-            cursor = Identifiers.getName(resource.getId());
+            page.addResources(summarize(Objects.requireNonNull(resources.find(resourceId))));
+            cursor = Identifiers.getName(resourceId);
         }
         return page.build();
     }

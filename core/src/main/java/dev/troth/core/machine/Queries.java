@@ -41,11 +41,13 @@ final class Queries implements StateQueries {
 
     @Override
     public ListResourcesResponse listResources(String after, int limit) {
-        if (!after.isEmpty() && !Identifiers.isValidName(after)) {
-            throw createCursorException();
-        }
-        Actors actors = machine.getActors();
-        return ResourceViews.listResources(actors.resources, Identifiers.join(actors.organizationId, after), limit);
+        return ResourceViews.listResources(machine.getActors().resources, parseResourceCursor(after), limit);
+    }
+
+    @Override
+    public ListResourcesResponse listResourcesOfAgent(String subject, String after, int limit) {
+        return ResourceViews.listResourcesOfAgent(
+                machine.getActors().resources, subject, parseResourceCursor(after), limit);
     }
 
     @Override
@@ -127,6 +129,14 @@ final class Queries implements StateQueries {
 
     private Round summarize(Participation participation) {
         return RoundSnapshot.summarize(machine.getActors(), participation).toProto();
+    }
+
+    /** Returns the id after which the page starts. */
+    private String parseResourceCursor(String after) {
+        if (!after.isEmpty() && !Identifiers.isValidName(after)) {
+            throw createCursorException();
+        }
+        return Identifiers.join(machine.getActors().organizationId, after);
     }
 
     private static long parseCursor(String text, long maximum) {

@@ -3,6 +3,7 @@ package dev.troth.core.view;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Resource;
 import dev.troth.proto.Token;
+import java.util.List;
 
 /** The result of one command, as of the moment that it executed. */
 public sealed interface CommandResult {
@@ -14,7 +15,8 @@ public sealed interface CommandResult {
     /** For opening and cancelling. The view lists no pledges. */
     record OfRound(RoundView round) implements CommandResult {}
 
-    record OfResource(Resource resource) implements CommandResult {}
+    /** {@code addedAgents} are those of the resource's {@code agents} that it did not list before the command. */
+    record OfResource(Resource resource, List<String> addedAgents) implements CommandResult {}
 
     record OfToken(Token token) implements CommandResult {}
 

@@ -18,6 +18,9 @@ public interface StateQueries {
 
     ListResourcesResponse listResources(String after, int limit);
 
+    /** As {@link #listResources}, among the resources that list {@code subject} as an agent. */
+    ListResourcesResponse listResourcesOfAgent(String subject, String after, int limit);
+
     /** Returns the ids of the resources that list {@code subject} as an agent. The set is immutable. */
     NavigableSet<String> getResourceIdsOfAgent(String subject);
 
