@@ -48,18 +48,18 @@ class FixturesTest {
     }
 
     @Test
-    void auditsTheArchivesWhichHoldEveryKindOfRoundAndEscrowEvent() throws VerificationException {
+    void auditsTheArchivesWhichHoldEveryKindOfVersion1Event() throws VerificationException {
         assertThat(auditArchives(Fixtures.DIRECTORY))
                 .isEqualTo(new CrossLogAudit.Report(4, 5, 0, List.of(), List.of()));
         assertThat(auditArchives(Fixtures.CLOSING_DIRECTORY))
                 .isEqualTo(new CrossLogAudit.Report(10, 9, 0, List.of(), List.of()));
 
         assertThat(observed)
-                .contains((Object[]) RoundEvent.KindCase.values())
-                .contains((Object[]) EscrowEvent.KindCase.values())
+                .containsAll(EnumSet.range(RoundEvent.KindCase.OPENED, RoundEvent.KindCase.PRECOMMITTED))
+                .containsAll(EnumSet.range(EscrowEvent.KindCase.RESOURCE_PUT, EscrowEvent.KindCase.EFFECT_RESPONDED))
                 .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
                 .containsAll(EnumSet.complementOf(EnumSet.of(LockState.UNRECOGNIZED)))
-                .containsAll(EnumSet.complementOf(EnumSet.of(Disposition.UNRECOGNIZED)));
+                .containsAll(EnumSet.range(Disposition.DISPOSITION_UNSPECIFIED, Disposition.DISPOSITION_SURPLUS));
     }
 
     @Test

@@ -49,7 +49,7 @@ public abstract class Actor {
                 .build();
     }
 
-    /** Returns whether the actor may leave memory once it is stored. A retired actor never becomes live again. */
+    /** Returns whether the actor may leave memory once it is stored. An actor with a timer is never retired. */
     public boolean isRetired() {
         return false;
     }

@@ -111,7 +111,9 @@ public final class ActorTable<T extends Actor> {
     public void evictStored(long storedHeight) {
         for (Iterator<T> candidates = evictionCandidates.iterator(); candidates.hasNext(); ) {
             T actor = candidates.next();
-            if (!actor.changed && actor.capturedHeight <= storedHeight) {
+            if (!actor.isRetired()) {
+                candidates.remove();
+            } else if (!actor.changed && actor.capturedHeight <= storedHeight) {
                 resident.remove(actor.getId());
                 slots[getSlotIndex(actor.getId())] = null;
                 candidates.remove();

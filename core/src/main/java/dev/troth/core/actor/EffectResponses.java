@@ -1,6 +1,7 @@
 package dev.troth.core.actor;
 
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
 
 import dev.troth.proto.EffectResponse;
@@ -12,9 +13,14 @@ public final class EffectResponses {
     /** A decline is final, because the capacity may have been lowered since. A plant may trip after acknowledging. */
     public static boolean canFollow(EffectResponse previous, EffectResponse next) {
         return switch (next) {
-            case EFFECT_RESPONSE_ACKNOWLEDGED -> previous == EFFECT_RESPONSE_UNSPECIFIED;
-            case EFFECT_RESPONSE_DECLINED -> previous != EFFECT_RESPONSE_DECLINED;
-            case EFFECT_RESPONSE_UNSPECIFIED, EFFECT_RESPONSE_EXPIRED, UNRECOGNIZED -> false;
+            case EFFECT_RESPONSE_ACKNOWLEDGED, EFFECT_RESPONSE_EXPIRED -> previous == EFFECT_RESPONSE_UNSPECIFIED;
+            case EFFECT_RESPONSE_DECLINED -> !isCancelling(previous);
+            case EFFECT_RESPONSE_UNSPECIFIED, UNRECOGNIZED -> false;
         };
+    }
+
+    /** Returns whether {@code response} says that the effect will not be delivered. */
+    public static boolean isCancelling(EffectResponse response) {
+        return response == EFFECT_RESPONSE_DECLINED || response == EFFECT_RESPONSE_EXPIRED;
     }
 }

@@ -1,7 +1,10 @@
 package dev.troth.core.clearing;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.Condition;
+import dev.troth.proto.RoundTerms;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,8 +18,8 @@ import java.util.stream.IntStream;
  * The conditions of a round, compiled for propagation. Immutable once constructed.
  *
  * <p>Every leaf of a condition has the form {@code counter >= threshold}, where a counter is a sum over the member
- * pledges: the total, a zone's total, the number of distinct resources, or the number of members on one resource or with
- * one id. Every inner node is a gate that tolerates a fixed number of false children. Counters only fall as pledges are
+ * pledges: the total, a zone's total, the number of distinct resources, or the kW on one resource or with one
+ * id. Every inner node is a gate that tolerates a fixed number of false children. Counters only fall as pledges are
  * removed, so each counter's leaves are sorted by descending threshold and become false in that order.
  *
  * <p>A <em>parent</em> is a gate's index, or the bitwise complement of the index of the pledge that owns the condition.
@@ -39,13 +42,16 @@ final class ConditionGraph {
     private final Map<String, Integer> countersByZone = new HashMap<>();
     private final Map<String, Integer> countersByResource = new HashMap<>();
     private final Map<String, Integer> countersByPledge = new HashMap<>();
+    /** For each replaced pledge, the least that it could have been called for. Empty without condition amounts. */
+    private final Map<String, Long> replacedKwById = new HashMap<>();
+
     private final int[] zoneCounters;
     private final int[] resourceCounters;
     private final int[] pledgeCounters;
     private final int[] firstLeaves;
     private int counterCount = PARTICIPANTS + 1;
 
-    ConditionGraph(String product, List<Candidate> pledges) {
+    ConditionGraph(RoundTerms terms, Rules rules, List<Candidate> pledges) {
         this.pledges = List.copyOf(pledges);
         int pledgeCount = pledges.size();
         pledgedKw = new long[pledgeCount];
@@ -54,7 +60,13 @@ final class ConditionGraph {
         for (int index = pledgeCount - 1; index >= 0; index--) {
             Candidate pledge = this.pledges.get(index);
             pledgedKw[index] = pledge.terms().getKw();
-            addsToTotal[index] = pledge.product().equals(product);
+            addsToTotal[index] = pledge.product().equals(terms.getProduct());
+            if (rules.has(Feature.CONDITION_AMOUNTS)
+                    && !latestReplacements.isEmpty()
+                    && latestReplacements.containsKey(pledge.id())) {
+                long minKw = terms.getCapKw() == 0 ? 0 : pledge.terms().getMinKw();
+                replacedKwById.put(pledge.id(), minKw == 0 ? pledge.terms().getKw() : minKw);
+            }
             if (!pledge.terms().getReplaces().isEmpty()) {
                 latestReplacements.put(pledge.terms().getReplaces(), resolveReplacement(pledge.id()));
             }
@@ -114,12 +126,17 @@ final class ConditionGraph {
     }
 
     /** Returns the counter value that a leaf needs, or the number of true children that a gate needs. */
-    static long getThreshold(Condition condition) {
+    long getThreshold(Condition condition) {
         return switch (condition.getKindCase()) {
             case TOTAL_AT_LEAST_KW -> condition.getTotalAtLeastKw();
             case ZONE_TOTAL_AT_LEAST -> condition.getZoneTotalAtLeast().getKw();
             case PARTICIPANTS_AT_LEAST -> condition.getParticipantsAtLeast();
-            case REQUIRES_PLEDGE, REQUIRES_RESOURCE, ANY_OF -> 1;
+            case REQUIRES_PLEDGE ->
+                condition.getMinKw() != 0
+                        ? condition.getMinKw()
+                        : replacedKwById.getOrDefault(condition.getRequiresPledge(), 1L);
+            case REQUIRES_RESOURCE -> Math.max(condition.getMinKw(), 1);
+            case ANY_OF -> 1;
             case ALL_OF -> condition.getAllOf().getConditionsCount();
             case AT_LEAST -> condition.getAtLeast().getCount();
             case KIND_NOT_SET -> throw new InvariantViolation("a condition without a kind passed validation");
@@ -185,7 +202,7 @@ final class ConditionGraph {
         return counterCount;
     }
 
-    /** Returns, in ascending order, the counters that sum kW. */
+    /** Returns, in ascending order, the counters of the total and of the zones. */
     int[] getPowerCounters() {
         return IntStream.concat(
                         IntStream.of(TOTAL), countersByZone.values().stream().mapToInt(Integer::intValue))

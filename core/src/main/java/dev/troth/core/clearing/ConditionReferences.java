@@ -22,6 +22,12 @@ public final class ConditionReferences {
         return names;
     }
 
+    /** Returns whether {@code condition} has a {@code min_kw}, which only some rules allow. */
+    public static boolean hasAmount(Condition condition) {
+        return condition.getMinKw() != 0
+                || ConditionGraph.getChildren(condition).stream().anyMatch(ConditionReferences::hasAmount);
+    }
+
     private static void collectNames(Condition condition, String organizationId, List<String> names) {
         if (condition.hasRequiresPledge()
                 && Identifiers.getOrganizationId(condition.getRequiresPledge()).equals(organizationId)) {

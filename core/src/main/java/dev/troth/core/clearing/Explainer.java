@@ -33,7 +33,7 @@ public final class Explainer {
 
     /** Returns null if {@code condition} is true. */
     private @Nullable Condition findFalseLeaf(Condition condition) {
-        long threshold = ConditionGraph.getThreshold(condition);
+        long threshold = graph.getThreshold(condition);
         List<Condition> children = ConditionGraph.getChildren(condition);
         if (children.isEmpty()) {
             return getValue(condition) >= threshold ? null : condition;
@@ -56,15 +56,19 @@ public final class Explainer {
     }
 
     private String describeLeaf(Condition leaf) {
-        String comparison = ": " + getValue(leaf) + " of " + ConditionGraph.getThreshold(leaf);
+        long threshold = graph.getThreshold(leaf);
+        String comparison = ": " + getValue(leaf) + " of " + threshold;
+        // It omits the amount that does hold, which is another agent's.
+        String amount = threshold > 1 ? " with " + threshold + " kW" : "";
         return switch (leaf.getKindCase()) {
             case TOTAL_AT_LEAST_KW -> "total_at_least_kw" + comparison + " kW";
             case ZONE_TOTAL_AT_LEAST ->
                 "zone_total_at_least" + comparison + " kW in "
                         + leaf.getZoneTotalAtLeast().getZone();
             case PARTICIPANTS_AT_LEAST -> "participants_at_least" + comparison + " resources";
-            case REQUIRES_PLEDGE -> "requires_pledge: " + leaf.getRequiresPledge() + " does not hold";
-            case REQUIRES_RESOURCE -> "requires_resource: no pledge on " + leaf.getRequiresResource() + " holds";
+            case REQUIRES_PLEDGE -> "requires_pledge: " + leaf.getRequiresPledge() + " does not hold" + amount;
+            case REQUIRES_RESOURCE ->
+                "requires_resource: no pledge on " + leaf.getRequiresResource() + " holds" + amount;
             case ALL_OF, ANY_OF, AT_LEAST, KIND_NOT_SET ->
                 throw new IllegalArgumentException(leaf.getKindCase() + " is not a leaf");
         };

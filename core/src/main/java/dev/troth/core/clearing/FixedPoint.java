@@ -94,17 +94,16 @@ final class FixedPoint {
 
     /** Adds {@code deltaKw} to a pledge's called amount and to every counter that the pledge feeds. */
     void addKw(int index, long deltaKw) {
-        int wasMember = Long.signum(calledKw.get(index));
-        int membershipDelta = Long.signum(calledKw.add(index, deltaKw)) - wasMember;
+        calledKw.add(index, deltaKw);
         if (graph.addsToTotal(index)) {
             addToCounter(TOTAL, deltaKw);
             addToCounter(graph.getZoneCounter(index), deltaKw);
         }
-        addToCounter(graph.getPledgeCounter(index), membershipDelta);
+        addToCounter(graph.getPledgeCounter(index), deltaKw);
         int resourceCounter = graph.getResourceCounter(index);
         if (resourceCounter != NO_COUNTER) {
             int wasParticipant = Long.signum(counterValues.get(resourceCounter));
-            addToCounter(resourceCounter, membershipDelta);
+            addToCounter(resourceCounter, deltaKw);
             addToCounter(PARTICIPANTS, Long.signum(counterValues.get(resourceCounter)) - wasParticipant);
         }
     }

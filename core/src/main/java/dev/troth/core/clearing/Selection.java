@@ -31,6 +31,14 @@ public final class Selection {
         return totalKw;
     }
 
+    /** Returns the called kW of those of {@code subset} whose product is the round's. */
+    public long getTotalKw(BitSet subset) {
+        return subset.stream()
+                .filter(graph::addsToTotal)
+                .mapToLong(this::getCalledKw)
+                .sum();
+    }
+
     /** Returns the largest set of members among {@code candidates} whose conditions are true at the called amounts. */
     public BitSet solve(BitSet candidates) {
         BitSet result = getMembers();

@@ -1,5 +1,6 @@
 package dev.troth.core.clearing;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Defaults;
 import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
@@ -21,9 +22,9 @@ public final class Solver {
     }
 
     /** Compiles {@code pledges}: every accepted pledge in order of acceptance, including withdrawn and replaced ones. */
-    public static Solver compile(RoundTerms terms, List<Candidate> pledges) {
+    public static Solver compile(RoundTerms terms, Rules rules, List<Candidate> pledges) {
         RoundTerms canonical = Defaults.apply(terms);
-        return new Solver(canonical, new ConditionGraph(canonical.getProduct(), pledges));
+        return new Solver(canonical, new ConditionGraph(canonical, rules, pledges));
     }
 
     /** Equals {@link #compile} for a round without a cap in which no pledge has a condition, and needs only amounts. */
@@ -59,6 +60,18 @@ public final class Solver {
     /** Takes linear time, so create one explainer for all the pledges that are missing from {@code members}. */
     public Explainer createExplainer(BitSet members) {
         return new Explainer(graph, members);
+    }
+
+    /** Returns the selection of a decided round. {@code calledKw} is 0 for a pledge that is not committed. */
+    public Selection restoreSelection(int pledgeCount, IntToLongFunction calledKw) {
+        BitSet members = new BitSet(pledgeCount);
+        long totalKw = 0;
+        for (int index = 0; index < pledgeCount; index++) {
+            long kw = calledKw.applyAsLong(index);
+            members.set(index, kw > 0);
+            totalKw += graph.addsToTotal(index) ? kw : 0;
+        }
+        return new Selection(graph, members, calledKw, totalKw);
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.troth.core.round;
 
 import static com.google.protobuf.CodedOutputStream.computeStringSize;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.WireWriter;
 import dev.troth.proto.MessageLocation;
@@ -43,6 +44,10 @@ record Acceptance(RoundActor round, InboundMessage inbound, int index, long time
         output.writePresentLong(PledgeAnswer.NUMBER_FIELD_NUMBER, index + 1L);
         output.writeLong(PledgeAnswer.TIME_MILLIS_FIELD_NUMBER, timeMillis);
         output.endMessage(mark);
+        ByteString termsHash = round.getDigest().getTermsHash();
+        if (!termsHash.isEmpty()) {
+            output.writeBytes(StreamMessage.TERMS_HASH_FIELD_NUMBER, termsHash);
+        }
     }
 
     /** An {@link Offer} and a {@link PledgeAnswer} start with these two fields, under the same numbers. */

@@ -2,6 +2,7 @@ package dev.troth.core.round;
 
 import static dev.troth.core.round.PledgeChunk.CAPACITY;
 
+import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.actor.WireWriter;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
@@ -9,6 +10,7 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.AcceptedPledgeChunk;
 import dev.troth.proto.AcceptedPledgeState;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.Offer;
 import dev.troth.proto.RoundRow;
 import dev.troth.protocol.Identifiers;
@@ -17,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +159,32 @@ final class AcceptedPledges {
 
     boolean isWithdrawn(int index) {
         return getState(index).getWithdrawn();
+    }
+
+    /** Returns whether the pledge was neither withdrawn nor left out after a decline. */
+    boolean isActive(int index) {
+        AcceptedPledgeState state = getState(index);
+        return !state.getWithdrawn() && state.getDispositionValue() != Disposition.DISPOSITION_DECLINED_VALUE;
+    }
+
+    /** Returns whether the pledge was declined, or its effect has expired. */
+    boolean isDeclined(int index) {
+        return EffectResponses.isCancelling(getState(index).getEffectResponse());
+    }
+
+    BitSet selectDeclined() {
+        return PledgeSets.select(size, this::isDeclined);
+    }
+
+    BitSet selectByOwner(IntPredicate isSelectedOwner) {
+        return PledgeSets.select(size, index -> isSelectedOwner.test(getOwnerIndex(index)));
+    }
+
+    /** Returns the indexes in the audience of the organizations that made {@code pledges}. */
+    BitSet findOwners(BitSet pledges) {
+        BitSet ownerIndexes = new BitSet();
+        pledges.stream().forEach(index -> ownerIndexes.set(getOwnerIndex(index)));
+        return ownerIndexes;
     }
 
     AcceptedPledgeState getState(int index) {

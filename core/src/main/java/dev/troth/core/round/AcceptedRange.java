@@ -6,8 +6,8 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.AcceptedPledgeState;
-import dev.troth.proto.Disposition;
 import dev.troth.proto.Offer;
+import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.Pledge;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
@@ -15,28 +15,34 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The pledges in [{@code firstIndex}, {@code endIndex}) at the home. Capturing them visits chunks, and no pledge. */
 final class AcceptedRange implements PledgeRange {
     private final String roundId;
     private final Audience audience;
-    private final Disposition defaultDisposition;
+    private final @Nullable OutcomeSummary outcome;
     private final int firstIndex;
     private final int endIndex;
     /** Bit 0 is the pledge at {@link #firstIndex}. */
     private final BitSet deferred;
+
+    private final BitSet lost;
 
     private final List<Supplier<PledgeChunk>> chunks = new ArrayList<>();
 
     AcceptedRange(RoundActor round, int firstIndex, int endIndex) {
         roundId = round.getId();
         audience = round.getAudience();
-        defaultDisposition = round.getDefaultDisposition();
+        outcome = round.getOutcome();
         this.firstIndex = firstIndex;
         this.endIndex = endIndex;
         deferred = round.getOutcome() == null
                 ? new BitSet()
                 : round.getSettlement().getDeferred().get(firstIndex, endIndex);
+        lost = round.getOutcome() == null
+                ? new BitSet()
+                : round.getSettlement().getLost().get(firstIndex, endIndex);
         for (int chunkIndex = firstIndex / CAPACITY; chunkIndex * CAPACITY < endIndex; chunkIndex++) {
             chunks.add(round.getPledges().captureChunk(chunkIndex));
         }
@@ -65,10 +71,11 @@ final class AcceptedRange implements PledgeRange {
                 .setStatus(state.getWithdrawn() ? PLEDGE_STATUS_WITHDRAWN : PLEDGE_STATUS_ACCEPTED)
                 .setTerms(offer.getTerms())
                 .setReplacedBy(state.getReplacedBy())
-                .setDisposition(RoundActor.getDisposition(state, defaultDisposition))
-                .setCommittedKw(RoundActor.getCommittedKw(
-                        state, defaultDisposition, offer.getTerms().getKw()))
+                .setDisposition(PledgeDispositions.getDisposition(state, outcome))
+                .setCommittedKw(PledgeDispositions.getCommittedKw(
+                        state, outcome, offer.getTerms().getKw()))
                 .setDeferred(deferred.get(index - firstIndex))
+                .setConditionLost(lost.get(index - firstIndex))
                 .addAllTakenBy(state.getDetail().getTakenByList())
                 .setReason(state.getDetail().getReason())
                 .setEffectResponse(state.getEffectResponse())

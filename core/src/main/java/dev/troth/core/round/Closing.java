@@ -2,6 +2,7 @@ package dev.troth.core.round;
 
 import dev.troth.core.clearing.Candidate;
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.AttemptStarted;
 import dev.troth.proto.ClosingRow;
 import dev.troth.proto.LocksReleased;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Closing {
     private final RoundTerms terms;
 
+    private final AcceptedPledges pledges;
     private final Solver solver;
     private final BitSet active;
     private final BitSet firm;
@@ -49,13 +51,14 @@ final class Closing {
     private boolean parked;
     private boolean contended;
 
-    /** Caches {@link #getPossible}, which only a TAKEN vote changes. */
+    /** Caches {@link #getPossible}, which only a TAKEN vote or a decline changes. */
     private @Nullable BitSet possible;
 
-    Closing(RoundTerms terms, AcceptedPledges pledges, ClosingRow row) {
+    Closing(RoundTerms terms, Rules rules, AcceptedPledges pledges, ClosingRow row) {
+        this.pledges = pledges;
         this.terms = terms;
-        solver = compileSolver(terms, pledges);
-        active = PledgeSets.select(pledges.size(), index -> !pledges.isWithdrawn(index));
+        solver = compileSolver(terms, rules, pledges);
+        active = PledgeSets.select(pledges.size(), pledges::isActive);
         firm = PledgeSets.select(pledges.size(), index -> active.get(index) && !pledges.isShared(index));
         outstanding = PledgeSets.decode(row.getOutstanding());
         ready = PledgeSets.decode(row.getReady());
@@ -71,7 +74,7 @@ final class Closing {
         readyKw = solver.getTotalKw(ready);
     }
 
-    static Solver compileSolver(RoundTerms terms, AcceptedPledges pledges) {
+    static Solver compileSolver(RoundTerms terms, Rules rules, AcceptedPledges pledges) {
         if (terms.getCapKw() == 0
                 && PledgeSets.select(pledges.size(), pledges::isConditional).isEmpty()) {
             return Solver.compileUnconditional(
@@ -86,7 +89,7 @@ final class Closing {
                     offer.getProduct(),
                     offer.getZone()));
         }
-        return Solver.compile(terms, candidates);
+        return Solver.compile(terms, rules, candidates);
     }
 
     void startAttempt(AttemptStarted event, long timeMillis) {
@@ -109,16 +112,21 @@ final class Closing {
     }
 
     void addVotes(Votes votes) {
+        // A vote that crossed a decline has no outstanding request, and does not count.
         for (int position = 0; position < votes.getReadyCount(); position++) {
-            markReady(votes.getReady(position) - 1);
+            if (outstanding.get(votes.getReady(position) - 1)) {
+                markReady(votes.getReady(position) - 1);
+            }
         }
         for (int position = 0; position < votes.getIdleCount(); position++) {
             outstanding.clear(votes.getIdle(position) - 1);
         }
         for (TakenVote vote : votes.getTakenList()) {
-            outstanding.clear(vote.getNumber() - 1);
-            takenByIndex.put(vote.getNumber() - 1, vote);
-            possible = null;
+            if (outstanding.get(vote.getNumber() - 1)) {
+                outstanding.clear(vote.getNumber() - 1);
+                takenByIndex.put(vote.getNumber() - 1, vote);
+                possible = null;
+            }
         }
         contended |= votes.getBusyCount() > 0;
     }
@@ -134,9 +142,37 @@ final class Closing {
                 || (readyMeetsTarget() && (contended || !awaitsVote()));
     }
 
-    /** A recall can cross the home's release or precommit of the lock, and then has nothing left to recall. */
+    /** Returns whether a declined pledge stays in the round, because a precommit may rest on it. */
+    boolean retainsDeclined(int index) {
+        return !precommitted.isEmpty() && (firm.get(index) || ready.get(index));
+    }
+
+    /** The owner sends no further vote or recall for a declined pledge. */
+    void applyDecline(int index) {
+        recalled.clear(index);
+        if (retainsDeclined(index)) {
+            if (!ready.get(index)) {
+                markReady(index);
+            }
+            return;
+        }
+        if (ready.get(index)) {
+            ready.clear(index);
+            readyKw -= solver.getCountedKw(index);
+        }
+        outstanding.clear(index);
+        active.clear(index);
+        firm.clear(index);
+        possible = null;
+    }
+
+    /** A recall can cross the home's release or precommit of the lock, or a decline, and then has nothing to recall. */
     void addRecall(List<Integer> numbers) {
-        recalled.or(PledgeSets.intersect(PledgeSets.fromNumbers(numbers), PledgeSets.subtract(ready, precommitted)));
+        for (int number : numbers) {
+            if (ready.get(number - 1) && !precommitted.get(number - 1) && !pledges.isDeclined(number - 1)) {
+                recalled.set(number - 1);
+            }
+        }
     }
 
     void precommit(List<Integer> numbers) {
@@ -209,11 +245,6 @@ final class Closing {
         return solveSubset(PledgeSets.unite(firm, ready));
     }
 
-    /** Returns the pledges whose conditions hold among the organizations that have answered in this attempt. */
-    BitSet solveCarrying() {
-        return solveSubset(ready);
-    }
-
     BitSet getFirm() {
         return firm;
     }
@@ -268,7 +299,7 @@ final class Closing {
         return parked;
     }
 
-    ClosingRow toRow() {
+    ClosingRow.Builder toRow() {
         return ClosingRow.newBuilder()
                 .setAttempt(attempt)
                 .setGraceMillis(graceMillis)
@@ -280,12 +311,11 @@ final class Closing {
                 .setRecalled(PledgeSets.encode(recalled))
                 .addAllTaken(takenByIndex.values())
                 .setPrecommitted(PledgeSets.encode(precommitted))
-                .setContended(contended)
-                .build();
+                .setContended(contended);
     }
 
-    /** Requires that no candidate is withdrawn or taken. Once every vote is in, this needs no solver. */
-    private BitSet solveSubset(BitSet candidates) {
+    /** Requires that each candidate is active and not taken. Once every vote is in, this needs no solver. */
+    BitSet solveSubset(BitSet candidates) {
         return PledgeSets.subtract(getPossible(), candidates).isEmpty() ? getPossible() : solver.solve(candidates);
     }
 

@@ -5,6 +5,7 @@ import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
+import static dev.troth.proto.Disposition.DISPOSITION_DECLINED;
 import static dev.troth.proto.Disposition.DISPOSITION_ROUND_ABORTED;
 import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
 import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
@@ -29,7 +30,6 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
 
 /** Computes a round's outcome: one disposition for each accepted pledge, and which effects are deferred. */
 final class Outcomes {
@@ -47,11 +47,11 @@ final class Outcomes {
         this.round = round;
     }
 
-    static RoundDecided finalizeRound(RoundActor round, BitSet finalSet, BitSet carrying, long nowMillis) {
+    static RoundEvent finalizeRound(RoundActor round, BitSet finalSet, BitSet carrying, long nowMillis) {
         Closing closing = round.getClosing();
         Selection selection = closing.getSolver().select(finalSet, carrying);
         BitSet members = selection.getMembers();
-        BitSet deferred = findDeferred(round, selection);
+        BitSet deferred = findDeferred(round, selection, nowMillis);
         Outcomes outcome = new Outcomes(round);
         for (int index = 0; index < round.getPledges().size(); index++) {
             if (members.get(index)) {
@@ -71,12 +71,12 @@ final class Outcomes {
                 nowMillis);
     }
 
-    static RoundDecided abortRound(RoundActor round, AbortReason reason, long nowMillis) {
+    static RoundEvent abortRound(RoundActor round, AbortReason reason, long nowMillis) {
         Outcomes outcome = new Outcomes(round);
         for (int index = 0; index < round.getPledges().size(); index++) {
             if (round.hasClosing()
                     ? round.getClosing().getPossible().get(index)
-                    : !round.getPledges().isWithdrawn(index)) {
+                    : round.getPledges().isActive(index)) {
                 outcome.add(index, DISPOSITION_ROUND_ABORTED);
             } else {
                 outcome.addImpossible(index, DISPOSITION_ROUND_ABORTED);
@@ -93,34 +93,25 @@ final class Outcomes {
     }
 
     static RoundEvent cancelRound(RoundActor round, Caller caller, long nowMillis) {
-        RoundDecided decision = abortRound(round, ABORT_REASON_CANCELLED, nowMillis);
-        return RoundEvent.newBuilder()
-                .setDecided(decision.toBuilder().setCancelledBy(caller))
-                .build();
-    }
-
-    /** Returns the deferred pledges whose conditions hold among the confirmed pledges and the applied ones. */
-    static BitSet findActivated(RoundActor round) {
-        Closing closing = round.getClosing();
-        BitSet applied = selectPledgesOf(round, round.getSettlement()::hasApplied);
-        if (applied.isEmpty()) {
-            return applied;
-        }
-        Selection selection = closing.getSolver().select(closing.solveFinal(), closing.solveCarrying());
-        BitSet supported = solveWith(selection, solveConfirmed(closing, selection), applied);
-        return PledgeSets.intersect(round.getSettlement().getDeferred(), supported);
+        RoundEvent.Builder event = abortRound(round, ABORT_REASON_CANCELLED, nowMillis).toBuilder();
+        event.getDecidedBuilder().setCancelledBy(caller);
+        return event.build();
     }
 
     /**
-     * Returns the members whose conditions rest on an organization that has not answered. An organization applies all
-     * of its pledges in one block, so a pledge may rest on its own organization's.
+     * Returns the members whose conditions rest on an organization that has not answered recently, or on a declined
+     * pledge. An organization applies all of its pledges in one block, so a pledge may rest on its own organization's.
      */
-    private static BitSet findDeferred(RoundActor round, Selection selection) {
+    private static BitSet findDeferred(RoundActor round, Selection selection, long nowMillis) {
         Closing closing = round.getClosing();
-        BitSet confirmed = solveConfirmed(closing, selection);
         AcceptedPledges pledges = round.getPledges();
+        BitSet undeclined = closing.getPrecommitted().isEmpty()
+                ? selection.getMembers()
+                : PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined());
+        BitSet confirmed = selection.solve(
+                ConfirmationRules.removeStale(round, PledgeSets.intersect(undeclined, closing.getReady()), nowMillis));
         Map<Integer, BitSet> conditionalByOwner = new LinkedHashMap<>();
-        BitSet unconfirmed = PledgeSets.subtract(selection.getMembers(), confirmed);
+        BitSet unconfirmed = PledgeSets.subtract(undeclined, confirmed);
         for (int index = unconfirmed.nextSetBit(0); index >= 0; index = unconfirmed.nextSetBit(index + 1)) {
             if (pledges.isConditional(index)) {
                 conditionalByOwner
@@ -129,22 +120,11 @@ final class Outcomes {
             }
         }
         BitSet deferred = new BitSet();
-        conditionalByOwner.forEach((ownerIndex, conditional) -> deferred.or(PledgeSets.subtract(
-                conditional, solveWith(selection, confirmed, selectPledgesOf(round, owner -> owner == ownerIndex)))));
+        conditionalByOwner.forEach((ownerIndex, conditional) -> {
+            BitSet own = PledgeSets.intersect(undeclined, pledges.selectByOwner(owner -> owner == ownerIndex));
+            deferred.or(PledgeSets.subtract(conditional, selection.solve(PledgeSets.unite(confirmed, own))));
+        });
         return deferred;
-    }
-
-    private static BitSet selectPledgesOf(RoundActor round, IntPredicate isSelectedOwner) {
-        AcceptedPledges pledges = round.getPledges();
-        return PledgeSets.select(pledges.size(), index -> isSelectedOwner.test(pledges.getOwnerIndex(index)));
-    }
-
-    private static BitSet solveConfirmed(Closing closing, Selection selection) {
-        return selection.solve(PledgeSets.intersect(selection.getMembers(), closing.getReady()));
-    }
-
-    private static BitSet solveWith(Selection selection, BitSet confirmed, BitSet additional) {
-        return selection.solve(PledgeSets.unite(confirmed, PledgeSets.intersect(selection.getMembers(), additional)));
     }
 
     private void add(int index, Disposition disposition) {
@@ -172,8 +152,8 @@ final class Outcomes {
 
     /** Adds a pledge that no further vote could have committed. */
     private void addImpossible(int index, Disposition dispositionIfUnmet) {
-        if (round.getPledges().isWithdrawn(index)) {
-            add(index, DISPOSITION_WITHDRAWN);
+        if (!round.getPledges().isActive(index)) {
+            add(index, round.getPledges().isWithdrawn(index) ? DISPOSITION_WITHDRAWN : DISPOSITION_DECLINED);
             return;
         }
         TakenVote taken = round.getClosing().findTakenVote(index);
@@ -201,10 +181,11 @@ final class Outcomes {
         }
     }
 
-    private RoundDecided build(OutcomeSummary.Builder summary, long nowMillis) {
-        return RoundDecided.newBuilder()
-                .setSummary(summary.setDecidedAtMillis(nowMillis))
-                .setDispositions(dispositions)
+    private RoundEvent build(OutcomeSummary.Builder summary, long nowMillis) {
+        return round.newLinkedEvent()
+                .setDecided(RoundDecided.newBuilder()
+                        .setSummary(summary.setDecidedAtMillis(nowMillis))
+                        .setDispositions(dispositions))
                 .build();
     }
 }

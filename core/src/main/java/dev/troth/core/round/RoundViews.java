@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
@@ -17,24 +18,29 @@ public final class RoundViews {
     public static void describeRound(RoundActor round, Round.Builder view) {
         view.setPledgedKw(round.getPledgedKw())
                 .setPledgeCount(round.getPledges().size())
-                .setSettled(round.isRetired());
-        if (round.getOutcome() != null) {
-            Audience audience = round.getAudience();
-            for (int ownerIndex = 0; ownerIndex < audience.size(); ownerIndex++) {
-                if (round.getSettlement().awaitsApplied(ownerIndex)) {
-                    view.addWaitingFor(audience.getOrganizationId(ownerIndex));
-                } else if (round.getSettlement().hasApplied(ownerIndex)) {
-                    view.addAppliedBy(audience.getOrganizationId(ownerIndex));
-                }
-            }
+                .setSettled(round.isSettled());
+        Audience audience = round.getAudience();
+        AcceptedPledges pledges = round.getPledges();
+        Settlement settlement = round.getOutcome() == null ? null : round.getSettlement();
+        BitSet owing;
+        if (settlement != null) {
+            owing = pledges.findOwners(settlement.getActivating());
         } else if (round.hasClosing()) {
-            BitSet ownerIndexes = new BitSet();
-            round.getClosing().getOutstanding().stream()
-                    .forEach(index -> ownerIndexes.set(round.getPledges().getOwnerIndex(index)));
-            ownerIndexes.stream()
-                    .mapToObj(round.getAudience()::getOrganizationId)
-                    .forEach(view::addWaitingFor);
+            owing = pledges.findOwners(round.getClosing().getOutstanding());
             view.setStatus(ROUND_STATUS_CLOSING);
+        } else {
+            return;
+        }
+        Confirmations confirmations = round.findConfirmations();
+        for (int index = 0; index < audience.size(); index++) {
+            if (owing.get(index)
+                    || (settlement != null && settlement.awaitsApplied(index))
+                    || (confirmations != null && confirmations.owesAnswer(index))) {
+                view.addWaitingFor(audience.getOrganizationId(index));
+            }
+            if (settlement != null && settlement.hasApplied(index)) {
+                view.addAppliedBy(audience.getOrganizationId(index));
+            }
         }
     }
 
@@ -55,10 +61,11 @@ public final class RoundViews {
                     view.toBuilder().setHoldingKw(solver.getTotalKw(possible)).build();
         }
         RoundTerms terms = round.getTerms();
+        Rules rules = round.getRules();
         AcceptedPledges pledges = round.getPledges().createSnapshot();
         return view -> {
-            Solver solver = Closing.compileSolver(terms, pledges);
-            BitSet holding = solver.solve(PledgeSets.select(pledges.size(), index -> !pledges.isWithdrawn(index)));
+            Solver solver = Closing.compileSolver(terms, rules, pledges);
+            BitSet holding = solver.solve(PledgeSets.select(pledges.size(), pledges::isActive));
             return view.toBuilder().setHoldingKw(solver.getTotalKw(holding)).build();
         };
     }

@@ -1,5 +1,6 @@
 package dev.troth.core.round;
 
+import com.google.protobuf.ByteString;
 import dev.troth.proto.RoundRow;
 import java.util.BitSet;
 
@@ -9,8 +10,22 @@ final class Settlement {
     private final BitSet unapplied;
     private final BitSet deferred;
 
+    /** The effects whose Activate has not been answered. */
+    private final BitSet activating;
+
+    /** The committed pledges that have lost their condition. */
+    private final BitSet lost;
+
+    /** What each Applied must repeat; empty if the round's rules have none, or once all have arrived. */
+    private ByteString outcomeHash;
+
+    private boolean noticeDue;
+
     /** Starts to await an Applied from each organization that has one of {@code pledges}. */
-    Settlement(AcceptedPledges pledges, int audienceSize, BitSet deferred) {
+    Settlement(AcceptedPledges pledges, int audienceSize, BitSet deferred, ByteString outcomeHash) {
+        this.outcomeHash = outcomeHash;
+        activating = new BitSet(0);
+        lost = new BitSet(0);
         pledgeCounts = new int[audienceSize];
         unapplied = new BitSet(audienceSize);
         this.deferred = deferred;
@@ -27,21 +42,70 @@ final class Settlement {
                 row.getPledgeCountsList().stream().mapToInt(Integer::intValue).toArray();
         unapplied = PledgeSets.decode(row.getUnapplied());
         deferred = PledgeSets.decode(row.getDeferred());
+        activating = PledgeSets.decode(row.getActivating());
+        lost = PledgeSets.decode(row.getLost());
+        outcomeHash = row.getOutcomeHash();
+        noticeDue = row.getNoticeDue();
     }
 
     void writeTo(RoundRow.Builder row) {
         for (int pledgeCount : pledgeCounts) {
             row.addPledgeCounts(pledgeCount);
         }
-        row.setUnapplied(PledgeSets.encode(unapplied)).setDeferred(PledgeSets.encode(deferred));
+        row.setUnapplied(PledgeSets.encode(unapplied))
+                .setDeferred(PledgeSets.encode(deferred))
+                .setActivating(PledgeSets.encode(activating))
+                .setLost(PledgeSets.encode(lost))
+                .setOutcomeHash(outcomeHash)
+                .setNoticeDue(noticeDue);
     }
 
     void recordApplied(int ownerIndex) {
         unapplied.clear(ownerIndex);
+        if (unapplied.isEmpty()) {
+            outcomeHash = ByteString.EMPTY;
+        }
     }
 
-    void recordActivated(BitSet indexes) {
+    void recordActivated(BitSet indexes, boolean expectsAnswer) {
         deferred.andNot(indexes);
+        if (expectsAnswer) {
+            activating.or(indexes);
+        }
+    }
+
+    void recordActivationApplied(BitSet indexes) {
+        activating.andNot(indexes);
+    }
+
+    /** Records that a committed pledge will not be delivered. */
+    void recordDeclined(int index) {
+        deferred.clear(index);
+        noticeDue = true;
+    }
+
+    void recordNotice(BitSet newlyLost) {
+        lost.or(newlyLost);
+        deferred.andNot(newlyLost);
+        noticeDue = false;
+    }
+
+    boolean isNoticeDue() {
+        return noticeDue;
+    }
+
+    ByteString getOutcomeHash() {
+        return outcomeHash;
+    }
+
+    /** The caller must not change the set. */
+    BitSet getActivating() {
+        return activating;
+    }
+
+    /** The caller must not change the set. */
+    BitSet getLost() {
+        return lost;
     }
 
     int getPledgeCount(int ownerIndex) {
@@ -57,7 +121,7 @@ final class Settlement {
     }
 
     boolean isComplete() {
-        return unapplied.isEmpty() && deferred.isEmpty();
+        return unapplied.isEmpty() && deferred.isEmpty() && activating.isEmpty();
     }
 
     /** Returns the indexes of the committed pledges that wait for Activate. The caller must not change the set. */

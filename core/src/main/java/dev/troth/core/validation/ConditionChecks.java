@@ -35,6 +35,13 @@ final class ConditionChecks {
                     "", "makes the condition too large; the limit is " + Limits.MAX_CONDITION_NODES + " nodes");
         }
         checkNoUnknownField("", condition);
+        if (condition.getMinKw() != 0) {
+            if (!condition.hasRequiresPledge() && !condition.hasRequiresResource()) {
+                throw new InvalidFieldException(
+                        "min_kw", "is allowed only beside requires_pledge or requires_resource");
+            }
+            checkRange("min_kw", condition.getMinKw(), 1, Limits.MAX_PLEDGE_KW);
+        }
         switch (condition.getKindCase()) {
             case TOTAL_AT_LEAST_KW ->
                 checkRange("total_at_least_kw", condition.getTotalAtLeastKw(), 1, Limits.MAX_TOTAL_KW);

@@ -6,6 +6,7 @@ import static dev.troth.core.clearing.TestPledges.selectAll;
 import static net.jqwik.api.Arbitraries.integers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionThreshold;
 import dev.troth.proto.PledgeTerms;
@@ -31,7 +32,7 @@ class SolverPropertiesTest {
     void solvesAsBruteForceDoes(
             @ForAll("generateRounds") List<Candidate> pledges, @ForAll("generateAbsentees") List<Integer> absentees) {
         BitSet candidates = selectAllExcept(pledges, absentees);
-        Solver solver = Solver.compile(RoundTerms.getDefaultInstance(), pledges);
+        Solver solver = Solver.compile(RoundTerms.getDefaultInstance(), Rules.VERSION_1, pledges);
         var oracle = new BruteForce(pledges);
 
         BitSet members = solver.solve(candidates);

@@ -11,6 +11,7 @@ import static dev.troth.core.clearing.TestPledges.selectAll;
 import static dev.troth.core.clearing.TestPledges.selectIndexes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
@@ -58,7 +59,9 @@ class SolverTest {
     void removesALongChainInLinearSteps() {
         int count = 100_000;
         var graph = new ConditionGraph(
-                "shed", listPledges(count, index -> offerKw(1).setCondition(requirePledge(index + 1))));
+                RoundTerms.newBuilder().setProduct("shed").build(),
+                Rules.VERSION_1,
+                listPledges(count, index -> offerKw(1).setCondition(requirePledge(index + 1))));
         var fixedPoint = new FixedPoint(graph, selectAll(count), graph::getPledgedKw);
 
         fixedPoint.propagate();
@@ -151,7 +154,7 @@ class SolverTest {
     }
 
     private static Solver compile(List<Candidate> pledges) {
-        return Solver.compile(RoundTerms.getDefaultInstance(), pledges);
+        return Solver.compile(RoundTerms.getDefaultInstance(), Rules.VERSION_1, pledges);
     }
 
     private static long[] selectAmounts(List<Candidate> pledges, long targetKw, long capKw, BitSet confirmed) {

@@ -1,5 +1,6 @@
 package dev.troth.core.clearing;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
 import dev.troth.proto.PledgeTerms;
@@ -35,7 +36,7 @@ final class TestPledges {
 
     static Solver compileCapped(List<Candidate> pledges, long targetKw, long capKw) {
         return Solver.compile(
-                RoundTerms.newBuilder().setTargetKw(targetKw).setCapKw(capKw).build(), pledges);
+                RoundTerms.newBuilder().setTargetKw(targetKw).setCapKw(capKw).build(), Rules.VERSION_1, pledges);
     }
 
     static BitSet selectAll(int count) {

@@ -30,7 +30,7 @@ public final class RoundHashes {
         return hasher.finish();
     }
 
-    /** @param logHash the chain hash of the round's events, the decision included */
+    /** Takes the chain hash of the events up to and including the decision. */
     public static ByteString hashOutcome(ByteString termsHash, OutcomeSummary summary, ByteString logHash) {
         return Hasher.getThreadInstance()
                 .begin(HashDomain.ROUND_OUTCOME)

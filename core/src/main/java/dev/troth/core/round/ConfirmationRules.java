@@ -1,0 +1,78 @@
+package dev.troth.core.round;
+
+import dev.troth.proto.ConfirmationRequested;
+import dev.troth.proto.ConfirmationTimedOut;
+import dev.troth.proto.RoundEvent;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which pledges a step may rest on, and when to ask their organizations again. In a round that needs no fresh
+ * confirmation, no organization is ever stale or silent.
+ */
+final class ConfirmationRules {
+    private ConfirmationRules() {}
+
+    /** Returns {@code pledges} without those of organizations that have not answered recently. */
+    static BitSet removeStale(RoundActor round, BitSet pledges, long nowMillis) {
+        Confirmations confirmations = round.findConfirmations();
+        return confirmations == null ? pledges : removeOwners(round, pledges, confirmations.findStale(nowMillis));
+    }
+
+    /** Returns {@code pledges} without those of organizations that have let a Confirm time out. */
+    static BitSet removeSilent(RoundActor round, BitSet pledges) {
+        Confirmations confirmations = round.findConfirmations();
+        return confirmations == null ? pledges : removeOwners(round, pledges, confirmations.getSilent());
+    }
+
+    /**
+     * Returns whether the fresh organizations meet the target by themselves, and no pledge of theirs would be deferred
+     * for a stale one. A capped round needs every organization, or staleness would change its merit order.
+     */
+    static boolean isConfirmed(RoundActor round, BitSet carrying, long nowMillis) {
+        BitSet fresh = removeStale(round, carrying, nowMillis);
+        if (fresh.equals(carrying)) {
+            return true;
+        }
+        Closing closing = round.getClosing();
+        return round.getTerms().getCapKw() == 0
+                && closing.meetsTarget(fresh)
+                && closing.getSolver().solve(fresh).equals(fresh);
+    }
+
+    static boolean isAwaiting(RoundActor round) {
+        Confirmations confirmations = round.findConfirmations();
+        return confirmations != null && confirmations.isAwaiting();
+    }
+
+    /**
+     * Asks the owners of {@code pledges}, the fresh ones too, because those would be stale by the time that the others
+     * answer. Returns null while the previous request is awaited.
+     */
+    static @Nullable RoundEvent requestConfirmation(RoundActor round, BitSet pledges) {
+        Confirmations confirmations = round.findConfirmations();
+        if (confirmations == null || confirmations.isAwaiting()) {
+            return null;
+        }
+        ConfirmationRequested.Builder request = ConfirmationRequested.newBuilder();
+        round.getPledges().findOwners(pledges).stream()
+                .filter(index -> !confirmations.isHome(index))
+                .mapToObj(round.getAudience()::getOrganizationId)
+                .forEach(request::addOrganizationIds);
+        return RoundEvent.newBuilder().setConfirmationRequested(request).build();
+    }
+
+    static @Nullable RoundEvent decideTimeout(RoundActor round, long nowMillis) {
+        return nowMillis < round.getConfirmationTimeoutMillis()
+                ? null
+                : RoundEvent.newBuilder()
+                        .setConfirmationTimedOut(ConfirmationTimedOut.getDefaultInstance())
+                        .build();
+    }
+
+    private static BitSet removeOwners(RoundActor round, BitSet pledges, BitSet ownerIndexes) {
+        return ownerIndexes.isEmpty()
+                ? pledges
+                : PledgeSets.subtract(pledges, round.getPledges().selectByOwner(ownerIndexes::get));
+    }
+}
