@@ -51,6 +51,13 @@ groups:
           summary: "{{ $labels.organization }} cannot reach {{ $labels.peer }}"
           description: "New pledges to that organization's rounds get 503."
 
+      - alert: TrothLeaderLinkDown
+        expr: max by (organization, peer) (troth_peer_proxied) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader of {{ $labels.organization }} reaches {{ $labels.peer }} only through a follower"
+
       - alert: TrothClockSkew
         expr: abs(troth_clock_skew_seconds) > 0.5
         for: 1m

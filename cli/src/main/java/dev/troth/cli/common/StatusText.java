@@ -53,11 +53,14 @@ public final class StatusText {
     private static String describeLinks(List<PeerStatus> peers) {
         List<String> unreachableIds = new ArrayList<>();
         List<String> unknownIds = new ArrayList<>();
+        List<String> proxiedIds = new ArrayList<>();
         for (PeerStatus peer : peers) {
             if (peer.getReachability() == Reachability.REACHABILITY_UNKNOWN) {
                 unknownIds.add(peer.getOrganizationId());
             } else if (!peer.getReachable()) {
                 unreachableIds.add(peer.getOrganizationId());
+            } else if (!peer.getProxyReplicaId().isEmpty()) {
+                proxiedIds.add(peer.getOrganizationId());
             }
         }
         List<String> clauses = new ArrayList<>();
@@ -66,6 +69,9 @@ public final class StatusText {
         }
         if (!unknownIds.isEmpty()) {
             clauses.add("link state unknown for " + String.join(", ", unknownIds));
+        }
+        if (!proxiedIds.isEmpty()) {
+            clauses.add("the leader reaches " + String.join(", ", proxiedIds) + " through a follower");
         }
         return String.join("; ", clauses);
     }

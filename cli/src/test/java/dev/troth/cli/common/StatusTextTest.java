@@ -17,6 +17,7 @@ class StatusTextTest {
         status.addPeersBuilder()
                 .setOrganizationId("a")
                 .setReachable(true)
+                .setProxyReplicaId("replica-2")
                 .setReachability(Reachability.REACHABILITY_REACHABLE);
         status.addPeersBuilder().setOrganizationId("b").setReachability(Reachability.REACHABILITY_UNREACHABLE);
         status.addPeersBuilder().setOrganizationId("c").setReachability(Reachability.REACHABILITY_UNKNOWN);
@@ -24,6 +25,7 @@ class StatusTextTest {
 
         StatusText.print(List.of(status.build()), false, new PrintWriter(output));
 
-        assertThat(output.toString()).contains("1/3", "cannot reach b; link state unknown for c");
+        assertThat(output.toString())
+                .contains("1/3", "cannot reach b; link state unknown for c; the leader reaches a through a follower");
     }
 }

@@ -10,7 +10,8 @@ public enum GroupChannel {
     BLOCK_TRANSFER(6),
     PEER_STATUS(7),
     READ_INDEX(8),
-    KEY_SET(9);
+    KEY_SET(9),
+    PEER_TUNNEL(10);
 
     private final int code;
 

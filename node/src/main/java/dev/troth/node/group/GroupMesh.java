@@ -146,7 +146,9 @@ public final class GroupMesh implements GroupLinks {
     public void send(String targetId, GroupChannel channel, ByteString message) {
         OutboundLink link = findTrustedLink(targetId);
         if (link != null) {
-            boolean bulk = channel == GroupChannel.BLOCK_TRANSFER || channel == GroupChannel.COMMANDS;
+            boolean bulk = channel == GroupChannel.BLOCK_TRANSFER
+                    || channel == GroupChannel.COMMANDS
+                    || channel == GroupChannel.PEER_TUNNEL;
             link.send(createFrame(channel.getCode(), message), bulk ? MAX_QUEUED_BULK_BYTES : MAX_QUEUED_BYTES);
         }
     }

@@ -3,6 +3,7 @@ package dev.troth.node.peer;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.stream.InboxState;
+import dev.troth.node.group.GroupMesh;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
@@ -76,7 +77,15 @@ final class PeerContext {
         return state == null ? 0 : state.getSentCount(receiver);
     }
 
-    /** Returns this organization's index in the federation. It selects the replica of each peer to subscribe to first. */
+    /**
+     * Selects, modulo their count, the member of each peer to which this organization's replica {@code memberId} connects
+     * first. It differs between organizations, to spread their load, and between replicas, so that their routes are disjoint.
+     */
+    int getFirstMemberIndex(String memberId) {
+        return getOrdinal() + Math.max(0, GroupMesh.getMemberIds(getKeySet()).indexOf(memberId));
+    }
+
+    /** Returns this organization's index in the federation. */
     int getOrdinal() {
         return getFederation().getOrganizationsList().stream()
                 .map(Organization::getId)

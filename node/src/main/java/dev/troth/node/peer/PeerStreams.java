@@ -43,6 +43,7 @@ public final class PeerStreams implements Projection {
     private final EvidenceStore evidence;
     private final RelayGrants grants;
     private final GroupMonitor group;
+    private final Tunnels tunnels;
     private final PeerStatusTable statuses;
     private final StreamServer server;
     private final CertificatePrefetcher prefetcher;
@@ -70,6 +71,7 @@ public final class PeerStreams implements Projection {
         evidence = new EvidenceStore(environment.openDisk("evidence"), diskExecutor);
         grants = new RelayGrants(context, history, signingKeys, diskExecutor);
         group = new GroupMonitor(context);
+        tunnels = new Tunnels(context, links);
         statuses = new PeerStatusTable(context, evidence);
         server = new StreamServer(
                 context,
@@ -105,7 +107,8 @@ public final class PeerStreams implements Projection {
      * @param onSlicesReady called on the receiving executor after each slice is queued; it must not block
      */
     public void startReceiving(InboxState state, Runnable onSlicesReady) {
-        var next = new StreamReceiver(context, receiveExecutor, grants, evidence, this::publishStatuses, onSlicesReady);
+        var next = new StreamReceiver(
+                context, receiveExecutor, tunnels, grants, evidence, this::publishStatuses, onSlicesReady);
         receiveExecutor.execute(() -> next.start(state));
         replaceReceiver(next);
     }
@@ -183,6 +186,7 @@ public final class PeerStreams implements Projection {
         broadcastReport(List.of());
         group.onTick();
         server.onTick(intervalMillis);
+        tunnels.onTick(intervalMillis);
         openNextSpareConnection();
         sendExecutor.schedule(Duration.ofMillis(intervalMillis), this::onTick);
     }
@@ -198,7 +202,9 @@ public final class PeerStreams implements Projection {
                 .getId();
         if (receiver.get() == null && state.hasPeer(peerId)) {
             List<Member> members = state.getKeySet(peerId).getMembersList();
-            context.getSpareConnections().openSpare(peerId, members.get(ordinal % members.size()));
+            context.getSpareConnections()
+                    .openSpare(
+                            peerId, members.get(context.getFirstMemberIndex(context.getReplicaId()) % members.size()));
         }
     }
 

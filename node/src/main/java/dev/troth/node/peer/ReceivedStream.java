@@ -18,6 +18,7 @@ import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,7 +92,8 @@ final class ReceivedStream {
                 .setReachable(reachability != Reachability.REACHABILITY_UNREACHABLE);
         Subscription route = routes.getLastWorking();
         if (route != null && reachability == Reachability.REACHABILITY_REACHABLE) {
-            status.setRelayId(route.relayed ? route.link.getOrganizationId() : "");
+            status.setRelayId(route.relayed ? route.link.getOrganizationId() : "")
+                    .setProxyReplicaId(Objects.requireNonNullElse(route.link.getProxyId(), ""));
             if (measured) {
                 status.setRoundTripMillis(roundTripMillis).setClockSkewMillis(clockSkewMillis);
             }
@@ -133,7 +135,7 @@ final class ReceivedStream {
     void extendWindows() {
         for (Subscription subscription : routes.getSubscriptions()) {
             long limitBytes = subscription.receivedBytes + getFreeBytes(subscription);
-            if (limitBytes - subscription.limitBytes >= context.getSettings().getWindowBytes() / 4) {
+            if (limitBytes - subscription.limitBytes >= getWindowBytes(subscription) / 4) {
                 sendRequest(subscription);
             }
         }
@@ -158,8 +160,14 @@ final class ReceivedStream {
 
     private void onHeartbeat(Subscription subscription, StreamHeartbeat heartbeat) {
         subscription.heartbeat = heartbeat;
+        if (heartbeat.hasRequestNanos()) {
+            subscription.awaitingAnswer = false;
+            subscription.unansweredMillis = 0;
+        }
         // The first answer may have waited for a TLS handshake.
-        if (subscription.heartbeatCount++ > 0 && heartbeat.hasRequestNanos()) {
+        if (subscription.heartbeatCount++ > 0
+                && heartbeat.hasRequestNanos()
+                && subscription.equals(routes.getActive())) {
             Environment environment = context.getEnvironment();
             long previousMillis = roundTripMillis;
             roundTripMillis = Math.max(
@@ -292,6 +300,7 @@ final class ReceivedStream {
         }
         subscription.limitBytes = subscription.receivedBytes + freeBytes;
         subscription.requestAgeMillis = 0;
+        subscription.awaitingAnswer = true;
         subscription.link.send(request.build());
     }
 
@@ -305,6 +314,12 @@ final class ReceivedStream {
     /** Only the active subscription may assemble a slice that is larger than the window. */
     private long getFreeBytes(Subscription subscription) {
         long partialBytes = subscription.equals(routes.getActive()) ? 0 : subscription.getPartialBytes();
-        return Math.max(0, context.getSettings().getWindowBytes() - receiver.getQueuedBytes(sender) - partialBytes);
+        long freeBytes = context.getSettings().getWindowBytes() - receiver.getQueuedBytes(sender) - partialBytes;
+        return Math.clamp(freeBytes, 0, getWindowBytes(subscription));
+    }
+
+    /** The windows of all streams through one proxy must fit in the 16 MiB that it queues for the leader. */
+    private long getWindowBytes(Subscription subscription) {
+        return context.getSettings().getWindowBytes() / (subscription.link.getProxyId() == null ? 1 : 4);
     }
 }

@@ -7,7 +7,7 @@ import dev.troth.proto.StreamResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receiver's connection to one replica of a peer. It is opened on demand and stays open without a subscription, so
+ * The receiver's connection to one replica of a peer, direct or through a proxy. It is opened on demand and stays open without a subscription, so
  * that switching back to that replica needs no TLS handshake. Runs on the receiving executor.
  */
 final class ReplicaLink {
@@ -21,17 +21,29 @@ final class ReplicaLink {
     private final StreamReceiver receiver;
     private final String organizationId;
     private final Member member;
+    private final @Nullable String proxyId;
     private @Nullable OpenConnection current;
     private long retryDelayMillis;
 
-    ReplicaLink(StreamReceiver receiver, String organizationId, Member member) {
+    ReplicaLink(StreamReceiver receiver, String organizationId, Member member, @Nullable String proxyId) {
         this.receiver = receiver;
         this.organizationId = organizationId;
         this.member = member;
+        this.proxyId = proxyId;
     }
 
     String getOrganizationId() {
         return organizationId;
+    }
+
+    Member getMember() {
+        return member;
+    }
+
+    /** Returns the replica of this organization that the link passes through, or null if it is direct. */
+    @Nullable
+    String getProxyId() {
+        return proxyId;
     }
 
     boolean connectsTo(Member other) {
@@ -91,7 +103,9 @@ final class ReplicaLink {
         OpenConnection() {
             var listener = new FrameListener<>(
                     receiver.getExecutor(), StreamResponse.parser(), MAX_PENDING_RESPONSE_BYTES, this);
-            connection = receiver.getContext().getSpareConnections().takeConnection(organizationId, member, listener);
+            connection = proxyId == null
+                    ? receiver.getContext().getSpareConnections().takeConnection(organizationId, member, listener)
+                    : receiver.getTunnels().connect(proxyId, organizationId, member, listener);
         }
 
         @Override

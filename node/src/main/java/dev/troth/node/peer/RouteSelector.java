@@ -1,10 +1,13 @@
 package dev.troth.node.peer;
 
+import dev.troth.node.peer.Subscription.RouteKind;
 import dev.troth.proto.Member;
 import dev.troth.proto.Reachability;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -12,19 +15,19 @@ import org.jspecify.annotations.Nullable;
  * Chooses the route of one incoming stream. Runs on the receiving executor.
  *
  * <p>One subscription is active. While it is silent or stale, the selector also subscribes to the sender's other
- * replicas and, after a second, through relays. The first to report a current replica becomes active and the rest are
- * cancelled. The old subscription stays in that race, so a false suspicion costs only duplicate slices. Direct routes are
- * probed for as long as a relay is active.
+ * replicas, through this organization's other replicas (proxies) and, after a second, through relays. The first to report
+ * a current replica becomes active, and those of the same or a worse {@link RouteKind} are cancelled. The old subscription
+ * stays in that race, so a false suspicion costs only duplicate slices. Better kinds are probed until one works.
  *
- * <p>A light stream over a long distance also has a standby: a second direct subscription that delivers the same slices.
- * A lost packet or a pause of one replica then delays nothing.
+ * <p>A light stream over a long distance also has a standby: a second subscription that delivers the same slices, if
+ * possible through a proxy. A lost packet, a slow link of this replica or a pause of the sender's then delays nothing.
  *
  * <p>Durations are sums of ticks, so a pause of this replica does not count as the peer's silence.
  */
 final class RouteSelector {
     private static final long SILENCE_MARGIN_MILLIS = 200;
     private static final long RELAY_DELAY_MILLIS = 1_000;
-    private static final long RELAY_PROBE_INTERVAL_MILLIS = 400;
+    private static final long PROBE_INTERVAL_MILLIS = 400;
     /** For a standby or a relay. It covers two hops and the relay's TLS handshake with the sender, on slow links too. */
     private static final long CONNECT_TIMEOUT_MILLIS = 2_000;
     /** A relay can forge heartbeats and withhold slices, so one that delivers nothing for this long is replaced. */
@@ -40,17 +43,27 @@ final class RouteSelector {
     private static final long REJECTION_DELAY_MILLIS = 1_000;
     private static final long STANDBY_RETRY_MILLIS = 1_000;
 
+    /** A proxied route stays as the standby for this long after a direct one returns, in case that one is intermittent. */
+    private static final long PROXY_HOLD_MILLIS = 5_000;
+
+    /** For TCP, TLS and the first request. */
+    private static final int CONNECT_ROUND_TRIPS = 3;
+
     private final StreamReceiver receiver;
     private final ReceivedStream stream;
     private final String sender;
     private final List<Subscription> subscriptions = new ArrayList<>();
-    private List<ReplicaLink> links = List.of();
+    private final SenderLinks links;
+    private final Map<String, Integer> attemptCountsByProxy = new HashMap<>();
     private @Nullable Subscription active;
     private @Nullable Subscription standby;
     private @Nullable Subscription lastWorking;
     private long standbyDelayMillis;
+    private long standbyHoldMillis;
     private int standbyFailureCount;
     private long unhealthyMillis;
+    private long proxiedMillis;
+    private long proxyProbeDelayMillis;
     private long relayProbeDelayMillis;
     private int nextReplicaIndex;
 
@@ -58,27 +71,19 @@ final class RouteSelector {
         this.receiver = receiver;
         this.stream = stream;
         this.sender = sender;
+        links = new SenderLinks(receiver, sender);
     }
 
-    /** Keeps the links to the members that remain, and closes the others. */
     void setMembers(List<Member> members) {
-        List<ReplicaLink> previous = links;
-        links = members.stream()
-                .map(member -> previous.stream()
-                        .filter(link -> link.connectsTo(member))
-                        .findFirst()
-                        .orElseGet(() -> new ReplicaLink(receiver, sender, member)))
-                .toList();
-        previous.stream().filter(link -> !links.contains(link)).forEach(ReplicaLink::close);
+        links.setMembers(members);
     }
 
-    /** Subscribes to one replica. Receivers pass different values of {@code ordinal}, which spreads their load. */
-    void start(int ordinal) {
-        active = subscribe(links.get(ordinal % links.size()), null);
+    void start() {
+        active = subscribe(links.getLink(null, 0), null);
     }
 
     void onTick(long elapsedMillis) {
-        links.forEach(link -> link.onTick(elapsedMillis));
+        links.onTick(elapsedMillis);
         for (Subscription subscription : List.copyOf(subscriptions)) {
             subscription.onTick(elapsedMillis);
             if (subscription.relayed && !subscription.equals(active) && isOverdue(subscription)) {
@@ -89,8 +94,12 @@ final class RouteSelector {
         }
         unhealthyMillis = isHealthy() ? 0 : unhealthyMillis + elapsedMillis;
         relayProbeDelayMillis -= elapsedMillis;
+        proxiedMillis = active != null && active.getKind() == RouteKind.PROXIED ? proxiedMillis + elapsedMillis : 0;
+        proxyProbeDelayMillis -= elapsedMillis;
         standbyDelayMillis -= elapsedMillis;
+        standbyHoldMillis -= elapsedMillis;
         probeDirectRoutes();
+        probeProxies();
         updateStandby();
         if (unhealthyMillis >= RELAY_DELAY_MILLIS || (active != null && active.relayed && isOverdue(active))) {
             probeRelay();
@@ -104,12 +113,20 @@ final class RouteSelector {
         if (!subscriptions.contains(subscription)) {
             return;
         }
-        if (!subscription.heartbeat.getCurrent()) {
+        if (!isWorking(subscription)) {
             probeDirectRoutes();
             return;
         }
-        boolean replacesRelay = active != null && active.relayed && (!subscription.relayed || isOverdue(active));
-        if (!isHealthy() || replacesRelay) {
+        if (active == null || !isHealthy() || (active.relayed && isOverdue(active))) {
+            active = subscription;
+        } else if (subscription.isPreferredTo(active) && !subscription.awaitingAnswer) {
+            // A new route that answers promptly shows that the sender's replica failed, and not this replica's links.
+            boolean wasInterrupted = subscription.heartbeatCount > 1
+                    || proxiedMillis > SILENCE_MARGIN_MILLIS + CONNECT_ROUND_TRIPS * stream.getRoundTripMillis();
+            if (active.getKind() == RouteKind.PROXIED && wasInterrupted) {
+                standby = active;
+                standbyHoldMillis = PROXY_HOLD_MILLIS;
+            }
             active = subscription;
         }
         lastWorking = active;
@@ -119,7 +136,7 @@ final class RouteSelector {
                 && !(subscription.relayed && isOverdue(subscription))) {
             subscriptions.stream()
                     .filter(other -> !other.equals(subscription) && !other.equals(standby))
-                    .filter(other -> other.relayed || !subscription.relayed)
+                    .filter(other -> !other.isPreferredTo(subscription))
                     .toList()
                     .forEach(this::cancel);
         }
@@ -143,7 +160,7 @@ final class RouteSelector {
     }
 
     void close() {
-        links.forEach(ReplicaLink::close);
+        links.close();
     }
 
     /** A link carries at most one subscription to this stream. */
@@ -183,19 +200,24 @@ final class RouteSelector {
 
     /** Returns the link to a current replica of the sender, which can relay other streams, or null. */
     @Nullable
-    ReplicaLink findDirectLink() {
+    ReplicaLink findWorkingLink() {
         return active != null && !active.relayed && isHealthy() ? active.link : null;
     }
 
     private boolean isHealthy() {
-        return active != null && active.heartbeat.getCurrent() && !isSilent(active);
+        return active != null && isWorking(active);
     }
 
+    private boolean isWorking(Subscription subscription) {
+        return subscription.heartbeat.getCurrent() && !isSilent(subscription);
+    }
+
+    /** A route that delivers heartbeats but loses requests counts too, because its window and its renewal will run out. */
     private boolean isSilent(Subscription subscription) {
-        return subscription.silentMillis
-                > receiver.getContext().getSettings().getHeartbeatIntervalMillis()
-                        + SILENCE_MARGIN_MILLIS
-                        + Math.min(stream.getRoundTripMillis(), SILENCE_MARGIN_MILLIS);
+        long timeoutMillis = receiver.getContext().getSettings().getHeartbeatIntervalMillis() + SILENCE_MARGIN_MILLIS;
+        long roundTripMillis = stream.getRoundTripMillis();
+        return subscription.silentMillis > timeoutMillis + Math.min(roundTripMillis, SILENCE_MARGIN_MILLIS)
+                || subscription.unansweredMillis > timeoutMillis + 2 * roundTripMillis;
     }
 
     private static boolean isOverdue(Subscription subscription) {
@@ -208,42 +230,76 @@ final class RouteSelector {
         return LinkSettings.RENEWAL_INTERVAL_MILLIS / (isSilent(subscription) ? 4 : 1);
     }
 
+    /** Returns whether the active route is of {@code kind} or a better one, and is healthy or still connecting. */
+    private boolean hasRoute(RouteKind kind) {
+        return active != null
+                && active.getKind().compareTo(kind) <= 0
+                && (isHealthy() || (!active.hasHeartbeat() && !isSilent(active)));
+    }
+
     private void probeDirectRoutes() {
-        if (active != null && !active.relayed) {
-            boolean isConnecting = !active.hasHeartbeat() && !isSilent(active);
-            if (isConnecting || isHealthy()) {
-                return;
-            }
+        if (!hasRoute(RouteKind.DIRECT)) {
+            links.listDirectLinks().stream().filter(this::isUnused).forEach(link -> subscribe(link, null));
         }
-        for (ReplicaLink link : links) {
-            if (link.isAvailable() && findSubscription(link) == null) {
-                subscribe(link, null);
+    }
+
+    /** Each proxy tries one replica of the sender at a time. A silent attempt ends when its link times out. */
+    private void probeProxies() {
+        if (hasRoute(RouteKind.PROXIED)) {
+            attemptCountsByProxy.clear();
+            proxyProbeDelayMillis = 0;
+            return;
+        }
+        if (proxyProbeDelayMillis > 0) {
+            return;
+        }
+        proxyProbeDelayMillis = PROBE_INTERVAL_MILLIS;
+        subscriptions.stream()
+                .filter(other -> other.getKind() == RouteKind.PROXIED)
+                .filter(other -> other.hasHeartbeat() && !other.heartbeat.getCurrent())
+                .toList()
+                .forEach(this::cancel);
+        for (String proxyId : links.listProxyIds()) {
+            if (subscriptions.stream().noneMatch(other -> !other.relayed && proxyId.equals(other.link.getProxyId()))) {
+                ReplicaLink link = links.getLink(proxyId, attemptCountsByProxy.merge(proxyId, 1, Integer::sum) - 1);
+                if (isUnused(link)) {
+                    subscribe(link, null);
+                }
             }
         }
     }
 
+    private boolean isUnused(ReplicaLink link) {
+        return link.isAvailable() && findSubscription(link) == null;
+    }
+
     private void updateStandby() {
-        if (standby != null && (standby.equals(active) || !subscriptions.contains(standby))) {
+        if (standby != null && standby.equals(active)) {
+            standby = null;
+        } else if (standby != null && !subscriptions.contains(standby)) {
             standby = null;
             standbyFailureCount++;
         }
-        ReplicaLink activeLink = findDirectLink();
+        ReplicaLink activeLink = findWorkingLink();
         if (activeLink == null) {
             return;
         }
         if (standby != null) {
-            boolean hasFailed = standby.hasHeartbeat()
-                    ? !standby.heartbeat.getCurrent() || isSilent(standby)
-                    : standby.silentMillis > CONNECT_TIMEOUT_MILLIS;
-            if (hasFailed || !stream.needsStandby()) {
+            if (standby.hasHeartbeat() ? !isWorking(standby) : standby.silentMillis > CONNECT_TIMEOUT_MILLIS) {
                 cancel(standby);
+            } else if (standbyHoldMillis <= 0
+                    && (!stream.needsStandby() || standby.link.connectsTo(activeLink.getMember()))) {
+                cancel(standby);
+                standby = null;
+                standbyFailureCount = 0;
             }
         } else if (standbyDelayMillis <= 0 && stream.needsStandby()) {
             standbyDelayMillis = STANDBY_RETRY_MILLIS;
-            int distance = 1 + standbyFailureCount % (links.size() - 1);
-            ReplicaLink link = links.get((links.indexOf(activeLink) + distance) % links.size());
-            if (link.isAvailable() && findSubscription(link) == null) {
-                standby = subscribe(link, null);
+            List<ReplicaLink> candidates = links.listStandbyLinks(activeLink).stream()
+                    .filter(this::isUnused)
+                    .toList();
+            if (!candidates.isEmpty()) {
+                standby = subscribe(candidates.get(standbyFailureCount % candidates.size()), null);
             }
         }
     }
@@ -252,8 +308,8 @@ final class RouteSelector {
         if (relayProbeDelayMillis > 0) {
             return;
         }
-        relayProbeDelayMillis = RELAY_PROBE_INTERVAL_MILLIS;
-        List<ReplicaLink> relays = receiver.listDirectLinks();
+        relayProbeDelayMillis = PROBE_INTERVAL_MILLIS;
+        List<ReplicaLink> relays = receiver.listWorkingLinks();
         // A connection carries one subscription per stream, so a second one would end the active one.
         if (active != null && isHealthy()) {
             relays.remove(active.link);

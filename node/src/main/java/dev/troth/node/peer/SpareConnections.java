@@ -9,7 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A follower's idle connections, one for each peer. Once elected, it subscribes on them without a TCP or TLS handshake.
+ * A follower's idle connections, one for each peer. Once elected, or as the leader's proxy, it uses them without a TCP or TLS handshake.
  * Thread-safe.
  */
 final class SpareConnections {

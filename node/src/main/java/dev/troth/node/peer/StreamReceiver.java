@@ -33,6 +33,7 @@ final class StreamReceiver {
 
     private final PeerContext context;
     private final SerialExecutor executor;
+    private final Tunnels tunnels;
     private final RelayGrants grants;
     private final EvidenceStore evidence;
     private final Consumer<List<PeerStatus>> statusListener;
@@ -47,12 +48,14 @@ final class StreamReceiver {
     StreamReceiver(
             PeerContext context,
             SerialExecutor executor,
+            Tunnels tunnels,
             RelayGrants grants,
             EvidenceStore evidence,
             Consumer<List<PeerStatus>> statusListener,
             Runnable onSlicesReady) {
         this.context = context;
         this.executor = executor;
+        this.tunnels = tunnels;
         this.grants = grants;
         this.evidence = evidence;
         this.statusListener = statusListener;
@@ -85,6 +88,10 @@ final class StreamReceiver {
         return executor;
     }
 
+    Tunnels getTunnels() {
+        return tunnels;
+    }
+
     RelayGrants getGrants() {
         return grants;
     }
@@ -107,10 +114,10 @@ final class StreamReceiver {
         reportStatuses();
     }
 
-    /** Returns a new list with the link of each peer whose stream arrives directly. */
-    List<ReplicaLink> listDirectLinks() {
+    /** Returns a new list with the link of each peer whose stream needs no relay. */
+    List<ReplicaLink> listWorkingLinks() {
         return streams.values().stream()
-                .map(stream -> stream.getRoutes().findDirectLink())
+                .map(stream -> stream.getRoutes().findWorkingLink())
                 .filter(Objects::nonNull)
                 .collect(Collectors.toCollection(ArrayList::new));
     }
@@ -177,13 +184,12 @@ final class StreamReceiver {
         if (streams.size() + 1 >= organizations.size()) {
             return;
         }
-        int ordinal = context.getOrdinal();
         for (Organization organization : organizations) {
             String sender = organization.getId();
             if (state.hasPeer(sender) && !streams.containsKey(sender)) {
                 var stream = new ReceivedStream(this, state, sender);
                 streams.put(sender, stream);
-                stream.getRoutes().start(ordinal);
+                stream.getRoutes().start();
             }
         }
     }

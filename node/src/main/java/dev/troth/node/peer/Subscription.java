@@ -26,6 +26,13 @@ final class Subscription {
     /** Bytes outside the schema are not signed, so a relay could use them to pad the receiver's log. */
     private static final Parser<Slice> SLICE_PARSER = DiscardUnknownFieldsParser.wrap(Slice.parser());
 
+    /** In order of preference. */
+    enum RouteKind {
+        DIRECT,
+        PROXIED,
+        RELAYED
+    }
+
     /** {@code replicaIndex} selects the sender's replica at the relay. */
     record RelayRoute(int replicaIndex, RelayCipher.Decryptor decryptor) {}
 
@@ -44,6 +51,13 @@ final class Subscription {
     long unproductiveMillis;
 
     long requestAgeMillis;
+
+    /** Set from a request until the next heartbeat that answers one. */
+    boolean awaitingAnswer;
+
+    /** The time for which {@link #awaitingAnswer} has been set, since the last fragment: an answer queues behind those. */
+    long unansweredMillis;
+
     long receivedBytes;
     /** The value of {@link #receivedBytes} up to which the last request let the sender send. */
     long limitBytes;
@@ -67,6 +81,18 @@ final class Subscription {
         silentMillis += elapsedMillis;
         unproductiveMillis += elapsedMillis;
         requestAgeMillis += elapsedMillis;
+        unansweredMillis = awaitingAnswer ? unansweredMillis + elapsedMillis : 0;
+    }
+
+    RouteKind getKind() {
+        if (relayed) {
+            return RouteKind.RELAYED;
+        }
+        return link.getProxyId() == null ? RouteKind.DIRECT : RouteKind.PROXIED;
+    }
+
+    boolean isPreferredTo(Subscription other) {
+        return getKind().compareTo(other.getKind()) < 0;
     }
 
     boolean hasHeartbeat() {
@@ -91,6 +117,7 @@ final class Subscription {
     /** Returns the unverified slice that {@code fragment} completes, or null if more fragments follow. */
     @Nullable
     Slice appendFragment(SliceFragment fragment) throws VerificationException {
+        unansweredMillis = 0;
         receivedBytes += fragment.getData().size();
         if (fragment.getOffset() == 0) {
             partialSlice = ByteString.EMPTY;

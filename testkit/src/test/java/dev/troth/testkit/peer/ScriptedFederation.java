@@ -58,7 +58,8 @@ final class ScriptedFederation {
     List<ScriptedReplica> findServingReplicas(ScriptedGroup sender, ScriptedGroup receiver) {
         Set<SimulatedMachine> servers = new HashSet<>();
         network.setFrameInterceptor((from, to, frame) -> {
-            if (to.equals(receiver.leader.machine) && parseResponse(frame).hasHeartbeat()) {
+            if (to.getOrganizationId().equals(receiver.id)
+                    && parseResponse(frame).hasHeartbeat()) {
                 servers.add(from);
             }
             return List.of(frame);

@@ -16,7 +16,10 @@ import dev.troth.protocol.ApiErrors;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the real {@link PeerStreams} on a simulated machine, and feeds it the blocks of a {@link ScriptedGroup}. */
@@ -35,13 +38,14 @@ final class ScriptedReplica implements GroupLinks, BlockHistory {
     /** Reading this height fails as a damaged block does. */
     long damagedHeight;
 
+    BooleanSupplier dropsTunnelFrame = () -> false;
     long archiveReadCount;
     PeerStreams streams;
 
     private final ScriptedGroup group;
     private MemoryStateStore store = new MemoryStateStore();
     private Environment environment;
-    private Receiver groupReceiver;
+    private final Map<GroupChannel, Receiver> groupReceivers = new EnumMap<>(GroupChannel.class);
     private int height;
     private int checkpointHeight;
     private boolean receiving;
@@ -75,14 +79,17 @@ final class ScriptedReplica implements GroupLinks, BlockHistory {
 
     @Override
     public void register(GroupChannel channel, Receiver receiver) {
-        groupReceiver = receiver;
+        groupReceivers.put(channel, receiver);
     }
 
     @Override
     public void send(String replicaId, GroupChannel channel, ByteString message) {
+        if (channel == GroupChannel.PEER_TUNNEL && dropsTunnelFrame.getAsBoolean()) {
+            return;
+        }
         for (ScriptedReplica other : group.replicas) {
             if (other.machine.getReplicaId().equals(replicaId) && !isolatedFromGroup && !other.isolatedFromGroup) {
-                other.machine.execute(() -> other.groupReceiver.receive(machine.getReplicaId(), message));
+                other.machine.execute(() -> other.groupReceivers.get(channel).receive(machine.getReplicaId(), message));
             }
         }
     }

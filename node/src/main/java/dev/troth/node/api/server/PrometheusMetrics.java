@@ -113,6 +113,10 @@ final class PrometheusMetrics {
                 peer -> peer.getReachability() == Reachability.REACHABILITY_UNKNOWN
                         ? Double.NaN
                         : peer.getReachable() ? 1 : 0);
+        addPeerGauge(
+                "proxied",
+                "1 if a follower receives the peer's stream for the leader",
+                peer -> peer.getProxyReplicaId().isEmpty() ? 0 : 1);
         addPeerGauge("sent.messages", "Length of the stream to the peer", PeerStatus::getSentCount);
         addPeerGauge(
                 "acknowledged.messages", "Messages that the peer has acknowledged", PeerStatus::getAcknowledgedCount);

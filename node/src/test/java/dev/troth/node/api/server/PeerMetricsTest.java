@@ -15,7 +15,8 @@ class PeerMetricsTest {
                 .setOrganizationId("a")
                 .setReachable(true)
                 .setReachability(Reachability.REACHABILITY_REACHABLE)
-                .setRoundTripMillis(0);
+                .setRoundTripMillis(0)
+                .setProxyReplicaId("replica-2");
         status.addPeersBuilder().setOrganizationId("b").setReachability(Reachability.REACHABILITY_UNREACHABLE);
         status.addPeersBuilder().setOrganizationId("c").setReachability(Reachability.REACHABILITY_UNKNOWN);
 
@@ -24,6 +25,7 @@ class PeerMetricsTest {
         assertThat(metrics)
                 .contains(
                         "troth_peer_reachable{peer=\"a\"} 1.0",
+                        "troth_peer_proxied{peer=\"a\"} 1.0",
                         "troth_peer_reachable{peer=\"b\"} 0.0",
                         "troth_peer_reachable{peer=\"c\"} NaN",
                         "troth_peer_round_trip_seconds{peer=\"a\"} 0.0",

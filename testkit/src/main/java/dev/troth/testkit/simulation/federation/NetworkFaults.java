@@ -20,6 +20,7 @@ record NetworkFaults(
                 new Fault("split_group", this::splitGroup),
                 new Fault("cut_link_between_organizations", this::cutLink),
                 new Fault("cut_replica_from_peers", this::cutReplicaFromPeers),
+                new Fault("cut_leader_from_peers", this::cutLeaderFromPeers),
                 new Fault("random_links", this::blockRandomLinks),
                 new Fault("network_delay", this::delayFrames),
                 new Fault("connection_reset", this::resetConnections));
@@ -49,6 +50,16 @@ record NetworkFaults(
     private Runnable cutReplicaFromPeers(SimulatedOrganization organization) {
         return blockLinks(
                 List.of(victims.drawReplica(organization).getMachine()), listOtherMachines(organization.getMachines()));
+    }
+
+    /** Cuts the leader from all other organizations or from some. Its group and its followers' links stay intact. */
+    Runnable cutLeaderFromPeers(SimulatedOrganization organization) {
+        List<SimulatedMachine> peers =
+                choices.drawSubset(federation.getOrganizations(), choices.drawElement(List.of(0.6, 1.0))).stream()
+                        .filter(other -> !other.equals(organization))
+                        .flatMap(other -> other.getMachines().stream())
+                        .toList();
+        return blockLinks(List.of(organization.findLeader().getMachine()), peers);
     }
 
     /** Includes partial partitions, in which a third replica reaches two that cannot reach each other. */

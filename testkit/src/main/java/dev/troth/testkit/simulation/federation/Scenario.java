@@ -33,6 +33,8 @@ public final class Scenario {
     private final DataLossBudget budget;
     private final Reconfigurations reconfigurations;
     private final FaultyOrganization faultyOrganization;
+    private final VictimSelector victims;
+    private final NetworkFaults networkFaults;
 
     /**
      * The summary of a run that passed.
@@ -50,6 +52,9 @@ public final class Scenario {
         this.budget = new DataLossBudget(context);
         this.reconfigurations = new Reconfigurations(context, federation, workload, budget);
         this.faultyOrganization = new FaultyOrganization(context, workload::getRoundIds);
+        this.victims = new VictimSelector(context, context.createChoices(), federation);
+        this.networkFaults =
+                new NetworkFaults(context.getSimulation().getNetwork(), federation, context.createChoices(), victims);
     }
 
     /**
@@ -109,8 +114,6 @@ public final class Scenario {
 
     private List<Fault> listFaults() {
         SimulatedNetwork network = context.getSimulation().getNetwork();
-        var victims = new VictimSelector(context, context.createChoices(), federation);
-        var networkFaults = new NetworkFaults(network, federation, context.createChoices(), victims);
         var tamperer = new SliceTamperer(context);
         network.setFrameInterceptor(tamperer);
         return Stream.of(
@@ -127,8 +130,10 @@ public final class Scenario {
     private void waitUntilRecovered() {
         context.runUntilClear(this::describeUnfinishedRecovery, LIVENESS_TIMEOUT);
         var probe = new LivenessProbe(context, workload.getClients());
+        Runnable restoreLinks = cutLeadersFromPeers();
         probe.start();
         context.runUntilClear(probe::describeUnfinishedRounds, LIVENESS_TIMEOUT);
+        restoreLinks.run();
         faultyOrganization.stop();
         if (context.getSimulation().getSeed() % DEADLOCK_PROBE_SEED_INTERVAL == 0) {
             context.runUntilClear(this::describeUnfinishedWork, LIVENESS_TIMEOUT);
@@ -136,6 +141,16 @@ public final class Scenario {
             new DeadlockProbe(context, organizations.get(0), organizations.get(1)).run(LIVENESS_TIMEOUT);
         }
         context.runUntilClear(this::describeUnfinishedWork, LIVENESS_TIMEOUT);
+    }
+
+    /** Rounds must finalize for as long as this fault lasts, in any number of organizations. Returns its repair. */
+    private Runnable cutLeadersFromPeers() {
+        List<Runnable> repairs = new ArrayList<>();
+        for (SimulatedOrganization organization : choices.drawSubset(federation.getOrganizations(), 0.3)) {
+            context.recordStep("probe.cut_leader_from_peers", organization);
+            repairs.add(networkFaults.cutLeaderFromPeers(organization));
+        }
+        return Fault.combineActions(repairs);
     }
 
     private @Nullable String describeUnfinishedRecovery() {
