@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
@@ -53,6 +54,9 @@ public final class ScriptedOrganization {
     private BlockExecutor executor = BlockExecutor.load(store);
     private SealedBlock lastBlock;
     private long storedHeight;
+
+    /** Of the next block. */
+    Rules rules = Rules.VERSION_1;
 
     ScriptedOrganization(String id, int memberCount) {
         this.id = id;
@@ -188,13 +192,16 @@ public final class ScriptedOrganization {
 
     private void appendBlock(Block.Builder block, long timeMillis) {
         long height = blocks.size() + 1L;
+        if (block.hasGenesis()) {
+            rules = Rules.decode(block.getGenesis().getFederation().getRulesVersion());
+        }
         byte[] saltSeed = new byte[16];
         random.nextBytes(saltSeed);
         executeBlock(
                 height,
                 block.setTimeMillis(timeMillis)
                         .setLeaderTerm(1)
-                        .setRulesVersion(BlockExecutor.RULES_VERSION)
+                        .setRulesVersion(rules.getVersion())
                         .setSaltSeed(ByteString.copyFrom(saltSeed))
                         .setCheckpoint(height % 3 == 0)
                         .build()

@@ -1,8 +1,8 @@
 package dev.troth.audit.bundle;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.round.RoundReplay;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.event.EventTree;
@@ -31,6 +31,7 @@ public final class BundleVerifier {
     private final Map<MessageLocation, StreamMessage> causes = new HashMap<>();
     private final Map<String, Long> lastSequenceBySender = new HashMap<>();
     private Event previousEvent = Event.getDefaultInstance();
+    private Rules previousRules = Rules.VERSION_1;
 
     private BundleVerifier(String roundId) {
         this.roundId = roundId;
@@ -59,10 +60,16 @@ public final class BundleVerifier {
     private void appendBlock(BundleBlock block, BundleCertificates certificates) throws VerificationException {
         BlockHeader header = certificates.header();
         String subject = "the block at height " + header.getHeight();
-        if (header.getRulesVersion() != BlockExecutor.RULES_VERSION) {
+        Rules rules = Rules.find(header.getRulesVersion());
+        if (rules == null || rules.getVersion() != header.getRulesVersion()) {
             throw new VerificationException(subject + " has rules_version " + header.getRulesVersion()
-                    + ", and this release executes only version " + BlockExecutor.RULES_VERSION);
+                    + ", and this release executes versions 1 to " + Rules.NEWEST.getVersion());
         }
+        if (!rules.includes(previousRules)) {
+            throw new VerificationException(subject + " has rules_version " + rules.getVersion()
+                    + " after a block of version " + previousRules.getVersion());
+        }
+        previousRules = rules;
         if (header.getHeight() <= previousEvent.getHeight() || header.getTimeMillis() < previousEvent.getTimeMillis()) {
             throw new VerificationException(
                     subject + " is not later than the one at height " + previousEvent.getHeight());

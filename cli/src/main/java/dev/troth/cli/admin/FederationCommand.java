@@ -2,6 +2,8 @@ package dev.troth.cli.admin;
 
 import com.google.protobuf.ByteString;
 import dev.troth.cli.common.ExitStatus;
+import dev.troth.cli.common.RulesOption;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.node.deployment.ConfigFiles;
 import dev.troth.node.deployment.DeploymentException;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -56,7 +59,8 @@ public final class FederationCommand {
             readOrganizations().stream()
                     .filter(organization -> !base.getOrganizationsList().contains(organization))
                     .forEach(organizations::add);
-            ConfigFiles.writePublic(federationFile, Federations.assemble(base.getId(), organizations));
+            Rules rules = Rules.decode(base.getRulesVersion(), federationFile.toString());
+            ConfigFiles.writePublic(federationFile, Federations.assemble(base.getId(), rules, organizations));
             ByteString digest = Hashes.sha256(ByteString.copyFromUtf8(ConfigFiles.read(federationFile)));
             spec.commandLine()
                     .getOut()
@@ -72,13 +76,19 @@ public final class FederationCommand {
         @Option(names = "--id", paramLabel = "ID", required = true, description = "Every certificate covers this id.")
         String federationId = "";
 
+        @Mixin
+        RulesOption rulesOption = new RulesOption();
+
         @Override
         public Integer call() {
             if (Files.exists(federationFile)) {
                 throw new DeploymentException(
                         federationFile + " exists; `troth federation extend` adds organizations to it");
             }
-            return writeFederation(Federation.newBuilder().setId(federationId).build());
+            return writeFederation(Federation.newBuilder()
+                    .setId(federationId)
+                    .setRulesVersion(rulesOption.getRules().encode())
+                    .build());
         }
     }
 

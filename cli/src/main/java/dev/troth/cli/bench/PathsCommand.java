@@ -5,6 +5,7 @@ import static dev.troth.cli.bench.Ranges.MAX_ROUND_COUNT;
 import static dev.troth.cli.bench.Ranges.requireInRange;
 
 import dev.troth.cli.common.ExitStatus;
+import dev.troth.cli.common.RulesOption;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -76,6 +78,9 @@ final class PathsCommand implements Callable<Integer> {
 
     private final long startNanos = System.nanoTime();
 
+    @Mixin
+    RulesOption rulesOption = new RulesOption();
+
     @Override
     public Integer call() throws IOException {
         var options = new PathsBenchmark.Options(
@@ -91,9 +96,13 @@ final class PathsCommand implements Callable<Integer> {
                 requireInRange("--open-rounds", listedRoundCount, 1, MAX_ROUND_COUNT),
                 pythonInterpreter);
         if (directory != null) {
+            if (rulesOption.findRules() != null) {
+                throw new IllegalArgumentException("--rules-version describes a new cluster, so it contradicts --dir");
+            }
             return runOn(Cluster.open(directory), options);
         }
-        try (TemporaryCluster temporary = TemporaryCluster.create(new ClusterSpec(2, List.of(3)))) {
+        try (TemporaryCluster temporary =
+                TemporaryCluster.create(new ClusterSpec(2, List.of(3)).withRules(rulesOption.getRules()))) {
             temporary.getCluster().start();
             return runOn(temporary.getCluster(), options);
         }

@@ -6,6 +6,7 @@ import static dev.troth.cli.bench.Ranges.requireInRange;
 import dev.troth.cli.cluster.LaunchOptions;
 import dev.troth.cli.cluster.SizeOptions;
 import dev.troth.cli.common.ExitStatus;
+import dev.troth.cli.common.RulesOption;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterMonitor;
 import dev.troth.node.deployment.ClusterOrganization;
@@ -33,8 +34,8 @@ import picocli.CommandLine.Spec;
 abstract class WorkloadCommand implements Callable<Integer> {
     private static final int DEFAULT_ORGANIZATION_COUNT = 4;
     private static final int MAX_RUN_COUNT = 20;
-    private static final List<String> NEW_CLUSTER_OPTIONS =
-            List.of("--organizations", "--replicas", "--heap", "--jvm-option", "--min-block-interval");
+    private static final List<String> NEW_CLUSTER_OPTIONS = List.of(
+            "--organizations", "--replicas", "--rules-version", "--heap", "--jvm-option", "--min-block-interval");
 
     @Spec
     @SuppressWarnings("NullAway.Init") // Picocli injects it.
@@ -49,6 +50,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
 
     @Mixin
     SizeOptions size = new SizeOptions();
+
+    @Mixin
+    RulesOption rulesOption = new RulesOption();
 
     @Mixin
     LaunchOptions launchOptions = new LaunchOptions();
@@ -100,8 +104,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
             }
             return runOn(Cluster.open(directory), /* temporary= */ false);
         }
-        ClusterSpec shape =
-                new ClusterSpec(size.getOrganizationCount(DEFAULT_ORGANIZATION_COUNT), size.getReplicaCounts());
+        ClusterSpec shape = new ClusterSpec(
+                        size.getOrganizationCount(DEFAULT_ORGANIZATION_COUNT), size.getReplicaCounts())
+                .withRules(rulesOption.getRules());
         try (TemporaryCluster temporary = TemporaryCluster.create(shape)) {
             // A benchmark measures the options of a lasting cluster.
             temporary.getCluster().setLaunchSettings(LaunchSettings.getDefaultInstance());

@@ -1,5 +1,7 @@
 package dev.troth.cli.cluster;
 
+import dev.troth.cli.common.RulesOption;
+import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterSpec;
@@ -16,6 +18,9 @@ final class ShapeOptions {
 
     @Mixin
     SizeOptions size = new SizeOptions();
+
+    @Mixin
+    RulesOption rulesOption = new RulesOption();
 
     @Option(
             names = "--base-port",
@@ -37,7 +42,8 @@ final class ShapeOptions {
                 size.getOrganizationCount(DEFAULT_ORGANIZATION_COUNT),
                 size.getReplicaCounts(),
                 Objects.requireNonNullElse(basePort, ClusterSpec.DEFAULT_BASE_PORT),
-                Objects.requireNonNullElse(hosts, List.of(ClusterSpec.LOOPBACK_HOST)));
+                Objects.requireNonNullElse(hosts, List.of(ClusterSpec.LOOPBACK_HOST)),
+                rulesOption.getRules());
     }
 
     void requireMatch(Cluster cluster) {
@@ -47,6 +53,14 @@ final class ShapeOptions {
                 "--base-port",
                 basePort,
                 cluster.getReplicas().getFirst().getAddress().apiPort());
+        Rules requestedRules = rulesOption.findRules();
+        if (requestedRules != null) {
+            requireEqual(
+                    "--rules-version",
+                    requestedRules.getVersion(),
+                    Rules.decode(cluster.getFederation().getRulesVersion(), "federation.json")
+                            .getVersion());
+        }
         if (hosts != null) {
             requireEqual(
                     "--hosts",

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * each may run on its own thread, ahead of the next.
  */
 public final class BlockExecutor {
-    /** Changes whenever the same blocks could give other events, messages or state digests. */
-    public static final int RULES_VERSION = 1;
-
     private final @Nullable ChainState loadedChainState;
     private final long loadedNextTimerMillis;
     private final BlockVerifier verifier;
@@ -27,7 +24,7 @@ public final class BlockExecutor {
 
     private BlockExecutor(StateReader store) {
         loadedChainState = ChainRows.readChainState(store);
-        verifier = new BlockVerifier(RULES_VERSION, loadedChainState);
+        verifier = new BlockVerifier(loadedChainState);
         machine = StateMachine.load(store);
         sealer = new BlockSealer(
                 loadedChainState, loadedChainState == null ? Hashes.ZERO : ChainRows.readStateDigest(store));

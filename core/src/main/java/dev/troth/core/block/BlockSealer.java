@@ -1,6 +1,7 @@
 package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.ledger.InvariantViolation;
@@ -53,6 +54,7 @@ final class BlockSealer {
         ChainState next = new ChainState(
                 header.getHeight(),
                 header.getTimeMillis(),
+                Rules.decode(header.getRulesVersion()),
                 Hashes.hashHeader(headerBytes),
                 header.hasNextKeySet() ? header.getNextKeySet() : previous.getKeySet(),
                 epochEndHeights,

@@ -1,6 +1,7 @@
 package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Validation;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.Protobufs;
@@ -17,16 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses each block and passes its slices through the inbox. Called serially, in height order. */
 final class BlockVerifier {
-    private final int rulesVersion;
     private long lastHeight;
+    private Rules lastRules = Rules.VERSION_1;
 
     /** Null before genesis. */
     private @Nullable Inbox inbox;
 
-    BlockVerifier(int rulesVersion, @Nullable ChainState loaded) {
-        this.rulesVersion = rulesVersion;
+    BlockVerifier(@Nullable ChainState loaded) {
         if (loaded != null) {
             lastHeight = loaded.getHeight();
+            lastRules = loaded.getRules();
             inbox = new Inbox(loaded.getInboxState());
         }
     }
@@ -36,13 +37,17 @@ final class BlockVerifier {
             throw new InvariantViolation("the block at height=" + height + " follows height=" + lastHeight);
         }
         Block block = Protobufs.parseTrusted(Block.parser(), blockBytes, "block");
-        if (block.getRulesVersion() != rulesVersion) {
-            throw new InvariantViolation("the block at height=" + height + " has rules_version="
-                    + block.getRulesVersion() + ", and this release executes only rules_version=" + rulesVersion);
-        }
+        Rules rules = Rules.decode(block.getRulesVersion(), "the log");
         if (inbox == null) {
-            inbox = new Inbox(ChainState.fromGenesis(block.getGenesis()).getInboxState());
+            ChainState initial = ChainState.fromGenesis(block.getGenesis());
+            inbox = new Inbox(initial.getInboxState());
+            lastRules = initial.getRules();
         }
+        if (block.getRulesVersion() != rules.getVersion() || !rules.includes(lastRules)) {
+            throw new InvariantViolation("the block at height=" + height + " has rules_version="
+                    + block.getRulesVersion() + ", expected at least " + lastRules.getVersion());
+        }
+        lastRules = rules;
         List<SliceVerdict> verdicts = new ArrayList<>(block.getSlicesCount());
         for (Slice slice : block.getSlicesList()) {
             verdicts.add(inbox.accept(slice));

@@ -1,6 +1,7 @@
 package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.KeySets;
@@ -16,6 +17,7 @@ import java.util.List;
 public final class ChainState {
     private final long height;
     private final long timeMillis;
+    private final Rules rules;
     private final ByteString headerHash;
     private final KeySet keySet;
     private final List<Long> epochEndHeights;
@@ -25,6 +27,7 @@ public final class ChainState {
     ChainState(
             long height,
             long timeMillis,
+            Rules rules,
             ByteString headerHash,
             KeySet keySet,
             List<Long> epochEndHeights,
@@ -32,6 +35,7 @@ public final class ChainState {
             Outbox outbox) {
         this.height = height;
         this.timeMillis = timeMillis;
+        this.rules = rules;
         this.headerHash = headerHash;
         this.keySet = keySet;
         this.epochEndHeights = List.copyOf(epochEndHeights);
@@ -50,6 +54,7 @@ public final class ChainState {
         return new ChainState(
                 0,
                 0,
+                Rules.decode(genesis.getFederation().getRulesVersion(), "the federation in the first block"),
                 Hashes.ZERO,
                 keySet,
                 List.of(),
@@ -61,6 +66,7 @@ public final class ChainState {
         return new ChainState(
                 stored.getHeight(),
                 stored.getTimeMillis(),
+                Rules.decode(stored.getRulesVersion()),
                 stored.getHeaderHash(),
                 stored.getKeySet(),
                 stored.getEpochEndHeightsList(),
@@ -74,6 +80,7 @@ public final class ChainState {
                 .setOrganizationId(getOrganizationId())
                 .setHeight(height)
                 .setTimeMillis(timeMillis)
+                .setRulesVersion(rules.encode())
                 .setHeaderHash(headerHash)
                 .setKeySet(keySet)
                 .addAllEpochEndHeights(epochEndHeights)
@@ -92,6 +99,11 @@ public final class ChainState {
 
     public long getTimeMillis() {
         return timeMillis;
+    }
+
+    /** Returns the rules of the block. No later block has an older version. */
+    public Rules getRules() {
+        return rules;
     }
 
     /** Returns {@link Hashes#hashHeader} of the block's header, which is the next header's {@code previous_hash}. */

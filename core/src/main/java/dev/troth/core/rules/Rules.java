@@ -1,6 +1,5 @@
 package dev.troth.core.rules;
 
-import dev.troth.ledger.InvariantViolation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +11,9 @@ public enum Rules {
     VERSION_2(2);
 
     public static final Rules NEWEST = VERSION_2;
+
+    /** The version of a new federation, unless its creator selects another. */
+    public static final Rules DEFAULT = VERSION_1;
 
     private final int version;
 
@@ -31,10 +33,19 @@ public enum Rules {
 
     /** As {@link #find}, for a version that was checked before it was stored. */
     public static Rules decode(int version) {
+        return decode(version, "the stored state");
+    }
+
+    /**
+     * As {@link #find}.
+     *
+     * @param source what states the version, as the subject of the error message
+     * @throws UnsupportedRulesException if this release lacks the version
+     */
+    public static Rules decode(int version, String source) {
         Rules rules = find(version);
         if (rules == null) {
-            throw new InvariantViolation("rules_version=" + Integer.toUnsignedString(version)
-                    + " is newer than this release, which executes versions 1 to " + NEWEST.version);
+            throw new UnsupportedRulesException(source, version);
         }
         return rules;
     }

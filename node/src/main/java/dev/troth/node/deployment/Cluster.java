@@ -61,7 +61,8 @@ public final class Cluster {
         }
         var cluster = new Cluster(directory);
         ConfigFiles.writePublic(
-                cluster.getFederationFile(), Federations.assemble("cluster-" + UUID.randomUUID(), publicParts));
+                cluster.getFederationFile(),
+                Federations.assemble("cluster-" + UUID.randomUUID(), spec.rules(), publicParts));
         cluster.setLaunchSettings(LaunchSettings.getDefaultInstance());
         cluster.writeSummary();
         return cluster;

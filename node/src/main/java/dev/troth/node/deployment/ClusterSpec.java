@@ -1,5 +1,6 @@
 package dev.troth.node.deployment;
 
+import dev.troth.core.rules.Rules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,8 +14,10 @@ import java.util.stream.IntStream;
  * @param replicaCounts the organizations' sizes, repeated as needed: [3, 5] gives 3, 5, 3, 5 and so on
  * @param basePort the first of {@link #getPortCount} consecutive ports
  * @param hosts the replicas are assigned to these in rotation, so that no two of one organization share a host
+ * @param rules the version in the federation file
  */
-public record ClusterSpec(int organizationCount, List<Integer> replicaCounts, int basePort, List<String> hosts) {
+public record ClusterSpec(
+        int organizationCount, List<Integer> replicaCounts, int basePort, List<String> hosts, Rules rules) {
     public static final int DEFAULT_BASE_PORT = 7400;
     public static final String LOOPBACK_HOST = "127.0.0.1";
     private static final int MAX_ORGANIZATION_COUNT = 1000;
@@ -40,11 +43,15 @@ public record ClusterSpec(int organizationCount, List<Integer> replicaCounts, in
 
     /** Describes a cluster on loopback at the default base port. */
     public ClusterSpec(int organizationCount, List<Integer> replicaCounts) {
-        this(organizationCount, replicaCounts, DEFAULT_BASE_PORT, List.of(LOOPBACK_HOST));
+        this(organizationCount, replicaCounts, DEFAULT_BASE_PORT, List.of(LOOPBACK_HOST), Rules.DEFAULT);
     }
 
     public ClusterSpec withBasePort(int port) {
-        return new ClusterSpec(organizationCount, replicaCounts, port, hosts);
+        return new ClusterSpec(organizationCount, replicaCounts, port, hosts, rules);
+    }
+
+    public ClusterSpec withRules(Rules initialRules) {
+        return new ClusterSpec(organizationCount, replicaCounts, basePort, hosts, initialRules);
     }
 
     public static String formatOrganizationId(int index) {

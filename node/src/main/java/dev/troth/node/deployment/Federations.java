@@ -1,5 +1,6 @@
 package dev.troth.node.deployment;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.proto.Federation;
@@ -14,7 +15,7 @@ public final class Federations {
     private Federations() {}
 
     /** The result does not depend on the order of {@code organizations}, so each party can assemble its own copy. */
-    public static Federation assemble(String federationId, List<Organization> organizations) {
+    public static Federation assemble(String federationId, Rules initialRules, List<Organization> organizations) {
         OrganizationDirectory.requireValidName("federation id", federationId);
         var ids = new HashSet<String>();
         var peerAddresses = new HashSet<String>();
@@ -32,6 +33,7 @@ public final class Federations {
         }
         return Federation.newBuilder()
                 .setId(federationId)
+                .setRulesVersion(initialRules.encode())
                 .addAllOrganizations(organizations.stream()
                         .sorted(Comparator.comparing(Organization::getId))
                         .toList())

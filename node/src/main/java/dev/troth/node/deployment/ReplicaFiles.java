@@ -1,5 +1,6 @@
 package dev.troth.node.deployment;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Validation;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.ledger.key.KeySets;
@@ -51,6 +52,7 @@ public final class ReplicaFiles {
         validateAdminToken();
         this.federationFile = resolvePath("federation_file", config.getFederationFile());
         this.federation = Json.readFile(federationFile, Federation.newBuilder()).build();
+        Rules.decode(federation.getRulesVersion(), federationFile.toString());
         KeySet keySet = KeySets.findInitialKeySet(federation, config.getOrganizationId());
         if (keySet == null) {
             throw new DeploymentException(

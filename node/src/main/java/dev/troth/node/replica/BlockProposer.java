@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.node.clock.GroupClock;
 import dev.troth.node.peer.PeerStreams;
@@ -241,7 +242,7 @@ final class BlockProposer {
         Block.Builder block = Block.newBuilder()
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(current.term)
-                .setRulesVersion(BlockExecutor.RULES_VERSION)
+                .setRulesVersion(selectRules().getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed));
         if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())) {
             current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
@@ -270,6 +271,11 @@ final class BlockProposer {
         boolean full = (commandBytes >= MAX_COMMAND_BYTES && commands.hasBatches(current.term))
                 || (sliceBytes > MAX_SLICE_BYTES / 2 && peers.hasSlices());
         current.pacer.onProposed(nowNanos, commandBytes + countMessageBytes(withoutCommands), full);
+    }
+
+    private Rules selectRules() {
+        ChainState state = certified.state();
+        return state == null ? Rules.decode(config.federation().getRulesVersion()) : state.getRules();
     }
 
     /** Leaves out the certificates, which are most of the bytes in a wide federation even when its load is low. */

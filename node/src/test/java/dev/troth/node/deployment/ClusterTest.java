@@ -3,6 +3,7 @@ package dev.troth.node.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Federation;
 import dev.troth.proto.LaunchSettings;
 import dev.troth.proto.Organization;
@@ -21,7 +22,7 @@ class ClusterTest {
 
     @Test
     void spreadsEachOrganizationOverDistinctHostsAndPorts() {
-        var spec = new ClusterSpec(4, List.of(3, 4, 5), 7400, List.of("h0", "h1", "h2", "h3", "h4"));
+        var spec = new ClusterSpec(4, List.of(3, 4, 5), 7400, List.of("h0", "h1", "h2", "h3", "h4"), Rules.DEFAULT);
 
         Cluster cluster = Cluster.create(directory, spec);
 
@@ -41,7 +42,7 @@ class ClusterTest {
 
     @Test
     void refusesFewerHostsThanReplicas() {
-        assertThatThrownBy(() -> new ClusterSpec(2, List.of(3), 7400, List.of("h0", "h1")))
+        assertThatThrownBy(() -> new ClusterSpec(2, List.of(3), 7400, List.of("h0", "h1"), Rules.DEFAULT))
                 .hasMessageContaining("at least 3 distinct hosts");
     }
 
@@ -105,10 +106,10 @@ class ClusterTest {
                 Cluster.create(directory, new ClusterSpec(3, List.of(3))).getFederation();
         List<Organization> organizations = federation.getOrganizationsList();
 
-        assertThat(Federations.assemble(federation.getId(), organizations.reversed()))
+        assertThat(Federations.assemble(federation.getId(), Rules.DEFAULT, organizations.reversed()))
                 .isEqualTo(federation);
-        assertThatThrownBy(
-                        () -> Federations.assemble("grid", List.of(organizations.getFirst(), organizations.getFirst())))
+        assertThatThrownBy(() -> Federations.assemble(
+                        "grid", Rules.DEFAULT, List.of(organizations.getFirst(), organizations.getFirst())))
                 .hasMessageContaining("appears twice");
     }
 }

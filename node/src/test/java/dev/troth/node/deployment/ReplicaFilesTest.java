@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Organization;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -127,7 +128,8 @@ class ReplicaFilesTest {
     }
 
     private void writeFederation(String id, Organization... organizations) {
-        ConfigFiles.writePublic(directory.resolve("federation.json"), Federations.assemble(id, List.of(organizations)));
+        ConfigFiles.writePublic(
+                directory.resolve("federation.json"), Federations.assemble(id, Rules.DEFAULT, List.of(organizations)));
     }
 
     private ReplicaFiles openReplica(String directoryName) {

@@ -1,5 +1,6 @@
 package dev.troth.testkit.growth;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.history.BlockHistory;
@@ -53,7 +54,7 @@ final class GrowthFederation {
         this.simulation = simulation;
         RandomGenerator random = simulation.createRandom();
         Map<Member, SigningKey> keys = new HashMap<>();
-        Federation.Builder federation = Federation.newBuilder().setId("growth");
+        Federation.Builder federation = Federation.newBuilder().setId("growth").setRulesVersion(Rules.DEFAULT.encode());
         for (int index = 0; index < organizationCount; index++) {
             String id = String.format(Locale.ROOT, "org-%03d", index + 1);
             KeySet.Builder keySet = KeySet.newBuilder();

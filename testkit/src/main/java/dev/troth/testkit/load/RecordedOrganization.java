@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.Checkpoint;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.SigningKey;
@@ -113,7 +114,7 @@ final class RecordedOrganization {
         ByteString bytes = nextBlock
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(1)
-                .setRulesVersion(BlockExecutor.RULES_VERSION)
+                .setRulesVersion(Rules.DEFAULT.getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed))
                 .setCheckpoint(timeMillis >= checkpointMillis + CHECKPOINT_INTERVAL_MILLIS)
                 .build()

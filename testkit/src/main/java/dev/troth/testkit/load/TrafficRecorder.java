@@ -1,5 +1,6 @@
 package dev.troth.testkit.load;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateStore;
 import dev.troth.proto.Command;
 import dev.troth.proto.Federation;
@@ -46,7 +47,8 @@ final class TrafficRecorder {
     }
 
     private void provision() {
-        Federation.Builder federation = Federation.newBuilder().setId("benchmark");
+        Federation.Builder federation =
+                Federation.newBuilder().setId("benchmark").setRulesVersion(Rules.DEFAULT.encode());
         organizations.forEach(organization -> federation.addOrganizations(organization.toProto()));
         organizations.forEach(organization -> organization.addGenesis(federation.build()));
         for (int index = 0; index < workload.resources().size(); index++) {

@@ -17,10 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The real inbox and sealing stages of one organization, with a test's messages in place of the state machine's. */
 public final class ScriptedChain {
-    private static final int RULES_VERSION = 1;
-
     private final Genesis genesis;
-    private final BlockVerifier verifier = new BlockVerifier(RULES_VERSION, null);
+    private final BlockVerifier verifier = new BlockVerifier(null);
     private final BlockSealer sealer = new BlockSealer(null, Hashes.ZERO);
     private ChainState state;
 
@@ -45,7 +43,7 @@ public final class ScriptedChain {
         if (state.getHeight() == 0) {
             block.setGenesis(genesis);
         }
-        block.setRulesVersion(RULES_VERSION).setSaltSeed(Hashes.sha256(state.getHeaderHash()));
+        block.setRulesVersion(state.getRules().getVersion()).setSaltSeed(Hashes.sha256(state.getHeaderHash()));
         VerifiedBlock verified =
                 verifier.verify(state.getHeight() + 1, block.build().toByteString());
         List<OutgoingMessages> outgoing = new ArrayList<>();

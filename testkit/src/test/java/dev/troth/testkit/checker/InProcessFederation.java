@@ -3,6 +3,7 @@ package dev.troth.testkit.checker;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.SigningKey;
@@ -59,7 +60,7 @@ final class InProcessFederation {
     InProcessFederation(long startMillis, String... organizationIds) {
         timeMillis = startMillis;
         SplittableRandom random = new SplittableRandom(1);
-        Federation.Builder builder = Federation.newBuilder().setId("test");
+        Federation.Builder builder = Federation.newBuilder().setId("test").setRulesVersion(Rules.DEFAULT.encode());
         for (String id : organizationIds) {
             Node node = new Node();
             Stream.generate(() -> SigningKey.generate(random)).limit(3).forEach(node.keys::add);
@@ -148,7 +149,7 @@ final class InProcessFederation {
         long height = node.blocks.size() + 1L;
         ByteString bytes = block.setTimeMillis(timeMillis)
                 .setLeaderTerm(1)
-                .setRulesVersion(BlockExecutor.RULES_VERSION)
+                .setRulesVersion(Rules.decode(federation.getRulesVersion()).getVersion())
                 .setSaltSeed(Hashes.sha256(ByteString.copyFromUtf8(organizationId + height)))
                 .setCheckpoint(height % 5 == 0)
                 .build()

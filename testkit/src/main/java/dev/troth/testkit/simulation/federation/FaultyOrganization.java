@@ -1,7 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.block.BlockExecutor;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.key.SigningKey;
@@ -135,7 +134,7 @@ final class FaultyOrganization {
                 .setFederationId(SimulatedFederation.ID)
                 .setOrganizationId(ID)
                 .setHeight(++height)
-                .setRulesVersion(BlockExecutor.RULES_VERSION)
+                .setRulesVersion(context.getInitialRules().getVersion())
                 .setStreamsRoot(extension.getHeads().getRoot())
                 .build()
                 .toByteString();

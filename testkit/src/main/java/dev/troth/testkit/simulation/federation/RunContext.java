@@ -1,5 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.Simulation;
 import dev.troth.testkit.simulation.SimulationFailure;
@@ -16,16 +17,27 @@ final class RunContext {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Simulation simulation;
+    private final Rules initialRules;
     private final Consumer<String> timeline;
     private final SortedMap<String, Long> counters = new TreeMap<>();
 
     RunContext(long seed, Profile profile, Consumer<String> timeline) {
+        this(seed, profile, Rules.DEFAULT, timeline);
+    }
+
+    RunContext(long seed, Profile profile, Rules initialRules, Consumer<String> timeline) {
+        this.initialRules = initialRules;
         this.simulation = new Simulation(seed, profile);
         this.timeline = timeline;
     }
 
     Simulation getSimulation() {
         return simulation;
+    }
+
+    /** Returns the version in the federation file. */
+    Rules getInitialRules() {
+        return initialRules;
     }
 
     Choices createChoices() {

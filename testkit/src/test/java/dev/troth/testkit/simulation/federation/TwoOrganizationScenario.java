@@ -60,6 +60,7 @@ abstract class TwoOrganizationScenario {
     void startFederation() {
         Federation federation = Federation.newBuilder()
                 .setId(SimulatedFederation.ID)
+                .setRulesVersion(context.getInitialRules().encode())
                 .addOrganizations(home.getDescription())
                 .addOrganizations(participant.getDescription())
                 .build();
