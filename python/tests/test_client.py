@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from troth import ApiError, Client, EffectFeed, Federation, VerificationError, verify_outcome
+from troth import ApiError, Client, EffectFeed, Federation, UnknownResultError, VerificationError, verify_outcome
 from troth.models import Condition, EscrowHolder, PledgeTerms, ResourceTerms
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -185,6 +185,37 @@ class ClientTest(unittest.TestCase):
             terms: ResourceTerms = {"capacity_kw": 90, "agents": [self.name], "product": self.name}
             self.assertEqual(self.admin.put_resource(self.name, terms, if_version=1)["version"], 2)
 
+    def test_never_undoes_another_write(self) -> None:
+        with self.assertRaisesRegex(ApiError, "INVALID_STATE"):
+            self.admin.put_resource(self.name, {"capacity_kw": 90})
+
+        def lower_capacity_and_reset(body: bytes) -> bytes:
+            self.agent.put_resource(self.name, *self.agent.prepare_resource_update(self.name, {"capacity_kw": 5}))
+            return reset_connection(body)
+
+        update = self.admin.prepare_resource_update(self.name, {"capacity_kw": 120})
+        with intercept_first_response(lower_capacity_and_reset), self.assertRaises(UnknownResultError):
+            self.admin.put_resource(self.name, *update)
+        with self.assertRaisesRegex(ApiError, "^INVALID_STATE"):
+            self.admin.put_resource(self.name, *update)
+        resource = self.admin.get_resource(self.name)
+        self.assertEqual((resource["capacity_kw"], resource["agents"]), (5, [self.name]))
+
+    def test_sends_no_pledge_to_home_that_federation_file_lacks(self) -> None:
+        round_id = self.open_round()
+        document = json.loads(Path(self.federation_file).read_bytes())
+        del document["organizations"][0]
+        agent = Client(Federation(document), self.participant["id"], self.token)
+        with self.assertRaisesRegex(ApiError, "does not list the home") as raised:
+            agent.submit_pledge(round_id, self.name, self.terms)
+        self.assertFalse(raised.exception.retryable)
+        self.assertEqual(self.get_holder_ids(), [])
+
+        self.agent.submit_pledge(round_id, self.name, self.terms)
+        with self.assertRaises(UnknownResultError):
+            agent.withdraw_pledge(round_id, self.name)
+        self.assertEqual(self.agent.get_pledge(round_id, self.name)["status"], "WITHDRAWN")
+
     def test_reports_unknown_result_when_retry_is_unauthenticated(self) -> None:
         round_id = self.open_round()
 
@@ -192,9 +223,9 @@ class ClientTest(unittest.TestCase):
             self.admin.revoke_token(self.name)
             return reset_connection(body)
 
-        with intercept_first_response(revoke_token_and_reset), self.assertRaises(ApiError) as raised:
+        with intercept_first_response(revoke_token_and_reset), self.assertRaises(UnknownResultError) as raised:
             self.agent.submit_pledge(round_id, self.name, self.terms)
-        self.assertEqual((raised.exception.code, raised.exception.retryable), ("UNAUTHENTICATED", True))
+        self.assertIn("UNAUTHENTICATED", raised.exception.message)
         self.assertEqual(self.admin.get_pledge(round_id, self.name)["status"], "ACCEPTED")
 
     def test_fails_over_from_paused_replica(self) -> None:

@@ -1,7 +1,7 @@
 """A client of one Troth organization, and an offline verifier of receipts."""
 
 from .client import Client, EffectFeed
-from .errors import ApiError, TrothError, VerificationError
+from .errors import ApiError, TrothError, UnknownResultError, VerificationError
 from .federation import Federation
 from .receipts import verify_outcome, verify_pledge
 
@@ -11,6 +11,7 @@ __all__ = [
     "EffectFeed",
     "Federation",
     "TrothError",
+    "UnknownResultError",
     "VerificationError",
     "verify_outcome",
     "verify_pledge",

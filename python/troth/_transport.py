@@ -5,18 +5,45 @@ import json
 import random
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import closing
+from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
 
-from .errors import ApiError
+from .errors import ApiError, UnknownResultError
 
 # The server holds a request for up to 5 s beyond its `wait` parameter.
 _SERVER_TIMEOUT_SECONDS = 5.0
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 0.02, 0.5
-# These refusals are not logged, so they say nothing about an earlier attempt that may still execute.
-_UNLOGGED_REFUSAL_STATUSES = (401, 403, 404)
+_MAX_QUOTED_BYTES = 500
+# A replica's refusals, with their HTTP statuses. Any other error is a failed attempt, whoever sent it.
+_REFUSAL_STATUSES = {
+    "INVALID_ARGUMENT": (400, 405),
+    "UNAUTHENTICATED": (401,),
+    "PERMISSION_DENIED": (403,),
+    "NOT_FOUND": (404,),
+    "UNKNOWN_ROUND": (404,),
+    "ID_CONFLICT": (409,),
+    "DEADLINE_PASSED": (409,),
+    "INSUFFICIENT_CAPACITY": (409,),
+    "ROUND_DECIDED": (409,),
+    "ROUND_FULL": (409,),
+    "CAPACITY_IN_USE": (409,),
+    "INVALID_STATE": (409,),
+    "TOO_LARGE": (413,),
+}
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    target: str
+    # A key that every successful response has, unlike a proxy's.
+    result_key: str
+    body: Mapping[str, Any] | None = None
+    # The refusals which prove that no earlier attempt has executed or ever will. Others are about one attempt only.
+    final_refusals: Collection[str] = ()
 
 
 class Transport:
@@ -44,16 +71,14 @@ class Transport:
         self._failover_timeout = failover_timeout
         self._preferred_index = 0
 
-    def send_request(
-        self, method: str, target: str, body: Mapping[str, Any] | None, deadline: float, wait: float = 0
-    ) -> Any:
+    def send_request(self, request: Request, deadline: float, wait: float = 0, may_have_executed: bool = False) -> Any:
         """Repeats the same request until it has a definite result, or `time.monotonic()` reaches `deadline`.
 
         `wait` is how many seconds the server may hold the request. A retry asks only for the remainder.
         """
-        payload = None if body is None else json.dumps(body).encode()
+        payload = None if request.body is None else json.dumps(request.body).encode()
+        is_write = request.method != "GET"
         wait_deadline = time.monotonic() + wait
-        may_have_executed = False
         backoff = _MIN_BACKOFF_SECONDS
         index = self._preferred_index
         last_failure = "no attempt was made"
@@ -69,21 +94,35 @@ class Transport:
                     remaining_wait = max(0, wait_deadline - time.monotonic())
                     response_timeout = remaining_wait + _SERVER_TIMEOUT_SECONDS + self._failover_timeout
                     connection.sock.settimeout(min(remaining, response_timeout))
-                    may_have_executed = method != "GET"
-                    connection.request(method, _append_wait(target, remaining_wait), payload, self._headers)
+                    may_have_executed = is_write
+                    target = _append_wait(request.target, remaining_wait)
+                    connection.request(request.method, target, payload, self._headers)
                     response = connection.getresponse()
-                    status, document = response.status, json.loads(response.read())
-            except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
+                    status, body = response.status, response.read()
+            except (OSError, http.client.HTTPException) as error:
                 last_failure = f"{address}: {error!r}"
             else:
-                if status < 429:
+                document = _parse_object(body)
+                if status in (200, 202) and request.result_key in document:
                     self._preferred_index = index
-                    return _get_result(status, document, has_earlier_attempt)
-                last_failure = f"{address}: HTTP {status} {document}"
+                    return document
+                refusal = _parse_refusal(status, document)
+                # The round's announcement may be late. A write or a long poll waits for it.
+                if refusal and refusal.code == "UNKNOWN_ROUND" and (is_write or wait):
+                    may_have_executed = has_earlier_attempt
+                    if refusal.retryable or has_earlier_attempt:
+                        refusal = None
+                if refusal:
+                    self._preferred_index = index
+                    if has_earlier_attempt and refusal.code not in request.final_refusals:
+                        raise UnknownResultError(f"an earlier attempt may execute, but the last got {refusal}")
+                    raise refusal
+                last_failure = f"{address}: HTTP {status} {body[:_MAX_QUOTED_BYTES]!r}"
             index = (index + 1) % len(self._addresses)
             time.sleep(max(0, min(random.uniform(backoff / 2, backoff), deadline - time.monotonic())))
             backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
-        raise ApiError("UNAVAILABLE", f"{method} {target} timed out; last failure: {last_failure}", retryable=True)
+        message = f"{request.method} {request.target} timed out; last failure: {last_failure}"
+        raise UnknownResultError(message) if is_write else ApiError("UNAVAILABLE", message, retryable=True)
 
 
 def _append_wait(target: str, wait: float) -> str:
@@ -91,10 +130,18 @@ def _append_wait(target: str, wait: float) -> str:
     return f"{target}{separator}wait=PT{wait:.3f}S" if wait else target
 
 
-def _get_result(status: int, document: Any, has_earlier_attempt: bool) -> Any:
-    if status < 300:
-        return document
-    code, message = document["code"], document["message"]
-    if has_earlier_attempt and status in _UNLOGGED_REFUSAL_STATUSES:
-        raise ApiError(code, f"{message}; an earlier attempt may still execute", retryable=True)
-    raise ApiError(code, message, document["retryable"])
+def _parse_object(body: bytes) -> dict[str, Any]:
+    """Returns an empty object for a body that is not a JSON object."""
+    try:
+        document = json.loads(body)
+    except ValueError:
+        return {}
+    return document if isinstance(document, dict) else {}
+
+
+def _parse_refusal(status: int, document: Mapping[str, Any]) -> ApiError | None:
+    match document:
+        case {"code": str(code), "message": str(message), "retryable": bool(retryable)}:
+            if status in _REFUSAL_STATUSES.get(code, ()) and (not retryable or code == "UNKNOWN_ROUND"):
+                return ApiError(code, message, retryable)
+    return None

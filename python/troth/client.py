@@ -3,24 +3,37 @@
 import secrets
 import ssl
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, cast
 from urllib.parse import quote, urlencode
 
-from ._transport import Transport
-from .errors import ApiError
+from ._transport import Request, Transport
+from .errors import ApiError, UnknownResultError, VerificationError
 from .federation import Federation
 from .models import Effect, EffectResponse, Pledge, PledgeTerms, Resource, ResourceTerms, Role, Round, RoundTerms
 from .receipts import normalize_terms, require_equal, verify_outcome, verify_pledge
 
 _MAX_WAIT_SECONDS = 60.0
 _DECIDED_STATUSES = ("FINALIZED", "ABORTED")
+# For each kind of write, the refusals that cover its earlier attempts too: its name is bound, or its round is closed.
+_CREATION_REFUSALS = ("ID_CONFLICT",)
+_CLOSED_ROUND_REFUSALS = ("DEADLINE_PASSED", "ROUND_DECIDED")
+_PLEDGE_REFUSALS = (
+    *_CREATION_REFUSALS,
+    *_CLOSED_ROUND_REFUSALS,
+    "ROUND_FULL",
+    "INSUFFICIENT_CAPACITY",
+    "INVALID_STATE",
+)
 
 
 class Client:
     """A thread-safe client that fails over between replicas and verifies the receipts of pledges and outcomes.
 
-    Each method repeats its request for up to `timeout` seconds, and raises `ApiError` or `VerificationError`.
+    Each method repeats its request for up to `timeout` seconds. A write raises `UnknownResultError` if it may take
+    effect, and another `ApiError` only if it has none. A read raises `ApiError` or `VerificationError`.
+
     `urls` replaces the URLs of the federation file. A replica that does not complete a TLS handshake within
     `failover_timeout` seconds is skipped.
     """
@@ -46,41 +59,47 @@ class Client:
         self._organization_id = organization_id
         self._timeout = timeout
 
-    def put_resource(self, name: str, terms: ResourceTerms, if_version: int | None = None) -> Resource:
-        """Sets a resource's terms if it has `if_version`, which defaults to its current version.
+    def put_resource(self, name: str, terms: ResourceTerms, if_version: int = 0) -> Resource:
+        """Sets all of a resource's terms if it has `if_version`, which is 0 before it exists.
 
-        The version keeps a delayed attempt from undoing a later update.
+        Otherwise it raises INVALID_STATE, unless the terms are equal. So no attempt can undo another write.
         """
-        if if_version is None:
-            try:
-                if_version = self.get_resource(name)["version"]
-            except ApiError as error:
-                if error.code != "NOT_FOUND":
-                    raise
-                if_version = 0
-        return cast(Resource, self._send_request("PUT", ["resources", name], {**terms, "if_version": if_version}))
+        body = {**terms, "if_version": if_version or 0}
+        return cast(Resource, self._send_request(Request("PUT", _build_target("resources", name), "id", body)))
+
+    def prepare_resource_update(self, name: str, changes: ResourceTerms) -> tuple[ResourceTerms, int]:
+        """Returns the resource's current terms with `changes` applied, and its version, to pass to `put_resource`."""
+        resource = self.get_resource(name)
+        terms = {key: value for key, value in resource.items() if key in ResourceTerms.__annotations__}
+        return cast(ResourceTerms, {**terms, **changes}), resource["version"]
 
     def get_resource(self, name: str) -> Resource:
-        return cast(Resource, self._send_request("GET", ["resources", name]))
+        return cast(Resource, self._send_request(Request("GET", _build_target("resources", name), "id")))
 
-    def create_token(self, name: str, role: Role, subject: str | None = None) -> str:
-        """Registers a token and returns its secret, which is generated here so that all attempts are equal."""
-        secret = secrets.token_urlsafe(32)
-        self._send_request("PUT", ["tokens", name], {"role": role, "subject": subject, "secret": secret})
+    def create_token(self, name: str, role: Role, subject: str | None = None, secret: str | None = None) -> str:
+        """Registers a token and returns its secret. Supply `secret` to be able to repeat the call."""
+        secret = secret or secrets.token_urlsafe(32)
+        body = {"role": role, "subject": subject, "secret": secret}
+        self._send_request(Request("PUT", _build_target("tokens", name), "name", body, _CREATION_REFUSALS))
         return secret
 
     def revoke_token(self, name: str) -> None:
-        self._send_request("DELETE", ["tokens", name])
+        self._send_request(Request("DELETE", _build_target("tokens", name), "name"))
 
     def open_round(self, name: str, terms: RoundTerms) -> Round:
-        return cast(Round, self._send_request("PUT", ["rounds", name], terms))
+        return cast(
+            Round, self._send_request(Request("PUT", _build_target("rounds", name), "id", terms, _CREATION_REFUSALS))
+        )
 
     def cancel_round(self, round_id: str) -> Round:
-        return self._verify_round(round_id, self._send_request("POST", ["rounds", round_id, "cancel"]))
+        target = _build_target("rounds", round_id, "cancel")
+        response = self._send_request(Request("POST", target, "id", None, _CLOSED_ROUND_REFUSALS))
+        with _report_failure_as_unknown():
+            return self._verify_round(round_id, response)
 
     def get_round(self, round_id: str, wait: float = 0, after: str = "") -> Round:
         """Returns the round with one page of its pledges, after waiting up to `wait` seconds for its outcome."""
-        response = self._send_request("GET", ["rounds", round_id], query={"after": after}, wait=wait)
+        response = self._send_request(Request("GET", _build_target("rounds", round_id, after=after), "id"), wait)
         return self._verify_round(round_id, response)
 
     def await_outcome(self, round_id: str, timeout: float) -> Round:
@@ -96,7 +115,7 @@ class Client:
     def list_undecided_rounds(self) -> Iterator[Round]:
         cursor = ""
         while True:
-            page = self._send_request("GET", ["rounds"], query={"after": cursor})
+            page = self._send_request(Request("GET", _build_target("rounds", after=cursor), "rounds"))
             yield from page["rounds"]
             if not (cursor := page.get("next_cursor")):
                 return
@@ -106,39 +125,50 @@ class Client:
 
         A `PENDING` result means that the timeout elapsed first: the capacity is held, so repeat the call.
         """
-        pledge = self._change_pledge("PUT", round_id, name, terms)
-        require_equal(normalize_terms(pledge), normalize_terms(terms))
-        return pledge
+        home_id, separator, _ = round_id.partition(":")
+        if separator and not self._federation.has_organization(home_id):
+            message = (
+                f"the federation file does not list the home of round_id={round_id}, so no receipt could be verified"
+            )
+            raise ApiError("INVALID_ARGUMENT", f"{message}; the request was not sent", retryable=False)
+        request = Request("PUT", _build_pledge_target(round_id, name), "status", terms, _PLEDGE_REFUSALS)
+        pledge = self._await_home_answer(request, lambda response: response["status"] == "PENDING")
+        with _report_failure_as_unknown():
+            require_equal(normalize_terms(pledge), normalize_terms(terms))
+            return self._verify_pledge(round_id, name, pledge)
 
     def withdraw_pledge(self, round_id: str, name: str) -> Pledge:
         """Returns the withdrawn pledge, or one with `change_pending` if the timeout elapsed first."""
-        return self._change_pledge("DELETE", round_id, name, None)
+        request = Request("DELETE", _build_pledge_target(round_id, name), "status", None, _CLOSED_ROUND_REFUSALS)
+        pledge = self._await_home_answer(request, lambda response: response.get("change_pending", False))
+        with _report_failure_as_unknown():
+            return self._verify_pledge(round_id, name, pledge)
 
     def get_pledge(self, round_id: str, name: str) -> Pledge:
-        return self._verify_pledge(round_id, name, self._send_request("GET", ["rounds", round_id, "pledges", name]))
+        response = self._send_request(Request("GET", _build_pledge_target(round_id, name), "status"))
+        return self._verify_pledge(round_id, name, response)
 
     def list_effects(self, resource: str = "", after: str = "", wait: float = 0) -> tuple[list[Effect], str]:
         """Returns one page of effects and the cursor after it."""
-        page = self._send_request("GET", ["effects"], query={"resource": resource, "after": after}, wait=wait)
+        page = self._send_request(
+            Request("GET", _build_target("effects", resource=resource, after=after), "effects"), wait
+        )
         return page["effects"], page["next_cursor"]
 
     def respond_to_effect(self, effect_id: str, response: EffectResponse, reason: str = "") -> None:
-        self._send_request("PUT", ["effects", effect_id, "response"], {"response": response, "reason": reason})
+        body = {"response": response, "reason": reason}
+        self._send_request(Request("PUT", _build_target("effects", effect_id, "response"), "id", body))
 
-    def _change_pledge(self, method: str, round_id: str, name: str, terms: PledgeTerms | None) -> Pledge:
+    def _await_home_answer(self, request: Request, is_pending: Callable[[Pledge], bool]) -> Pledge:
         """Repeats the request while the home has not answered. The server holds each attempt for 5 s."""
-        target = _build_target(["rounds", round_id, "pledges", name], {})
         deadline = time.monotonic() + self._timeout
-        pledge: Pledge = self._transport.send_request(method, target, terms, deadline)
-        while pledge["status"] == "PENDING" or (method == "DELETE" and pledge.get("change_pending")):
+        pledge: Pledge = self._transport.send_request(request, deadline)
+        while is_pending(pledge):
             try:
-                pledge = self._transport.send_request(method, target, terms, deadline)
-            except ApiError as error:
-                # The request has executed, so losing the right to repeat it is not a refusal.
-                if error.retryable or error.code in ("UNAUTHENTICATED", "PERMISSION_DENIED"):
-                    break
-                raise
-        return self._verify_pledge(round_id, name, pledge)
+                pledge = self._transport.send_request(request, deadline, may_have_executed=True)
+            except UnknownResultError:
+                break
+        return pledge
 
     def _verify_pledge(self, round_id: str, name: str, pledge: Pledge) -> Pledge:
         require_equal(pledge, {"round_id": round_id, "id": f"{self._organization_id}:{name}"})
@@ -152,19 +182,11 @@ class Client:
             verify_outcome(self._federation, response)
         return response
 
-    def _send_request(
-        self,
-        method: str,
-        segments: list[str],
-        body: Mapping[str, Any] | None = None,
-        query: Mapping[str, str] | None = None,
-        wait: float = 0,
-    ) -> Any:
+    def _send_request(self, request: Request, wait: float = 0) -> Any:
         if wait < 0:
             raise ValueError(f"wait={wait} must not be negative")
         wait = min(wait, _MAX_WAIT_SECONDS)
-        target = _build_target(segments, query or {})
-        return self._transport.send_request(method, target, body, time.monotonic() + self._timeout + wait, wait)
+        return self._transport.send_request(request, time.monotonic() + self._timeout + wait, wait)
 
 
 class EffectFeed:
@@ -185,7 +207,20 @@ class EffectFeed:
         return effects
 
 
-def _build_target(segments: list[str], query: Mapping[str, str]) -> str:
+@contextmanager
+def _report_failure_as_unknown() -> Iterator[None]:
+    """A response that cannot be verified does not show that its write failed."""
+    try:
+        yield
+    except (VerificationError, KeyError, TypeError, ValueError) as error:
+        raise UnknownResultError(f"the response cannot be verified: {error!r}") from error
+
+
+def _build_pledge_target(round_id: str, name: str) -> str:
+    return _build_target("rounds", round_id, "pledges", name)
+
+
+def _build_target(*segments: str, **query: str) -> str:
     # The server normalizes a path, so these would address the parent collection.
     if invalid_segments := {"", ".", ".."}.intersection(segments):
         raise ValueError(f"{invalid_segments.pop()!r} is not a valid name or id")

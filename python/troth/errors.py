@@ -6,7 +6,7 @@ class TrothError(Exception):
 
 
 class ApiError(TrothError):
-    """An error of the API. If `retryable`, the result is unknown: send the same request again, under the same name."""
+    """A refusal or, if `retryable`, a failure that the same request may overcome."""
 
     def __init__(self, code: str, message: str, retryable: bool) -> None:
         super().__init__(code, message, retryable)
@@ -16,6 +16,18 @@ class ApiError(TrothError):
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
+
+
+class UnknownResultError(ApiError):
+    """A write that may have taken effect, or may still take effect. Send the same request again, under the same name.
+
+    Any other error of a write means that the call had no effect.
+    """
+
+    def __init__(self, message: str) -> None:
+        super().__init__("UNAVAILABLE", f"the result is unknown; {message}", retryable=True)
+        # Pickling calls the constructor with `args`.
+        self.args = (message,)
 
 
 class VerificationError(TrothError):

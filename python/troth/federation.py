@@ -58,6 +58,9 @@ class Federation:
         except (ValueError, VerificationError) as error:
             raise VerificationError(f"{path} is not a federation file: {error}") from error
 
+    def has_organization(self, organization_id: str) -> bool:
+        return organization_id in self._organizations
+
     def get_urls(self, organization_id: str) -> list[str]:
         """Returns the URLs of the organization's initial replicas."""
         return [get_string(member, "url") for member in self._get_members(organization_id)]
@@ -115,7 +118,7 @@ class Federation:
 
     def _get_organization(self, organization_id: str) -> JsonObject:
         require(
-            organization_id in self._organizations, f"organization {organization_id!r} is not in the federation file"
+            self.has_organization(organization_id), f"organization {organization_id!r} is not in the federation file"
         )
         return self._organizations[organization_id]
 

@@ -27,6 +27,7 @@ import dev.troth.cli.round.ShowCommand;
 import dev.troth.cli.round.WatchCommand;
 import dev.troth.cli.round.WithdrawCommand;
 import dev.troth.cli.simulation.SimulateCommand;
+import dev.troth.client.UnknownResultException;
 import dev.troth.ledger.VerificationException;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.ReplicaAddress;
@@ -167,6 +168,10 @@ public final class Main {
             case CompletionException e
             when e.getCause() instanceof RuntimeException cause -> {
                 return reportFailure(cause, err);
+            }
+            case UnknownResultException e -> {
+                err.println("troth: " + Text.formatUnknownResult(e));
+                return ExitStatus.UNKNOWN_RESULT;
             }
             case ApiException e -> {
                 err.println("troth: " + Text.formatError(e.getError()));

@@ -3,7 +3,6 @@ package dev.troth.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.cli.common.ExitStatus;
-import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
@@ -11,8 +10,6 @@ import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.ConfigFiles;
 import dev.troth.node.deployment.TemporaryCluster;
 import dev.troth.proto.Federation;
-import dev.troth.proto.PutResourceRequest;
-import dev.troth.proto.ResourceTerms;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -22,7 +19,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -157,24 +153,30 @@ class CommandTest {
     }
 
     @Test
-    void concurrentResourceUpdatesAllSucceed() {
-        ClusterOrganization organization = cluster.getOrganization("org-01");
-        try (var client = TrothClient.newBuilder()
-                .setUrls(organization.getUrls())
-                .setCaFile(cluster.getCaFile())
-                .setToken(organization.adminToken())
-                .build()) {
-            var updates = IntStream.rangeClosed(1, 5)
-                    .mapToObj(capacityKw -> client.putResource(PutResourceRequest.newBuilder()
-                            .setName("contended")
-                            .setTerms(ResourceTerms.newBuilder().setCapacityKw(capacityKw))
-                            .build()))
-                    .toList();
+    void changesOnlyTheGivenTermsOfTheExpectedVersion() {
+        assertThat(run("resource put org-01:edited --zone north").err()).contains("give --capacity");
+        succeed("resource put org-01:edited --capacity 4MW --zone north --agent a,b --product line"
+                + " --step +1h/1h=1MW --energy-budget +0s/1d=5MWh");
 
-            assertThat(updates)
-                    .extracting(update -> update.join().getVersion())
-                    .containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L);
-        }
+        assertThat(succeed("resource put org-01:edited --capacity 5MW --json"))
+                .contains("\"capacity_kw\":5000", "north", "[\"a\",\"b\"]", "line", "schedule", "energy_budgets");
+        assertThat(succeed("resource put org-01:edited --capacity 5MW --if-version 1 --json"))
+                .contains("\"version\":2");
+        assertThat(run("resource put org-01:edited --capacity 6MW --if-version 1")
+                        .err())
+                .contains("INVALID_STATE");
+        assertThat(succeed("resource put org-01:edited --clear zone,agents,steps,budgets --json"))
+                .contains("\"capacity_kw\":5000")
+                .doesNotContain("north", "agents", "schedule", "energy_budgets");
+    }
+
+    @Test
+    void saysThatTheResultOfATimedOutWriteIsUnknown() {
+        Result result = run("open org-01:timed-out --target 1MW --deadline +10m --window +1h/1h --timeout 100ms --url "
+                + cluster.getOrganization("org-02").getUrls().getFirst());
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.UNKNOWN_RESULT);
+        assertThat(result.err()).contains("UNKNOWN RESULT");
     }
 
     @Test

@@ -3,12 +3,15 @@ package dev.troth.client;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.json.JsonLayout;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
 import java.net.ConnectException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Translates failed gRPC calls into {@link ApiError}s, and says what each implies about the request. */
@@ -18,22 +21,19 @@ final class CallErrors {
 
     private CallErrors() {}
 
+    /** Only the trailer is a replica's answer. A bare status may come from gRPC, HTTP/2 or a proxy, at any point. */
     static ApiError toApiError(String url, Status status, Metadata trailers) {
         ApiError serverError = trailers.get(ERROR_TRAILER);
         if (serverError != null) {
             return serverError;
         }
-        ErrorCode code = switch (status.getCode()) {
-            case RESOURCE_EXHAUSTED -> ErrorCode.ERROR_CODE_TOO_LARGE;
-            case UNIMPLEMENTED -> ErrorCode.ERROR_CODE_INTERNAL;
-            default -> ErrorCode.ERROR_CODE_UNAVAILABLE;
-        };
         Throwable cause = status.getCause();
         while (cause != null && cause.getCause() != null) {
             cause = cause.getCause();
         }
         String detail = cause != null ? cause.getMessage() : status.getDescription();
-        return ApiErrors.create(code, url + ": " + (detail != null ? detail : status.getCode()));
+        return ApiErrors.create(
+                ErrorCode.ERROR_CODE_UNAVAILABLE, url + ": " + (detail != null ? detail : status.getCode()));
     }
 
     /** Returns false only if no connection was established, so that the request cannot have executed. */
@@ -45,22 +45,30 @@ final class CallErrors {
         return hasCause(status, CertificateException.class);
     }
 
-    /**
-     * Returns the error to report for a write of which an earlier copy may still execute. A refusal that depends on
-     * current state and binds no name says nothing about that copy, so the result is unknown.
-     */
-    static ApiError weakenAfterResend(ApiError error) {
-        return switch (error.getCode()) {
-            case ERROR_CODE_UNAUTHENTICATED,
-                    ERROR_CODE_PERMISSION_DENIED,
-                    ERROR_CODE_NOT_FOUND,
-                    ERROR_CODE_CAPACITY_IN_USE,
-                    ERROR_CODE_UNKNOWN_ROUND ->
-                ApiErrors.create(
-                        ErrorCode.ERROR_CODE_UNAVAILABLE,
-                        "an earlier attempt may still execute; the last attempt was refused: " + error.getMessage());
-            default -> error;
-        };
+    /** Returns the error of a write that {@code cause} ended without a definite result. */
+    static ApiError toUnknownResult(ApiError cause) {
+        return toRetryable(cause, "the result is unknown; " + describe(cause));
+    }
+
+    /** A refusal's code is dropped, so that a caller who looks only at the code cannot read it as a refusal. */
+    private static ApiError toRetryable(ApiError cause, String message) {
+        boolean overloaded = cause.getCode() == ErrorCode.ERROR_CODE_OVERLOADED;
+        return ApiErrors.create(overloaded ? cause.getCode() : ErrorCode.ERROR_CODE_UNAVAILABLE, message);
+    }
+
+    static String describe(ApiError error) {
+        return error.getCode() == ErrorCode.ERROR_CODE_UNAVAILABLE
+                ? error.getMessage()
+                : JsonLayout.formatEnum(error.getCode()) + ": " + error.getMessage();
+    }
+
+    /** Returns the error that failed a future. */
+    static ApiError extractError(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return cause instanceof ApiException exception
+                ? exception.getError()
+                : ApiErrors.create(ErrorCode.ERROR_CODE_INTERNAL, String.valueOf(cause));
     }
 
     /**
@@ -75,7 +83,7 @@ final class CallErrors {
         String message = "no result within timeout=" + timeout.toMillis() + " ms";
         return lastError == null
                 ? ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, message)
-                : ApiErrors.create(lastError.getCode(), message + "; last error: " + lastError.getMessage());
+                : toRetryable(lastError, message + "; last error: " + describe(lastError));
     }
 
     static ApiError createClosedError() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The result of one pledge on a {@link PledgeStream}.
  *
  * @param status unspecified if {@code error} is set
- * @param error a refusal or, if it is retryable, an unknown result
+ * @param error set if {@link #isRefused}; retryable if it reports an unknown result
  * @param receipt the home's certified answer, if it gave one
  */
 public record PledgeResponse(
@@ -25,5 +25,15 @@ public record PledgeResponse(
 
     public boolean isAccepted() {
         return status == PledgeStatus.PLEDGE_STATUS_ACCEPTED;
+    }
+
+    /** Returns true only if the pledge has no effect and never will. */
+    public boolean isRefused() {
+        return error != null && !error.getRetryable();
+    }
+
+    /** Returns whether the pledge may count or not. Submit the same request again. */
+    public boolean isUnknown() {
+        return error == null ? status == PledgeStatus.PLEDGE_STATUS_PENDING : error.getRetryable();
     }
 }

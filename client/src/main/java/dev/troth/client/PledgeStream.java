@@ -10,7 +10,6 @@ import dev.troth.proto.Receipt;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.TrothGrpc;
 import dev.troth.protocol.ApiErrors;
-import dev.troth.protocol.ApiException;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.time.Duration;
@@ -39,15 +38,12 @@ public final class PledgeStream implements AutoCloseable {
     private static final int MAX_BATCH_BYTES = 256 << 10;
 
     private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    /** An estimate of the heap that a pending pledge uses beyond its encoded size. */
-    private static final int PLEDGE_OVERHEAD_BYTES = 400;
-
     private static final long MAX_PENDING_BYTES = 512L << 20;
 
     private final ReplicaPool pool;
     private final String token;
     private final Duration timeout;
-    private final @Nullable ReceiptChecker receiptChecker;
+    private final TrothClient client;
     private final Thread thread;
 
     private final Queue<PendingPledge> submitted = new ConcurrentLinkedQueue<>();
@@ -65,11 +61,11 @@ public final class PledgeStream implements AutoCloseable {
     private int sessionFailureCount;
     private long reconnectAtNanos = System.nanoTime();
 
-    PledgeStream(ReplicaPool pool, String token, Duration timeout, @Nullable ReceiptChecker receiptChecker) {
+    PledgeStream(TrothClient client, ReplicaPool pool, String token, Duration timeout) {
         this.pool = pool;
         this.token = token;
         this.timeout = timeout;
-        this.receiptChecker = receiptChecker;
+        this.client = client;
         this.thread = Thread.ofPlatform().name("troth-pledge-stream").daemon().unstarted(this::runLoop);
         thread.start();
     }
@@ -79,9 +75,13 @@ public final class PledgeStream implements AutoCloseable {
      * Beyond about a million unanswered pledges, the response is OVERLOADED and the pledge is not sent.
      */
     public CompletableFuture<PledgeResponse> submit(SubmitPledgeRequest request) {
+        ApiError unverifiable = client.checkVerifiable(request.getRoundId());
+        if (unverifiable != null) {
+            return CompletableFuture.completedFuture(PledgeResponse.ofError(unverifiable));
+        }
         var pledge = new PendingPledge(request, System.nanoTime() + timeout.toNanos());
         if (pendingBytes.addAndGet(pledge.getHeapBytes()) > MAX_PENDING_BYTES) {
-            fail(
+            completeAsUnknown(
                     pledge,
                     ApiErrors.create(
                             ErrorCode.ERROR_CODE_OVERLOADED,
@@ -103,7 +103,7 @@ public final class PledgeStream implements AutoCloseable {
         return resendCount.get();
     }
 
-    /** Completes every unanswered pledge with a retryable error. */
+    /** Completes every unanswered pledge with an unknown result. */
     @Override
     public void close() {
         closed = true;
@@ -190,7 +190,7 @@ public final class PledgeStream implements AutoCloseable {
         if (provisional != null) {
             complete(pledge, provisional);
         } else {
-            fail(pledge, CallErrors.createTimeoutError(timeout, pledge.lastError));
+            completeAsUnknown(pledge, CallErrors.createTimeoutError(timeout, pledge.lastError));
         }
     }
 
@@ -206,44 +206,26 @@ public final class PledgeStream implements AutoCloseable {
 
     private void failAll(Queue<PendingPledge> pledges) {
         for (PendingPledge pledge = pledges.poll(); pledge != null; pledge = pledges.poll()) {
-            fail(pledge, CallErrors.createClosedError());
+            completeAsUnknown(pledge, CallErrors.createClosedError());
         }
     }
 
-    private void fail(PendingPledge pledge, ApiError error) {
-        complete(pledge, PledgeResponse.ofError(pledge.sendCount > 1 ? CallErrors.weakenAfterResend(error) : error));
+    /** {@code unansweredSendCount} counts the copies of the pledge that {@code error} is not about. */
+    private void fail(PendingPledge pledge, ApiError error, int unansweredSendCount) {
+        if (FinalRefusals.PLEDGE.isDefinite(error, unansweredSendCount > 0)) {
+            complete(pledge, PledgeResponse.ofError(error));
+        } else {
+            completeAsUnknown(pledge, error);
+        }
+    }
+
+    private void completeAsUnknown(PendingPledge pledge, ApiError cause) {
+        complete(pledge, PledgeResponse.ofError(CallErrors.toUnknownResult(cause)));
     }
 
     private void complete(PendingPledge pledge, PledgeResponse response) {
         pendingBytes.addAndGet(-pledge.getHeapBytes());
         pledge.response.complete(response);
-    }
-
-    private static final class PendingPledge {
-        final SubmitPledgeRequest request;
-        final long expiresAtNanos;
-        final CompletableFuture<PledgeResponse> response = new CompletableFuture<>();
-        int sendCount;
-        long resendAtNanos;
-
-        @Nullable
-        ApiError lastError;
-
-        @Nullable
-        PledgeResponse provisionalResponse;
-
-        PendingPledge(SubmitPledgeRequest request, long expiresAtNanos) {
-            this.request = request;
-            this.expiresAtNanos = expiresAtNanos;
-        }
-
-        long getHeapBytes() {
-            return (long) request.getSerializedSize() + PLEDGE_OVERHEAD_BYTES;
-        }
-
-        boolean isExpired(long nowNanos) {
-            return nowNanos - expiresAtNanos >= 0;
-        }
     }
 
     /** One streaming call to one replica. */
@@ -336,23 +318,32 @@ public final class PledgeStream implements AutoCloseable {
         private void handleResult(PendingPledge pledge, PledgeResponse response, long nowNanos) {
             ApiError error = response.error();
             if (error != null && CallErrors.shouldRetry(error, pledge.sendCount > 1)) {
-                pledge.lastError = CallErrors.weakenAfterResend(error);
+                pledge.lastError = error;
                 resendLater(pledge, nowNanos);
             } else if (error != null && response.receipt() == null) {
-                fail(pledge, error);
+                fail(pledge, error, pledge.sendCount - 1);
+            } else if (error != null || response.status() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN) {
+                complete(pledge, response);
             } else if (response.status() == PledgeStatus.PLEDGE_STATUS_PENDING) {
                 pledge.provisionalResponse = response;
                 resendLater(pledge, nowNanos);
+            } else if (response.isAccepted()) {
+                completeAfterVerification(pledge, response);
             } else {
-                try {
-                    if (receiptChecker != null && response.isAccepted()) {
-                        receiptChecker.checkAcceptance(pledge.request, response.receipt());
-                    }
-                    complete(pledge, response);
-                } catch (ApiException e) {
-                    fail(pledge, e.getError());
-                }
+                completeAsUnknown(
+                        pledge,
+                        ApiErrors.create(ErrorCode.ERROR_CODE_INTERNAL, "the result has status=" + response.status()));
             }
+        }
+
+        private void completeAfterVerification(PendingPledge pledge, PledgeResponse response) {
+            var _ = client.verifyAcceptance(pledge.request, response.receipt()).whenComplete((_, failure) -> {
+                if (failure == null) {
+                    complete(pledge, response);
+                } else {
+                    completeAsUnknown(pledge, CallErrors.extractError(failure));
+                }
+            });
         }
 
         private void handleClose(ApiError error) {
@@ -366,10 +357,15 @@ public final class PledgeStream implements AutoCloseable {
             } else {
                 // The call as a whole was refused, so its unanswered pledges may or may not have executed.
                 for (PendingPledge pledge : unanswered) {
-                    fail(pledge, CallErrors.weakenAfterResend(error));
+                    completeAsUnknown(pledge, error);
                 }
                 while (error.getCode() != ErrorCode.ERROR_CODE_TOO_LARGE && !unsent.isEmpty()) {
-                    fail(unsent.removeFirst(), error);
+                    PendingPledge pledge = unsent.removeFirst();
+                    if (pledge.sendCount == 0) {
+                        fail(pledge, error, 0);
+                    } else {
+                        completeAsUnknown(pledge, error);
+                    }
                 }
             }
             reconnectAtNanos =

@@ -7,6 +7,7 @@ import dev.troth.proto.BatchProof;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Federation;
+import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PledgeTerms;
@@ -19,6 +20,8 @@ import dev.troth.protocol.Identifiers;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +32,19 @@ final class ReceiptChecker {
     private static final int MAX_CACHED_BATCH_COUNT = 256;
 
     private final Federation federation;
+    private final Set<String> homeIds;
     /** The receipts of one streamed response share their BatchProof instances, so signatures are verified once. */
     private final Map<BatchProof, VerifiedBatch> verifiedBatches = Collections.synchronizedMap(new IdentityHashMap<>());
 
     ReceiptChecker(Federation federation) {
         this.federation = federation;
+        this.homeIds = federation.getOrganizationsList().stream()
+                .map(Organization::getId)
+                .collect(Collectors.toSet());
+    }
+
+    boolean hasKeysForRound(String roundId) {
+        return roundId.contains(":") && homeIds.contains(Identifiers.getOrganizationId(roundId));
     }
 
     void checkAcceptance(SubmitPledgeRequest request, @Nullable Receipt receipt) {
@@ -62,6 +73,9 @@ final class ReceiptChecker {
     }
 
     private VerifiedMessage verifyFromHome(String roundId, @Nullable Receipt receipt) {
+        if (!hasKeysForRound(roundId)) {
+            throw createError(roundId, "the federation file does not list its home");
+        }
         if (receipt == null) {
             throw createError(roundId, "it is missing");
         }

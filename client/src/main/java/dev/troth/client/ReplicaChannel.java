@@ -109,6 +109,7 @@ final class ReplicaChannel {
     }
 
     void connect() {
+        FrameLogFilter.install();
         channel.getState(true);
     }
 
@@ -165,6 +166,7 @@ final class ReplicaChannel {
             if (watched) {
                 openCalls.add(this);
             }
+            FrameLogFilter.install();
             var headers = new Metadata();
             headers.put(AUTHORIZATION, "Bearer " + token);
             delegate.start(new Adapter(), headers);

@@ -10,7 +10,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -38,7 +38,7 @@ final class ReplicaPool implements AutoCloseable {
 
     /** Not gRPC's shared one, which outlives the client: a JVM delays its exit while a thread waits in native code. */
     private final EventLoop eventLoop = new SingleThreadIoEventLoop(
-            null, new DefaultThreadFactory("troth-client", true), NioIoHandler.newFactory());
+            null, (ThreadFactory) FrameLogFilter::createIoThread, NioIoHandler.newFactory());
 
     private final List<ReplicaChannel> channels;
     private final AtomicReference<ReplicaChannel> current;

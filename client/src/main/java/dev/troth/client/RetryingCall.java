@@ -20,10 +20,23 @@ import org.jspecify.annotations.Nullable;
 /** Sends a request, one attempt at a time, until it has a definite result or its timeout elapses. */
 final class RetryingCall<Q, R> {
     /**
-     * @param write whether an attempt can change state
+     * @param finalRefusals null for a read
+     * @param awaitsAnnouncement whether to retry while the organization does not know the round
      * @param isProvisional true for a response that is worth asking again for; the timeout returns the last of them
      */
-    record Policy<R>(boolean write, Duration timeout, Predicate<R> isProvisional) {}
+    record Policy<R>(
+            @Nullable FinalRefusals finalRefusals,
+            boolean awaitsAnnouncement,
+            Duration timeout,
+            Predicate<R> isProvisional) {
+        static <R> Policy<R> forRead(Duration timeout, long waitMillis) {
+            return new Policy<>(null, waitMillis > 0, timeout.plusMillis(waitMillis), _ -> false);
+        }
+
+        boolean isWrite() {
+            return finalRefusals != null;
+        }
+    }
 
     private final ReplicaPool pool;
     private final String token;
@@ -33,9 +46,9 @@ final class RetryingCall<Q, R> {
     private final CompletableFuture<List<R>> result = new CompletableFuture<>();
 
     // Attempts are sequential, so only the fields that the timeout reads need to be volatile.
-    private final Set<ReplicaChannel> untrustedReplicas = new HashSet<>();
+    private final Set<ReplicaChannel> unusableReplicas = new HashSet<>();
     private int failureCount;
-    private boolean earlierCopyMayExecute;
+    private volatile boolean earlierCopyMayExecute;
     private volatile ReplicaChannel.@Nullable Call<Q, R> openCall;
     private volatile @Nullable ApiError lastError;
     private volatile @Nullable List<R> provisionalResponses;
@@ -98,7 +111,11 @@ final class RetryingCall<Q, R> {
     }
 
     private void fail(ApiError error) {
-        result.completeExceptionally(new ApiException(error));
+        FinalRefusals finalRefusals = policy.finalRefusals();
+        result.completeExceptionally(
+                finalRefusals == null || finalRefusals.isDefinite(error, earlierCopyMayExecute)
+                        ? new ApiException(error)
+                        : new UnknownResultException(error));
     }
 
     private final class Attempt implements ReplicaChannel.Listener<R> {
@@ -119,9 +136,11 @@ final class RetryingCall<Q, R> {
         public void onClose(Status status, Metadata trailers) {
             if (!status.isOk()) {
                 handleFailure(status, CallErrors.toApiError(channel.getUrl(), status, trailers));
+            } else if (responses.isEmpty()) {
+                onClose(Status.INTERNAL.withDescription("the call ended without a response"), new Metadata());
             } else if (responses.stream().anyMatch(policy.isProvisional())) {
                 provisionalResponses = responses;
-                earlierCopyMayExecute = policy.write();
+                earlierCopyMayExecute = policy.isWrite();
                 retry();
             } else {
                 result.complete(responses);
@@ -129,23 +148,29 @@ final class RetryingCall<Q, R> {
         }
 
         private void handleFailure(Status status, ApiError error) {
-            if (!CallErrors.shouldRetry(error, earlierCopyMayExecute)) {
+            boolean unknownRound = error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND;
+            if (!CallErrors.shouldRetry(error, earlierCopyMayExecute)
+                    || (unknownRound && !policy.awaitsAnnouncement())) {
                 channel.recordProgress();
-                fail(earlierCopyMayExecute ? CallErrors.weakenAfterResend(error) : error);
+                fail(error);
                 return;
             }
-            if (CallErrors.isUntrustedServer(status)) {
-                untrustedReplicas.add(channel);
+            boolean untrusted = CallErrors.isUntrustedServer(status);
+            if (untrusted || status.getCode() == Status.Code.UNIMPLEMENTED) {
+                unusableReplicas.add(channel);
             }
-            if (untrustedReplicas.size() == pool.getReplicaCount()) {
+            if (unusableReplicas.size() == pool.getReplicaCount()) {
+                String problem = untrusted
+                        ? "no replica's certificate matches the CA and the URL"
+                        : "no replica implements " + method.getFullMethodName();
                 fail(error.toBuilder()
-                        .setMessage("no replica's certificate matches the CA and the URL: " + error.getMessage())
+                        .setMessage(problem + ": " + error.getMessage())
                         .build());
                 return;
             }
-            lastError = CallErrors.weakenAfterResend(error);
-            earlierCopyMayExecute |= policy.write() && CallErrors.mayHaveBeenSent(status);
-            if (error.getCode() != ErrorCode.ERROR_CODE_OVERLOADED) {
+            lastError = error;
+            earlierCopyMayExecute |= policy.isWrite() && !unknownRound && CallErrors.mayHaveBeenSent(status);
+            if (!unknownRound && error.getCode() != ErrorCode.ERROR_CODE_OVERLOADED) {
                 pool.reportFailure(channel);
             }
             retry();

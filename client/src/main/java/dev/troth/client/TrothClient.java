@@ -1,12 +1,15 @@
 package dev.troth.client;
 
 import com.google.protobuf.ByteString;
+import dev.troth.proto.ApiError;
 import dev.troth.proto.BundleChunk;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
+import dev.troth.proto.Federation;
+import dev.troth.proto.GetFederationRequest;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
@@ -25,8 +28,10 @@ import dev.troth.proto.Organization;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Receipt;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Round;
@@ -42,6 +47,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,8 +57,8 @@ import org.jspecify.annotations.Nullable;
  * A thread-safe client of one organization.
  *
  * <p>Every request is retried across the replicas until it has a definite result or the timeout elapses.
- * A future fails with {@link ApiException}. If its error is retryable, the result is unknown: send the same request
- * again, under the same name. {@link #await} turns any method into a blocking one.
+ * A write fails with {@link UnknownResultException} if it may take effect, and with another {@link ApiException} only if
+ * it has none. {@link #await} turns any method into a blocking one.
  */
 public final class TrothClient implements AutoCloseable {
     private static final Duration OUTCOME_POLL_WAIT = Duration.ofSeconds(10);
@@ -60,13 +66,13 @@ public final class TrothClient implements AutoCloseable {
     private final ReplicaPool pool;
     private final String token;
     private final Duration timeout;
-    private final @Nullable ReceiptChecker receiptChecker;
+    private final HomeKeys homeKeys;
 
-    TrothClient(ReplicaPool pool, String token, Duration timeout, @Nullable ReceiptChecker receiptChecker) {
+    TrothClient(ReplicaPool pool, String token, Duration timeout, HomeKeys homeKeys) {
         this.pool = pool;
         this.token = token;
         this.timeout = timeout;
-        this.receiptChecker = receiptChecker;
+        this.homeKeys = homeKeys;
     }
 
     public static TrothClientBuilder newBuilder() {
@@ -84,35 +90,36 @@ public final class TrothClient implements AutoCloseable {
 
     /** Returns a client with another token that shares this one's connections. Closing either closes both. */
     public TrothClient withToken(String otherToken) {
-        return new TrothClient(pool, TrothClientBuilder.requireValidToken(otherToken), timeout, receiptChecker);
+        return new TrothClient(pool, TrothClientBuilder.requireValidToken(otherToken), timeout, homeKeys);
     }
 
     /**
-     * Always sends {@code if_version}, so that a copy delayed in a paused replica cannot undo a later update. If the
-     * request has none, this reads the version first, and again whenever another writer comes between.
+     * Sets all of a resource's terms if it has {@code if_version}. Without one, this creates the resource, and fails with
+     * INVALID_STATE if it exists with other terms. So no copy of the request, however late, can undo another write.
      */
     public CompletableFuture<Resource> putResource(PutResourceRequest request) {
-        return request.hasIfVersion()
-                ? write(TrothGrpc.getPutResourceMethod(), request)
-                : fetchResourceVersion(request.getName())
-                        .thenCompose(version -> putResource(
-                                request.toBuilder().setIfVersion(version).build()))
-                        .exceptionallyCompose(error -> hasCode(error, ErrorCode.ERROR_CODE_INVALID_STATE)
-                                ? putResource(request)
-                                : CompletableFuture.failedFuture(error));
+        return write(
+                TrothGrpc.getPutResourceMethod(),
+                request.toBuilder().setIfVersion(request.getIfVersion()).build(),
+                FinalRefusals.NONE);
     }
 
-    private CompletableFuture<Long> fetchResourceVersion(String name) {
+    /**
+     * Reads a resource, and returns the request that applies {@code change} to the terms of that version. Pass it to
+     * {@link #putResource}, again if the result is unknown. A resource that does not exist has empty terms and version 0.
+     */
+    public CompletableFuture<PutResourceRequest> prepareResourceUpdate(
+            String name, Consumer<ResourceTerms.Builder> change) {
         return getResource(GetResourceRequest.newBuilder().setName(name).build())
-                .thenApply(Resource::getVersion)
-                .exceptionallyCompose(error -> hasCode(error, ErrorCode.ERROR_CODE_NOT_FOUND)
-                        ? CompletableFuture.completedFuture(0L)
-                        : CompletableFuture.failedFuture(error));
-    }
-
-    private static boolean hasCode(Throwable error, ErrorCode code) {
-        return error.getCause() instanceof ApiException cause
-                && cause.getError().getCode() == code;
+                .exceptionallyCompose(
+                        failure -> CallErrors.extractError(failure).getCode() == ErrorCode.ERROR_CODE_NOT_FOUND
+                                ? CompletableFuture.completedFuture(Resource.getDefaultInstance())
+                                : CompletableFuture.failedFuture(failure))
+                .thenApply(current -> {
+                    var request = PutResourceRequest.newBuilder().setName(name).setIfVersion(current.getVersion());
+                    change.accept(request.setTerms(current.getTerms()).getTermsBuilder());
+                    return request.build();
+                });
     }
 
     public CompletableFuture<Resource> getResource(GetResourceRequest request) {
@@ -124,11 +131,12 @@ public final class TrothClient implements AutoCloseable {
     }
 
     public CompletableFuture<Round> openRound(OpenRoundRequest request) {
-        return write(TrothGrpc.getOpenRoundMethod(), request);
+        return write(TrothGrpc.getOpenRoundMethod(), request, FinalRefusals.CREATION);
     }
 
     public CompletableFuture<Round> cancelRound(CancelRoundRequest request) {
-        return write(TrothGrpc.getCancelRoundMethod(), request);
+        return write(TrothGrpc.getCancelRoundMethod(), request, FinalRefusals.ROUND_CHANGE)
+                .thenCompose(round -> reportFailureAsUnknown(verifyOutcome(request.getRoundId(), round)));
     }
 
     public CompletableFuture<Round> getRound(GetRoundRequest request) {
@@ -136,12 +144,7 @@ public final class TrothClient implements AutoCloseable {
                         TrothGrpc.getGetRoundMethod(),
                         request.getWaitMillis(),
                         millis -> request.toBuilder().setWaitMillis(millis).build())
-                .thenApply(round -> {
-                    if (receiptChecker != null && isDecided(round)) {
-                        receiptChecker.checkOutcome(request.getRoundId(), round);
-                    }
-                    return round;
-                });
+                .thenCompose(round -> verifyOutcome(request.getRoundId(), round));
     }
 
     /** Completes when the round has an outcome, however long that takes, with the first page of its pledges. */
@@ -189,25 +192,31 @@ public final class TrothClient implements AutoCloseable {
 
     /** Completes with the home's answer or, if the timeout elapses while the pledge awaits it, with PENDING. */
     public CompletableFuture<Pledge> submitPledge(SubmitPledgeRequest request) {
+        ApiError unverifiable = checkVerifiable(request.getRoundId());
+        if (unverifiable != null) {
+            return CompletableFuture.failedFuture(new ApiException(unverifiable));
+        }
         return write(
                         TrothGrpc.getSubmitPledgeMethod(),
                         request,
+                        FinalRefusals.PLEDGE,
                         pledge -> pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING)
-                .thenApply(pledge -> checkAcceptance(request, pledge));
+                .thenCompose(pledge -> reportFailureAsUnknown(verifyPledge(request, pledge)));
     }
 
     public PledgeStream openPledgeStream() {
-        return new PledgeStream(pool, token, timeout, receiptChecker);
+        return new PledgeStream(this, pool, token, timeout);
     }
 
     /** Completes with the home's answer or, if the timeout elapses first, with {@code change_pending} set. */
     public CompletableFuture<Pledge> withdrawPledge(WithdrawPledgeRequest request) {
-        return write(TrothGrpc.getWithdrawPledgeMethod(), request, Pledge::getChangePending);
+        return write(
+                TrothGrpc.getWithdrawPledgeMethod(), request, FinalRefusals.ROUND_CHANGE, Pledge::getChangePending);
     }
 
     public CompletableFuture<Pledge> getPledge(GetPledgeRequest request) {
         return read(TrothGrpc.getGetPledgeMethod(), request)
-                .thenApply(pledge -> checkAcceptance(
+                .thenCompose(pledge -> verifyPledge(
                         SubmitPledgeRequest.newBuilder()
                                 .setRoundId(request.getRoundId())
                                 .setName(request.getName())
@@ -234,7 +243,7 @@ public final class TrothClient implements AutoCloseable {
     }
 
     public CompletableFuture<Pledge> respondToEffect(RespondToEffectRequest request) {
-        return write(TrothGrpc.getRespondToEffectMethod(), request);
+        return write(TrothGrpc.getRespondToEffectMethod(), request, FinalRefusals.NONE);
     }
 
     /** Generates the secret here unless the request has one, so that every attempt registers the same token. */
@@ -242,12 +251,13 @@ public final class TrothClient implements AutoCloseable {
         String secret = request.getSecret().isEmpty() ? TokenSecrets.generate() : request.getSecret();
         return write(
                         TrothGrpc.getCreateTokenMethod(),
-                        request.toBuilder().setSecret(secret).build())
+                        request.toBuilder().setSecret(secret).build(),
+                        FinalRefusals.CREATION)
                 .thenApply(created -> created.toBuilder().setSecret(secret).build());
     }
 
     public CompletableFuture<Token> revokeToken(RevokeTokenRequest request) {
-        return write(TrothGrpc.getRevokeTokenMethod(), request);
+        return write(TrothGrpc.getRevokeTokenMethod(), request, FinalRefusals.NONE);
     }
 
     /** Returns the status of whichever replica answers. Give the client one URL to ask a particular replica. */
@@ -255,12 +265,17 @@ public final class TrothClient implements AutoCloseable {
         return read(TrothGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance());
     }
 
+    /** Returns every organization that this one has admitted. */
+    public CompletableFuture<Federation> getFederation() {
+        return read(TrothGrpc.getGetFederationMethod(), GetFederationRequest.getDefaultInstance());
+    }
+
     public CompletableFuture<KeySet> changeKeySet(KeySet keySet) {
-        return write(TrothGrpc.getChangeKeySetMethod(), keySet);
+        return write(TrothGrpc.getChangeKeySetMethod(), keySet, FinalRefusals.NONE);
     }
 
     public CompletableFuture<Organization> addOrganization(Organization organization) {
-        return write(TrothGrpc.getAddOrganizationMethod(), organization);
+        return write(TrothGrpc.getAddOrganizationMethod(), organization, FinalRefusals.CREATION);
     }
 
     /** Requires a client with one URL: a declaration about one disk must never fail over to another replica. */
@@ -269,7 +284,7 @@ public final class TrothClient implements AutoCloseable {
             throw new IllegalStateException(
                     "declareDiskIntact needs a client with 1 URL; this one has " + pool.getReplicaCount());
         }
-        return write(TrothGrpc.getDeclareDiskIntactMethod(), request);
+        return write(TrothGrpc.getDeclareDiskIntactMethod(), request, FinalRefusals.NONE);
     }
 
     public CompletableFuture<ListBlocksResponse> listBlocks(ListBlocksRequest request) {
@@ -278,7 +293,7 @@ public final class TrothClient implements AutoCloseable {
 
     /** Returns the contents of the round's audit bundle file. */
     public CompletableFuture<ByteString> exportRound(ExportRoundRequest request) {
-        var policy = new RetryingCall.Policy<BundleChunk>(false, timeout, _ -> false);
+        var policy = RetryingCall.Policy.<BundleChunk>forRead(timeout, 0);
         return RetryingCall.start(pool, token, TrothGrpc.getExportRoundMethod(), () -> request, policy)
                 .thenApply(chunks -> ByteString.copyFrom(
                         chunks.stream().map(BundleChunk::getData).toList()));
@@ -290,11 +305,35 @@ public final class TrothClient implements AutoCloseable {
         pool.close();
     }
 
-    private Pledge checkAcceptance(SubmitPledgeRequest request, Pledge pledge) {
-        if (receiptChecker != null && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED) {
-            receiptChecker.checkAcceptance(request, pledge.hasReceipt() ? pledge.getReceipt() : null);
-        }
-        return pledge;
+    @Nullable
+    ApiError checkVerifiable(String roundId) {
+        return homeKeys.checkVerifiable(roundId);
+    }
+
+    CompletableFuture<Boolean> verifyAcceptance(SubmitPledgeRequest request, @Nullable Receipt receipt) {
+        return homeKeys.verify(
+                request.getRoundId(), this::getFederation, checker -> checker.checkAcceptance(request, receipt));
+    }
+
+    private CompletableFuture<Pledge> verifyPledge(SubmitPledgeRequest request, Pledge pledge) {
+        return pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED
+                ? verifyAcceptance(request, pledge.hasReceipt() ? pledge.getReceipt() : null)
+                        .thenApply(_ -> pledge)
+                : CompletableFuture.completedFuture(pledge);
+    }
+
+    private CompletableFuture<Round> verifyOutcome(String roundId, Round round) {
+        return isDecided(round)
+                ? homeKeys.verify(roundId, this::getFederation, checker -> checker.checkOutcome(roundId, round))
+                        .thenApply(_ -> round)
+                : CompletableFuture.completedFuture(round);
+    }
+
+    /** A response that cannot be verified does not show that its write failed. */
+    private static <R> CompletableFuture<R> reportFailureAsUnknown(CompletableFuture<R> verification) {
+        return verification.exceptionally(failure -> {
+            throw new UnknownResultException(CallErrors.extractError(failure));
+        });
     }
 
     private <Q, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request) {
@@ -310,16 +349,16 @@ public final class TrothClient implements AutoCloseable {
                     Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
             return createRequest.apply(waitMillis > 0 ? Math.max(0, waitMillis - elapsedMillis) : waitMillis);
         };
-        return call(
-                method, requestSupplier, new RetryingCall.Policy<>(false, timeout.plusMillis(waitMillis), _ -> false));
+        return call(method, requestSupplier, RetryingCall.Policy.forRead(timeout, waitMillis));
     }
 
-    private <Q, R> CompletableFuture<R> write(MethodDescriptor<Q, R> method, Q request) {
-        return write(method, request, _ -> false);
+    private <Q, R> CompletableFuture<R> write(MethodDescriptor<Q, R> method, Q request, FinalRefusals finalRefusals) {
+        return write(method, request, finalRefusals, _ -> false);
     }
 
-    private <Q, R> CompletableFuture<R> write(MethodDescriptor<Q, R> method, Q request, Predicate<R> isProvisional) {
-        return call(method, () -> request, new RetryingCall.Policy<>(true, timeout, isProvisional));
+    private <Q, R> CompletableFuture<R> write(
+            MethodDescriptor<Q, R> method, Q request, FinalRefusals finalRefusals, Predicate<R> isProvisional) {
+        return call(method, () -> request, new RetryingCall.Policy<>(finalRefusals, true, timeout, isProvisional));
     }
 
     private <Q, R> CompletableFuture<R> call(

@@ -20,7 +20,8 @@ public final class TrothClientBuilder {
     private List<String> urls = List.of();
     private byte @Nullable [] caCertificate;
     private String token = "";
-    private @Nullable Federation federation;
+    private Federation federation = Federation.getDefaultInstance();
+    private HomeKeys.Source keySource = HomeKeys.Source.ORGANIZATION;
     private Duration timeout = Duration.ofSeconds(30);
     private Duration failoverTimeout = Duration.ofMillis(480);
 
@@ -51,9 +52,25 @@ public final class TrothClientBuilder {
         return this;
     }
 
-    /** Makes the client verify the receipt of every accepted pledge and every outcome against these keys. */
+    /**
+     * Verifies receipts against these keys only, and refuses to send a pledge to a home that they lack. Default: the keys
+     * that the client's own organization reports, which trusts the replica that answers.
+     */
     public TrothClientBuilder setFederation(Federation federation) {
         this.federation = federation;
+        this.keySource = HomeKeys.Source.FILE;
+        return this;
+    }
+
+    /**
+     * Saves the client the signature checks of each certified block and the hashes of each receipt. It is off by default,
+     * because the client then reports any acceptance or outcome that a replica or a proxy claims. Use it only where the
+     * answers are checked in another way, as in a load generator whose run is compared with the certified logs. See
+     * journal/definite-results.md.
+     */
+    public TrothClientBuilder disableReceiptVerification() {
+        this.federation = Federation.getDefaultInstance();
+        this.keySource = HomeKeys.Source.NONE;
         return this;
     }
 
@@ -81,7 +98,7 @@ public final class TrothClientBuilder {
         List<URI> parsedUrls = urls.stream().map(ReplicaChannel::parseUrl).toList();
         var pool =
                 new ReplicaPool(parsedUrls, createSslContext(caCertificate), requireValidToken(token), failoverTimeout);
-        return new TrothClient(pool, token, timeout, federation == null ? null : new ReceiptChecker(federation));
+        return new TrothClient(pool, token, timeout, new HomeKeys(keySource, federation));
     }
 
     static String requireValidToken(String token) {

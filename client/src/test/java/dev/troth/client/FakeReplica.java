@@ -3,6 +3,8 @@ package dev.troth.client;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.Effect;
+import dev.troth.proto.Federation;
+import dev.troth.proto.GetFederationRequest;
 import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
@@ -12,7 +14,9 @@ import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PledgeResult;
 import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.Resource;
 import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
@@ -22,6 +26,7 @@ import dev.troth.protocol.ApiException;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -30,7 +35,6 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -46,8 +50,11 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     final Queue<String> receivedSecrets = new ConcurrentLinkedQueue<>();
     final Queue<Long> receivedWaitMillis = new ConcurrentLinkedQueue<>();
     volatile boolean paused;
-    /** Answers a pledge, or throws {@link ApiException}. */
+    /** Answers a pledge, or throws {@link ApiException}, or a {@link StatusRuntimeException} as a proxy would. */
     volatile Function<SubmitPledgeRequest, Pledge> pledgeHandler = _ -> ACCEPTED;
+
+    volatile Function<PutResourceRequest, Resource> resourceHandler = _ -> Resource.getDefaultInstance();
+    volatile Supplier<Federation> federationHandler = Federation::getDefaultInstance;
 
     volatile int outcomeBatchCount = 1;
     final CountDownLatch outcomesSent = new CountDownLatch(1);
@@ -83,6 +90,16 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     public void submitPledge(SubmitPledgeRequest request, StreamObserver<Pledge> response) {
         receivedPledges.add(request);
         answer(response, () -> pledgeHandler.apply(request));
+    }
+
+    @Override
+    public void putResource(PutResourceRequest request, StreamObserver<Resource> response) {
+        answer(response, () -> resourceHandler.apply(request));
+    }
+
+    @Override
+    public void getFederation(GetFederationRequest request, StreamObserver<Federation> response) {
+        answer(response, federationHandler);
     }
 
     @Override
@@ -124,20 +141,28 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
             @Override
             public void onNext(PledgeBatch batch) {
                 receivedPledges.addAll(batch.getPledgesList());
-                List<PledgeResult> results =
-                        batch.getPledgesList().stream().map(this::execute).toList();
+                var results = PledgeResultBatch.newBuilder();
+                try {
+                    batch.getPledgesList().forEach(request -> results.addResults(0, execute(request, results)));
+                } catch (StatusRuntimeException e) {
+                    response.onError(e);
+                    return;
+                }
                 if (!paused) {
-                    response.onNext(PledgeResultBatch.newBuilder()
-                            .addAllResults(results.reversed())
-                            .build());
+                    response.onNext(results.build());
                 }
             }
 
-            private PledgeResult execute(SubmitPledgeRequest request) {
+            private PledgeResult execute(SubmitPledgeRequest request, PledgeResultBatch.Builder results) {
                 var result = PledgeResult.newBuilder().setIndex(nextIndex++);
                 try {
-                    return result.setStatus(pledgeHandler.apply(request).getStatus())
-                            .build();
+                    Pledge pledge = pledgeHandler.apply(request);
+                    if (pledge.hasReceipt()) {
+                        result.setMessageProof(pledge.getReceipt().getMessage())
+                                .setBatchProofIndex(results.getBatchProofsCount());
+                        results.addBatchProofs(pledge.getReceipt().getBatch());
+                    }
+                    return result.setStatus(pledge.getStatus()).build();
                 } catch (ApiException e) {
                     return result.setError(e.getError()).build();
                 }
@@ -161,10 +186,16 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
             response.onNext(handler.get());
             response.onCompleted();
         } catch (ApiException e) {
-            ApiError error = e.getError();
-            var trailers = new Metadata();
-            trailers.put(CallErrors.ERROR_TRAILER, error);
-            response.onError(Status.FAILED_PRECONDITION.asRuntimeException(trailers));
+            response.onError(toStatus(e.getError()));
+        } catch (StatusRuntimeException e) {
+            response.onError(e);
         }
+    }
+
+    /** Returns what ends a whole call with a replica's error. */
+    static StatusRuntimeException toStatus(ApiError error) {
+        var trailers = new Metadata();
+        trailers.put(CallErrors.ERROR_TRAILER, error);
+        return Status.FAILED_PRECONDITION.asRuntimeException(trailers);
     }
 }

@@ -3,7 +3,6 @@ package dev.troth.client;
 import static dev.troth.client.TrothClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.troth.proto.ApiError;
@@ -17,7 +16,6 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RoundOutcome;
-import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.TrothGrpc;
 import dev.troth.proto.WatchOutcomesRequest;
@@ -28,8 +26,6 @@ import io.grpc.Status;
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -42,40 +38,11 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class TrothClientTest {
+class TrothClientTest extends TwoReplicaFixture {
     private static final Pledge PENDING =
             Pledge.newBuilder().setStatus(PledgeStatus.PLEDGE_STATUS_PENDING).build();
-
-    private X509Bundle authority;
-    private FakeReplica first;
-    private FakeReplica second;
-    private TrothClient client;
-
-    @BeforeEach
-    void startReplicas() throws Exception {
-        authority = createAuthority();
-        X509Bundle identity = new CertificateBuilder()
-                .subject("CN=replica")
-                .addSanIpAddress("127.0.0.1")
-                .buildIssuedBy(authority);
-        first = new FakeReplica(identity);
-        second = new FakeReplica(identity);
-        client = newBuilder().build();
-    }
-
-    @AfterEach
-    void stopReplicas() throws InterruptedException {
-        client.close();
-        first.kill();
-        second.kill();
-    }
 
     @Test
     void leaksNoFileDescriptorWhenItRefusesAUrl() {
@@ -171,21 +138,6 @@ class TrothClientTest {
         };
 
         assertThat(catchError(client.submitPledge(createPledge(1)))).isEqualTo(refusal);
-    }
-
-    @Test
-    void reportsUnknownResultWhenAnEarlierAttemptMayStillExecute() {
-        first.pledgeHandler = _ -> {
-            throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "leader changed");
-        };
-        second.pledgeHandler = _ -> {
-            throw ApiErrors.createException(ErrorCode.ERROR_CODE_PERMISSION_DENIED, "not your resource");
-        };
-
-        ApiError error = catchError(client.submitPledge(createPledge(1)));
-
-        assertThat(error.getRetryable()).isTrue();
-        assertThat(error.getMessage()).contains("not your resource");
     }
 
     @Test
@@ -381,36 +333,5 @@ class TrothClientTest {
 
         @Override
         public void onClose(Status status, Metadata trailers) {}
-    }
-
-    private TrothClientBuilder newBuilder() {
-        return TrothClient.newBuilder()
-                .setUrls(List.of(first.getUrl(), second.getUrl()))
-                .setCaCertificate(authority.getCertificatePEM())
-                .setToken("secret");
-    }
-
-    private static X509Bundle createAuthority() throws Exception {
-        return new CertificateBuilder()
-                .subject("CN=authority")
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-    }
-
-    private static List<CompletableFuture<PledgeResponse>> submitPledges(PledgeStream stream, int count) {
-        return IntStream.range(0, count)
-                .mapToObj(index -> stream.submit(createPledge(index)))
-                .toList();
-    }
-
-    private static SubmitPledgeRequest createPledge(int index) {
-        return SubmitPledgeRequest.newBuilder()
-                .setRoundId("org-01:peak")
-                .setName("p" + index)
-                .build();
-    }
-
-    private static ApiError catchError(CompletableFuture<?> future) {
-        return catchThrowableOfType(ApiException.class, () -> await(future)).getError();
     }
 }

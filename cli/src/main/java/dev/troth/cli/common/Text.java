@@ -1,5 +1,6 @@
 package dev.troth.cli.common;
 
+import dev.troth.client.UnknownResultException;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
@@ -39,6 +40,10 @@ public final class Text {
             text.add("audience " + String.join(" ", terms.getAudienceList()));
         }
         return sanitize(text.toString());
+    }
+
+    public static String formatUnknownResult(UnknownResultException exception) {
+        return "UNKNOWN RESULT, the request may take effect: " + sanitize(exception.getReason());
     }
 
     public static String formatError(ApiError error) {

@@ -89,7 +89,7 @@ final class Demo implements AutoCloseable {
             awaitAll(resources.stream()
                     .skip(start)
                     .limit(REGISTRATION_BATCH_SIZE)
-                    .map(resource -> putResource(resource, resource.capacityKw())));
+                    .map(this::createResource));
         }
         Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
         pledgingPeriod = Collections.max(List.of(PLEDGING_PERIOD, elapsed.dividedBy(2)));
@@ -124,7 +124,9 @@ final class Demo implements AutoCloseable {
     private void runCompetingRounds() {
         GridResource battery = pledges.findSharedBattery();
         printHeading("3. One 40 MW battery, " + battery.getId() + ", is pledged to three rounds with one deadline.");
-        await(putResource(battery, DemoPledges.SHARED_KW));
+        TrothClient owner = getClient(battery.getId());
+        await(owner.prepareResourceUpdate(battery.name(), update -> update.setCapacityKw(DemoPledges.SHARED_KW))
+                .thenCompose(owner::putResource));
         RoundTerms terms = createTerms(DemoPledges.SHARED_KW);
         PledgeTerms pledge = PledgeTerms.newBuilder()
                 .setResource(battery.getId())
@@ -145,12 +147,12 @@ final class Demo implements AutoCloseable {
         out.println("   The 40 MW were committed exactly once.");
     }
 
-    private CompletableFuture<Resource> putResource(GridResource resource, long capacityKw) {
+    private CompletableFuture<Resource> createResource(GridResource resource) {
         return getClient(resource.getId())
                 .putResource(PutResourceRequest.newBuilder()
                         .setName(resource.name())
                         .setTerms(ResourceTerms.newBuilder()
-                                .setCapacityKw(capacityKw)
+                                .setCapacityKw(resource.capacityKw())
                                 .setZone(resource.zone()))
                         .build());
     }

@@ -4,23 +4,15 @@ import static dev.troth.client.TrothClient.await;
 
 import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.ExitStatus;
-import dev.troth.cli.common.Quantities;
 import dev.troth.cli.common.Reference;
-import dev.troth.cli.common.TimeOptions;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListResourcesResponse;
-import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
-import dev.troth.proto.ResourceTerms;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code troth resource}. */
@@ -28,7 +20,7 @@ import picocli.CommandLine.Parameters;
         name = "resource",
         description = "Register and inspect an organization's resources.",
         subcommands = {
-            ResourceCommand.PutCommand.class,
+            PutCommand.class,
             ResourceCommand.ShowCommand.class,
             ResourceCommand.ListCommand.class,
             ImportCommand.class
@@ -58,57 +50,6 @@ public final class ResourceCommand {
         final int printResource(Resource result) {
             print(result, out -> ResourceText.print(result, out));
             return ExitStatus.SUCCESS;
-        }
-    }
-
-    @Command(name = "put", description = "Create a resource, or replace all of its terms.")
-    static final class PutCommand extends SingleResourceCommand {
-        @Option(
-                names = "--capacity",
-                paramLabel = "POWER",
-                required = true,
-                converter = Quantities.PowerConverter.class,
-                description = "Such as 40MW.")
-        long capacityKw;
-
-        @Option(names = "--product", paramLabel = "NAME", description = "Default: shed.")
-        String product = "";
-
-        @Option(names = "--zone", paramLabel = "NAME", description = "Its grid zone.")
-        String zone = "";
-
-        @Option(names = "--agent", paramLabel = "NAME", split = ",", description = "The agents that may pledge it.")
-        List<String> agents = new ArrayList<>();
-
-        @Option(names = "--step", paramLabel = "START/END=POWER", description = "Another capacity during a window.")
-        Map<String, String> steps = new LinkedHashMap<>();
-
-        @Option(
-                names = "--energy-budget",
-                paramLabel = "START/END=ENERGY",
-                description = "The energy available during a period, such as +0s/1d=80MWh.")
-        Map<String, String> energyBudgets = new LinkedHashMap<>();
-
-        @Mixin
-        TimeOptions times = new TimeOptions();
-
-        @Override
-        protected int execute(TrothClient client) {
-            var terms = ResourceTerms.newBuilder()
-                    .setCapacityKw(capacityKw)
-                    .setProduct(product)
-                    .setZone(zone)
-                    .addAllAgents(agents);
-            steps.forEach((window, power) -> terms.addScheduleBuilder()
-                    .setWindow(times.resolveWindow("--step", window))
-                    .setCapacityKw(Quantities.parsePowerKw(power)));
-            energyBudgets.forEach((period, energy) -> terms.addEnergyBudgetsBuilder()
-                    .setPeriod(times.resolveWindow("--energy-budget", period))
-                    .setEnergyKwh(Quantities.parseEnergyKwh(energy)));
-            return printResource(await(client.putResource(PutResourceRequest.newBuilder()
-                    .setName(resolveOwnName(resource))
-                    .setTerms(terms)
-                    .build())));
         }
     }
 

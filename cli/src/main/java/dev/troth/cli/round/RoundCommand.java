@@ -27,7 +27,8 @@ abstract class RoundCommand extends ClientCommand {
     final int printPledge(Pledge pledge) {
         print(pledge, out -> RoundText.printPledges(List.of(pledge), out));
         if (pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING || pledge.getChangePending()) {
-            getErr().println("troth: the round's home has not answered yet; repeat the command to get its answer");
+            getErr().println(
+                            "troth: UNKNOWN RESULT, the request may take effect: the round's home has not answered yet; repeat the command");
             return ExitStatus.UNKNOWN_RESULT;
         }
         return ExitStatus.SUCCESS;

@@ -59,6 +59,8 @@ final class ClusterClients implements AutoCloseable {
                 .setUrls(urls)
                 .setCaFile(cluster.getCaFile())
                 .setToken(organization.adminToken())
+                // The history checker compares every answer with the certified logs after the run.
+                .disableReceiptVerification()
                 .setTimeout(timeout)
                 .build();
     }

@@ -1,0 +1,122 @@
+package dev.troth.cli.resource;
+
+import static dev.troth.client.TrothClient.await;
+
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.cli.common.Quantities;
+import dev.troth.cli.common.Text;
+import dev.troth.cli.common.TimeOptions;
+import dev.troth.client.TrothClient;
+import dev.troth.client.UnknownResultException;
+import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.protocol.json.InputErrors;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code troth resource put}. */
+@Command(name = "put", description = "Create a resource, or change the terms that are given and keep the others.")
+final class PutCommand extends ResourceCommand.SingleResourceCommand {
+    enum OptionalTerm {
+        ZONE,
+        AGENTS,
+        STEPS,
+        BUDGETS
+    }
+
+    @Option(
+            names = "--capacity",
+            paramLabel = "POWER",
+            converter = Quantities.PowerConverter.class,
+            description = "Such as 40MW. Required for a new resource.")
+    @Nullable
+    Long capacityKw;
+
+    @Option(names = "--product", paramLabel = "NAME", description = "Default for a new resource: shed.")
+    @Nullable
+    String product;
+
+    @Option(names = "--zone", paramLabel = "NAME", description = "Its grid zone.")
+    @Nullable
+    String zone;
+
+    @Option(names = "--agent", paramLabel = "NAME", split = ",", description = "All the agents that may pledge it.")
+    List<String> agents = new ArrayList<>();
+
+    @Option(
+            names = "--step",
+            paramLabel = "START/END=POWER",
+            description = "Another capacity during a window. Replaces all earlier steps.")
+    Map<String, String> steps = new LinkedHashMap<>();
+
+    @Option(
+            names = "--energy-budget",
+            paramLabel = "START/END=ENERGY",
+            description = "The energy available during a period, such as +0s/1d=80MWh. Replaces all earlier budgets.")
+    Map<String, String> energyBudgets = new LinkedHashMap<>();
+
+    @Option(names = "--clear", paramLabel = "zone|agents|steps|budgets", split = ",", description = "Terms to remove.")
+    List<OptionalTerm> clearedTerms = new ArrayList<>();
+
+    @Option(
+            names = "--if-version",
+            paramLabel = "VERSION",
+            description = "Change it only if it has this version; 0 if it must be new. Default: the version just read.")
+    @Nullable
+    Long expectedVersion;
+
+    @Mixin
+    TimeOptions times = new TimeOptions();
+
+    @Override
+    protected int execute(TrothClient client) {
+        PutResourceRequest request = await(client.prepareResourceUpdate(resolveOwnName(resource), this::applyOptions));
+        if (request.getIfVersion() == 0 && capacityKw == null) {
+            throw InputErrors.create(
+                    "resource " + resolveId(resource) + " does not exist; give --capacity to create it");
+        }
+        long version = expectedVersion != null ? expectedVersion : request.getIfVersion();
+        try {
+            return printResource(await(
+                    client.putResource(request.toBuilder().setIfVersion(version).build())));
+        } catch (UnknownResultException e) {
+            getErr().println("troth: " + Text.formatUnknownResult(e));
+            getErr().println("troth: repeat the command with --if-version=" + version
+                    + ", so that it cannot undo a later change");
+            return ExitStatus.UNKNOWN_RESULT;
+        }
+    }
+
+    private void applyOptions(ResourceTerms.Builder terms) {
+        if (capacityKw != null) {
+            terms.setCapacityKw(capacityKw);
+        }
+        if (product != null) {
+            terms.setProduct(product);
+        }
+        if (zone != null || clearedTerms.contains(OptionalTerm.ZONE)) {
+            terms.setZone(zone == null ? "" : zone);
+        }
+        if (!agents.isEmpty() || clearedTerms.contains(OptionalTerm.AGENTS)) {
+            terms.clearAgents().addAllAgents(agents);
+        }
+        if (!steps.isEmpty() || clearedTerms.contains(OptionalTerm.STEPS)) {
+            terms.clearSchedule();
+            steps.forEach((window, power) -> terms.addScheduleBuilder()
+                    .setWindow(times.resolveWindow("--step", window))
+                    .setCapacityKw(Quantities.parsePowerKw(power)));
+        }
+        if (!energyBudgets.isEmpty() || clearedTerms.contains(OptionalTerm.BUDGETS)) {
+            terms.clearEnergyBudgets();
+            energyBudgets.forEach((period, energy) -> terms.addEnergyBudgetsBuilder()
+                    .setPeriod(times.resolveWindow("--energy-budget", period))
+                    .setEnergyKwh(Quantities.parseEnergyKwh(energy)));
+        }
+    }
+}

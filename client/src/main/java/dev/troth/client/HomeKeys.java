@@ -1,0 +1,70 @@
+package dev.troth.client;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Federation;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.Identifiers;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Supplies the keys against which receipts are verified. Thread-safe. */
+final class HomeKeys {
+    enum Source {
+        /** The caller's federation file, and nothing else. */
+        FILE,
+        /** The client's own organization, which is asked again when a receipt comes from a new home. */
+        ORGANIZATION,
+        /** Receipts are not verified. */
+        NONE
+    }
+
+    private static final CompletableFuture<Boolean> VERIFIED = CompletableFuture.completedFuture(true);
+
+    private final Source source;
+    private volatile ReceiptChecker checker;
+    private @Nullable CompletableFuture<ReceiptChecker> lastFetch;
+
+    /** {@code federation} is empty unless {@code source} is FILE. */
+    HomeKeys(Source source, Federation federation) {
+        this.source = source;
+        this.checker = new ReceiptChecker(federation);
+    }
+
+    /** Returns the reason not to send a pledge to {@code roundId}, or null. The server explains a malformed id. */
+    @Nullable
+    ApiError checkVerifiable(String roundId) {
+        return source != Source.FILE || checker.hasKeysForRound(roundId) || !Identifiers.isValidId(roundId)
+                ? null
+                : ApiErrors.create(
+                        ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+                        "the federation file does not list the home of round_id=" + roundId
+                                + ", so no receipt could be verified; the request was not sent");
+    }
+
+    /** Runs {@code check}, at once if the keys of the round's home are known. The future fails if it throws. */
+    CompletableFuture<Boolean> verify(
+            String roundId, Supplier<CompletableFuture<Federation>> fetchFederation, Consumer<ReceiptChecker> check) {
+        if (source == Source.NONE) {
+            return VERIFIED;
+        }
+        ReceiptChecker current = checker;
+        var keys = source == Source.FILE || current.hasKeysForRound(roundId)
+                ? CompletableFuture.completedFuture(current)
+                : fetchKeys(fetchFederation);
+        return keys.thenApply(available -> {
+            check.accept(available);
+            return true;
+        });
+    }
+
+    private synchronized CompletableFuture<ReceiptChecker> fetchKeys(
+            Supplier<CompletableFuture<Federation>> fetchFederation) {
+        if (lastFetch == null || lastFetch.isDone()) {
+            lastFetch = fetchFederation.get().thenApply(federation -> checker = new ReceiptChecker(federation));
+        }
+        return lastFetch;
+    }
+}

@@ -1,0 +1,79 @@
+package dev.troth.client;
+
+import static dev.troth.client.TrothClient.await;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.protocol.ApiException;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+
+/** A client of two scripted replicas. Their responses have no receipts unless a test adds them. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+abstract class TwoReplicaFixture {
+    X509Bundle authority;
+    FakeReplica first;
+    FakeReplica second;
+    TrothClient client;
+
+    @BeforeEach
+    void startReplicas() throws Exception {
+        authority = createAuthority();
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=replica")
+                .addSanIpAddress("127.0.0.1")
+                .buildIssuedBy(authority);
+        first = new FakeReplica(identity);
+        second = new FakeReplica(identity);
+        client = newBuilder().build();
+    }
+
+    @AfterEach
+    void stopReplicas() throws InterruptedException {
+        client.close();
+        first.kill();
+        second.kill();
+    }
+
+    TrothClientBuilder newBuilder() {
+        return newDefaultBuilder().disableReceiptVerification();
+    }
+
+    TrothClientBuilder newDefaultBuilder() {
+        return TrothClient.newBuilder()
+                .setUrls(List.of(first.getUrl(), second.getUrl()))
+                .setCaCertificate(authority.getCertificatePEM())
+                .setToken("secret");
+    }
+
+    static X509Bundle createAuthority() throws Exception {
+        return new CertificateBuilder()
+                .subject("CN=authority")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+    }
+
+    static List<CompletableFuture<PledgeResponse>> submitPledges(PledgeStream stream, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> stream.submit(createPledge(index)))
+                .toList();
+    }
+
+    static SubmitPledgeRequest createPledge(int index) {
+        return SubmitPledgeRequest.newBuilder()
+                .setRoundId("org-01:peak")
+                .setName("p" + index)
+                .build();
+    }
+
+    static ApiError catchError(CompletableFuture<?> future) {
+        return catchThrowableOfType(ApiException.class, () -> await(future)).getError();
+    }
+}
