@@ -1,8 +1,8 @@
 package dev.troth.node.store;
 
 import static dev.troth.node.store.RunFile.EMPTY_SLOT;
-import static dev.troth.node.store.RunFile.PAGE_BYTES;
-import static dev.troth.node.store.RunFile.SLOTS_PER_PAGE;
+import static dev.troth.node.store.RunFile.LINE_BYTES;
+import static dev.troth.node.store.RunFile.SLOTS_PER_LINE;
 
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.Packs;
@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -23,14 +22,14 @@ final class IndexRun implements AutoCloseable {
     /** A pack that has a key with the same fingerprint as the hash at {@code hashIndex}. */
     record Candidate(int hashIndex, long packNumber) {}
 
-    /** A page of {@code run} is missing or failed its checksum. */
-    static final class CorruptPageException extends IOException {
+    /** A line of {@code run} is missing or failed its checksum. */
+    static final class CorruptLineException extends IOException {
         private static final long serialVersionUID = 1L;
 
         final transient IndexRun run;
 
-        CorruptPageException(IndexRun run, long pageIndex) {
-            super("page=" + pageIndex + " of " + run.file.getPath() + " is corrupt");
+        CorruptLineException(IndexRun run, long lineIndex) {
+            super("line=" + lineIndex + " of " + run.file.getPath() + " is corrupt");
             this.run = run;
         }
     }
@@ -40,24 +39,23 @@ final class IndexRun implements AutoCloseable {
     private final RunFile file;
     private final long seed;
     private final Arena arena = Arena.ofShared();
-    private final MemorySegment pages;
+    private final MemorySegment lines;
 
-    /** A lookup verifies a page on first use, so opening takes constant time. A race only verifies a page twice. */
-    private final boolean[] verifiedPages;
+    private final long lineCount;
 
     private IndexRun(RunFile file, long seed) throws IOException {
         this.file = file;
         this.seed = seed;
         try (FileChannel channel = FileChannel.open(file.getPath())) {
-            pages = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            lines = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
         }
-        verifiedPages = new boolean[Math.toIntExact(pages.byteSize() / PAGE_BYTES)];
+        lineCount = lines.byteSize() / LINE_BYTES;
     }
 
-    /** Returns null if the file is truncated or belongs to another store. */
+    /** Returns null if the file is truncated, has another layout or belongs to another store. */
     static @Nullable IndexRun openIfValid(RunFile file, long seed) throws IOException {
         IndexRun run = new IndexRun(file, seed);
-        if (run.isPageValid(file.getHomeSlotCount() / SLOTS_PER_PAGE)) {
+        if (run.tryReadLine(file.getHomeSlotCount() / SLOTS_PER_LINE, new long[SLOTS_PER_LINE])) {
             return run;
         }
         run.close();
@@ -114,24 +112,32 @@ final class IndexRun implements AutoCloseable {
         return arena.scope().isAlive();
     }
 
+    /** Verifies every line that it reads: the kernel may have evicted the line and read it again since its last use. */
     void findCandidates(long[] hashes, List<Candidate> output) throws IOException {
         long packMask = file.getPackMask();
-        // A batch serves a block, whose result a majority must confirm. A single key may be a query, which nothing
-        // checks.
-        boolean reverify = hashes.length == 1;
         // No branch in this loop depends on a loaded slot, so the processor overlaps the cache misses.
         long[] homeEntries = new long[hashes.length];
         for (int index = 0; index < hashes.length; index++) {
-            homeEntries[index] = readSlot(file.getHomeSlot(hashes[index] & ~packMask), reverify);
+            long slot = file.getHomeSlot(hashes[index] & ~packMask);
+            homeEntries[index] = lines.getAtIndex(SLOT, slot + slot / SLOTS_PER_LINE);
         }
+        long[] line = new long[SLOTS_PER_LINE];
         for (int index = 0; index < hashes.length; index++) {
             long fingerprint = hashes[index] & ~packMask;
-            long slot = file.getHomeSlot(fingerprint);
-            for (long entry = homeEntries[index];
-                    entry != EMPTY_SLOT && (entry & ~packMask) <= fingerprint;
-                    entry = readSlot(++slot, reverify)) {
-                if ((entry & ~packMask) == fingerprint) {
-                    output.add(new Candidate(index, file.firstPack() + (entry & packMask) - 1));
+            long homeSlot = file.getHomeSlot(fingerprint);
+            long lineIndex = homeSlot / SLOTS_PER_LINE;
+            int slotIndex = (int) (homeSlot - lineIndex * SLOTS_PER_LINE);
+            readLine(lineIndex, line);
+            if (line[slotIndex] != homeEntries[index]) {
+                throw new CorruptLineException(this, lineIndex);
+            }
+            while (line[slotIndex] != EMPTY_SLOT && (line[slotIndex] & ~packMask) <= fingerprint) {
+                if ((line[slotIndex] & ~packMask) == fingerprint) {
+                    output.add(new Candidate(index, file.firstPack() + (line[slotIndex] & packMask) - 1));
+                }
+                if (++slotIndex == SLOTS_PER_LINE) {
+                    readLine(++lineIndex, line);
+                    slotIndex = 0;
                 }
             }
         }
@@ -142,28 +148,22 @@ final class IndexRun implements AutoCloseable {
         arena.close();
     }
 
-    private long readSlot(long slot, boolean reverify) throws IOException {
-        long pageIndex = slot / SLOTS_PER_PAGE;
-        if (reverify || pageIndex >= verifiedPages.length || !verifiedPages[(int) pageIndex]) {
-            verifyPage(pageIndex);
+    private void readLine(long lineIndex, long[] line) throws IOException {
+        if (!tryReadLine(lineIndex, line)) {
+            throw new CorruptLineException(this, lineIndex);
         }
-        return pages.getAtIndex(SLOT, slot + pageIndex);
     }
 
-    private void verifyPage(long pageIndex) throws IOException {
-        if (!isPageValid(pageIndex)) {
-            throw new CorruptPageException(this, pageIndex);
-        }
-        verifiedPages[(int) pageIndex] = true;
-    }
-
-    private boolean isPageValid(long pageIndex) {
-        if (pageIndex >= verifiedPages.length) {
+    /** Returns false if the line is missing or fails its checksum. */
+    private boolean tryReadLine(long lineIndex, long[] line) {
+        if (lineIndex >= lineCount) {
             return false;
         }
-        MemorySegment page = pages.asSlice(pageIndex * PAGE_BYTES, PAGE_BYTES);
-        ByteBuffer pageBytes = page.asByteBuffer();
-        return page.getAtIndex(SLOT, SLOTS_PER_PAGE) == RunFile.computeChecksum(pageBytes, seed, pageIndex);
+        long start = lineIndex * (SLOTS_PER_LINE + 1);
+        for (int index = 0; index < SLOTS_PER_LINE; index++) {
+            line[index] = lines.getAtIndex(SLOT, start + index);
+        }
+        return lines.getAtIndex(SLOT, start + SLOTS_PER_LINE) == RunFile.computeChecksum(line, seed, lineIndex);
     }
 
     /** Yields this run's entries in ascending order of fingerprints, re-encoded for a larger run. */
@@ -173,10 +173,10 @@ final class IndexRun implements AutoCloseable {
 
         private final long targetPackMask;
         private final long packOffset;
-        private final long[] pageEntries = new long[SLOTS_PER_PAGE];
-        private int pageEntryCount;
+        private final long[] lineEntries = new long[SLOTS_PER_LINE];
+        private int lineEntryCount;
         private int nextIndex;
-        private long nextPageIndex;
+        private long nextLineIndex;
         private long unreadCount = file.entryCount();
         private long entry;
 
@@ -187,24 +187,22 @@ final class IndexRun implements AutoCloseable {
         }
 
         void advance() throws IOException {
-            while (nextIndex == pageEntryCount && unreadCount > 0) {
-                readPage();
+            while (nextIndex == lineEntryCount && unreadCount > 0) {
+                readNextLine();
             }
-            entry = nextIndex < pageEntryCount ? pageEntries[nextIndex++] : END;
+            entry = nextIndex < lineEntryCount ? lineEntries[nextIndex++] : END;
         }
 
-        private void readPage() throws IOException {
-            // The page may have been evicted since a lookup verified it, and the merge gives it a new checksum.
-            verifyPage(nextPageIndex);
-            MemorySegment.copy(pages, SLOT, nextPageIndex++ * PAGE_BYTES, pageEntries, 0, SLOTS_PER_PAGE);
+        private void readNextLine() throws IOException {
+            readLine(nextLineIndex++, lineEntries);
             long packMask = file.getPackMask();
             int count = 0;
-            for (long slot : pageEntries) {
-                pageEntries[count] = (slot & ~targetPackMask) + (slot & packMask) + packOffset;
+            for (long slot : lineEntries) {
+                lineEntries[count] = (slot & ~targetPackMask) + (slot & packMask) + packOffset;
                 // Adds 1 for an entry and 0 for an empty slot, without an unpredictable branch.
                 count += Long.signum(slot);
             }
-            pageEntryCount = count;
+            lineEntryCount = count;
             nextIndex = 0;
             unreadCount -= count;
         }

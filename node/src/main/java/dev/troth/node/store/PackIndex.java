@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Maps the hash of a packed key to the packs that may hold it. Each write adds an {@link IndexRun}, and a background
  * thread merges adjacent runs, so their number is logarithmic in the number of keys. The runs are memory-mapped files of
- * 10 bytes a key, which the operating system may evict. A missing or corrupt run is rebuilt from its packs.
+ * 11.4 bytes a key, which the operating system may evict. A missing or corrupt run is rebuilt from its packs.
  * Thread-safe, except that additions must be serial.
  */
 final class PackIndex implements AutoCloseable {
@@ -91,7 +91,7 @@ final class PackIndex implements AutoCloseable {
         while (true) {
             try {
                 return searchRuns(hashes);
-            } catch (IndexRun.CorruptPageException corruption) {
+            } catch (IndexRun.CorruptLineException corruption) {
                 // Only the merge thread removes runs. The lookup does not wait for the merges that follow.
                 CompletableFuture.runAsync(() -> rebuildRun(corruption), mergeExecutor)
                         .join();
@@ -131,14 +131,14 @@ final class PackIndex implements AutoCloseable {
                     Files.deleteIfExists(run.getFile().getPath());
                 }
             }
-        } catch (IndexRun.CorruptPageException corruption) {
+        } catch (IndexRun.CorruptLineException corruption) {
             rebuildRun(corruption);
         } catch (IOException | RuntimeException e) {
             mergeFailure = e;
         }
     }
 
-    private void rebuildRun(IndexRun.CorruptPageException corruption) {
+    private void rebuildRun(IndexRun.CorruptLineException corruption) {
         IndexRun run = corruption.run;
         if (!run.isOpen()) {
             return;

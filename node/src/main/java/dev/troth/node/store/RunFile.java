@@ -1,7 +1,6 @@
 package dev.troth.node.store;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,23 +8,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 
 /**
  * The name and layout of the file of an {@link IndexRun}, which covers the packs in [{@code firstPack}, {@code endPack}).
  *
  * <p>The file is a hash table that is also sorted, so a lookup reads one cache line and a merge is sequential. It consists
- * of pages of 511 slots and a checksum, all 8 bytes and little-endian. A slot is 0 or an entry. An entry is a key's
+ * of cache lines of 7 slots and a checksum, all 8 bytes and little-endian. A slot is 0 or an entry. An entry is a key's
  * fingerprint, which is its hash without the low bits, plus 1 + the index of its pack in the run. It is in its home slot,
  * or else directly after the preceding entry. The last slot is empty.
  *
  * @param isDurable whether the file was synced before it got this name
  */
 record RunFile(Path directory, long firstPack, long endPack, long entryCount, boolean isDurable) {
-    static final int PAGE_BYTES = 4_096;
-    static final int SLOTS_PER_PAGE = PAGE_BYTES / Long.BYTES - 1;
+    static final int LINE_BYTES = 64;
+    static final int SLOTS_PER_LINE = LINE_BYTES / Long.BYTES - 1;
     static final long EMPTY_SLOT = 0;
 
+    private static final long CHECKSUM_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final Pattern NAME = Pattern.compile("packs-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.(index|unsynced)");
 
     static List<RunFile> listFiles(Path directory) throws IOException {
@@ -46,11 +45,16 @@ record RunFile(Path directory, long firstPack, long endPack, long entryCount, bo
         return files;
     }
 
-    /** The seed and the index make a page of another store, or at another position, invalid. */
-    static long computeChecksum(ByteBuffer page, long seed, long pageIndex) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(page.slice(0, SLOTS_PER_PAGE * Long.BYTES));
-        return checksum.getValue() ^ seed ^ (pageIndex << Integer.SIZE);
+    /**
+     * Each step is a bijection, so a change of one slot always changes the result. The seed and the index make a line of
+     * another store, or at another position, invalid.
+     */
+    static long computeChecksum(long[] line, long seed, long lineIndex) {
+        long checksum = (seed + lineIndex) * CHECKSUM_MULTIPLIER;
+        for (int index = 0; index < SLOTS_PER_LINE; index++) {
+            checksum = (Long.rotateLeft(checksum, Integer.SIZE) ^ line[index]) * CHECKSUM_MULTIPLIER;
+        }
+        return ~checksum;
     }
 
     Path getPath() {

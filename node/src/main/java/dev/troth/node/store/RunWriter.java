@@ -18,19 +18,19 @@ final class RunWriter implements AutoCloseable {
     /** A smaller run is not synced, because indexing its packs again after a crash takes only milliseconds. */
     static final int MIN_DURABLE_ENTRY_COUNT = 1 << 16;
 
-    private static final int PAGES_PER_WRITE = 32;
+    private static final int LINES_PER_WRITE = 2_048;
 
     /** Incremental writeback keeps a large merge from delaying the Raft log's fsync on the same device. */
-    private static final int PAGES_PER_SYNC = 64 * PAGES_PER_WRITE;
+    private static final int LINES_PER_SYNC = 64 * LINES_PER_WRITE;
 
     private final RunFile file;
     private final long seed;
     private final long packMask;
     private final FileChannel channel;
     private final ByteBuffer buffer =
-            ByteBuffer.allocate(PAGES_PER_WRITE * RunFile.PAGE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    private final long[] page = new long[RunFile.SLOTS_PER_PAGE];
-    private long pageIndex;
+            ByteBuffer.allocate(LINES_PER_WRITE * RunFile.LINE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    private final long[] line = new long[RunFile.SLOTS_PER_LINE];
+    private long lineIndex;
     private long nextSlot;
 
     RunWriter(RunFile file, long seed) throws IOException {
@@ -43,15 +43,15 @@ final class RunWriter implements AutoCloseable {
     /** Requires ascending order of fingerprints. */
     void appendEntry(long entry) throws IOException {
         long slot = Math.max(nextSlot, file.getHomeSlot(entry & ~packMask));
-        finishPagesBefore(slot);
-        page[(int) (slot - pageIndex * RunFile.SLOTS_PER_PAGE)] = entry;
+        finishLinesBefore(slot);
+        line[(int) (slot - lineIndex * RunFile.SLOTS_PER_LINE)] = entry;
         nextSlot = slot + 1;
     }
 
     /** Returns the complete file, which may have been renamed. */
     RunFile finishFile() throws IOException {
-        finishPagesBefore(Math.max(nextSlot, file.getHomeSlotCount()));
-        finishPage();
+        finishLinesBefore(Math.max(nextSlot, file.getHomeSlotCount()));
+        finishLine();
         writeBuffer();
         if (file.entryCount() < MIN_DURABLE_ENTRY_COUNT) {
             return file;
@@ -68,22 +68,22 @@ final class RunWriter implements AutoCloseable {
         channel.close();
     }
 
-    private void finishPagesBefore(long slot) throws IOException {
-        while (slot >= (pageIndex + 1) * RunFile.SLOTS_PER_PAGE) {
-            finishPage();
+    private void finishLinesBefore(long slot) throws IOException {
+        while (slot >= (lineIndex + 1) * RunFile.SLOTS_PER_LINE) {
+            finishLine();
         }
     }
 
-    private void finishPage() throws IOException {
-        ByteBuffer pageBytes = buffer.slice();
-        buffer.asLongBuffer().put(page);
-        buffer.position(buffer.position() + page.length * Long.BYTES);
-        buffer.putLong(RunFile.computeChecksum(pageBytes, seed, pageIndex++));
-        Arrays.fill(page, RunFile.EMPTY_SLOT);
+    private void finishLine() throws IOException {
+        for (long slot : line) {
+            buffer.putLong(slot);
+        }
+        buffer.putLong(RunFile.computeChecksum(line, seed, lineIndex++));
+        Arrays.fill(line, RunFile.EMPTY_SLOT);
         if (!buffer.hasRemaining()) {
             writeBuffer();
         }
-        if (pageIndex % PAGES_PER_SYNC == 0) {
+        if (lineIndex % LINES_PER_SYNC == 0) {
             channel.force(false);
         }
     }

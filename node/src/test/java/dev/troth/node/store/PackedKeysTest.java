@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PackedKeysTest {
+    private static final int PAGE_BYTES = 4_096;
     private static final int DURABLE_COUNT = RunWriter.MIN_DURABLE_ENTRY_COUNT;
 
     @TempDir
@@ -117,7 +118,7 @@ class PackedKeysTest {
     @Test
     void rebuildsFileWithZeroedPageDuringALookup() throws IOException {
         try (var channel = FileChannel.open(createDurableRun(directory), WRITE)) {
-            channel.write(ByteBuffer.allocate(RunFile.PAGE_BYTES), RunFile.PAGE_BYTES);
+            channel.write(ByteBuffer.allocate(PAGE_BYTES), PAGE_BYTES);
         }
         try (var store = new RocksStateStore(directory)) {
             IntStream.range(0, 4).parallel().forEach(_ -> assertHoldsKeys(store, DURABLE_COUNT));
@@ -138,20 +139,44 @@ class PackedKeysTest {
     }
 
     @Test
+    void findsABatchOfKeysInPagesThatWereDamagedAfterTheirLastLookup() throws IOException {
+        Path file = createDurableRun(directory);
+        try (var store = new RocksStateStore(directory);
+                var channel = FileChannel.open(file, WRITE)) {
+            assertHoldsKeys(store, DURABLE_COUNT);
+            channel.write(ByteBuffer.allocate((int) channel.size()), 0);
+
+            assertHoldsKeys(store, DURABLE_COUNT);
+        }
+    }
+
+    @Test
+    void detectsEveryFlippedBitOfALine() {
+        long[] line = {0, 0x1234_5678_9ABC_DEF0L, 0, 0, 7, 0, 0};
+        long checksum = RunFile.computeChecksum(line, 1, 2);
+        for (int bit = 0; bit < line.length * Long.SIZE; bit++) {
+            long[] damaged = line.clone();
+            damaged[bit / Long.SIZE] ^= 1L << (bit % Long.SIZE);
+            assertThat(RunFile.computeChecksum(damaged, 1, 2)).isNotEqualTo(checksum);
+        }
+        assertThat(RunFile.computeChecksum(line, 1, 3)).isNotEqualTo(checksum);
+    }
+
+    @Test
     void neverMergesAPageThatWasDamagedAfterItsLastLookup() throws Exception {
         Path file = createDurableRun(directory);
         try (var store = new RocksStateStore(directory);
                 var channel = FileChannel.open(file, READ, WRITE)) {
             assertHoldsKeys(store, DURABLE_COUNT);
             // Flips one bit of the fingerprint in each occupied slot.
-            byte[] page = new byte[RunFile.PAGE_BYTES];
-            channel.read(ByteBuffer.wrap(page), RunFile.PAGE_BYTES);
+            byte[] page = new byte[PAGE_BYTES];
+            channel.read(ByteBuffer.wrap(page), PAGE_BYTES);
             for (int offset = 0; offset < page.length; offset += Long.BYTES) {
                 if (page[offset + 4] != 0) {
                     page[offset + 3] ^= 1;
                 }
             }
-            channel.write(ByteBuffer.wrap(page), RunFile.PAGE_BYTES);
+            channel.write(ByteBuffer.wrap(page), PAGE_BYTES);
 
             writeKeys(store, 2 * DURABLE_COUNT, 3 * DURABLE_COUNT);
             waitUntil(() -> !Files.exists(file)
