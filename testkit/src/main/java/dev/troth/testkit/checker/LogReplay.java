@@ -1,5 +1,6 @@
 package dev.troth.testkit.checker;
 
+import dev.troth.checker.HistoryChecker;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.Checkpoint;
 import dev.troth.core.block.SealedBlock;
@@ -11,14 +12,14 @@ import dev.troth.proto.ArchivedBlock;
  * Re-executes one organization's blocks as they stream past. It stores each checkpoint at once, where a replica lags,
  * so it also shows that the result does not depend on what is in memory.
  */
-final class LogReplay {
+public final class LogReplay implements HistoryChecker.Replay {
     private final StateStore store = new MemoryStateStore();
     private final BlockExecutor executor = BlockExecutor.load(store);
     private long height;
     private long storedHeight;
 
-    /** Returns whether the next block's inputs reproduce its header, events and messages. */
-    boolean reproduces(ArchivedBlock block) {
+    @Override
+    public boolean reproduces(ArchivedBlock block) {
         height++;
         SealedBlock sealed = executor.seal(executor.execute(executor.prepare(height, block.getBlock(), storedHeight)));
         Checkpoint checkpoint = sealed.getCheckpoint();

@@ -1,7 +1,2 @@
-/**
- * Tests a run's history and logs against Troth's guarantees.
- *
- * <p>The checker rebuilds its own model of every round and resource from the logged events, and judges each decision
- * with a deliberately naive oracle. Apart from the optional replay, it uses nothing from {@code dev.troth.core}.
- */
+/** The one check of a history that needs {@code core}: the replay. */
 package dev.troth.testkit.checker;

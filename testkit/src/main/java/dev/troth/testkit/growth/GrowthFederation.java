@@ -1,6 +1,7 @@
 package dev.troth.testkit.growth;
 
 import dev.troth.core.rules.Rules;
+import dev.troth.checker.history.ReplicaLog;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.history.BlockHistory;
@@ -14,7 +15,6 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.Organization;
 import dev.troth.protocol.ApiException;
-import dev.troth.testkit.history.ReplicaLog;
 import dev.troth.testkit.simulation.Identities;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.Simulation;

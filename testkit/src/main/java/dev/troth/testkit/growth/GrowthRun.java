@@ -2,16 +2,16 @@ package dev.troth.testkit.growth;
 
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 
+import dev.troth.checker.CheckReport;
+import dev.troth.checker.HistoryChecker;
+import dev.troth.checker.history.History;
+import dev.troth.checker.history.Observation;
 import dev.troth.proto.Caller;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.SubmitPledgeRequest;
-import dev.troth.testkit.checker.CheckReport;
-import dev.troth.testkit.checker.HistoryChecker;
-import dev.troth.testkit.history.History;
-import dev.troth.testkit.history.Observation;
 import dev.troth.testkit.load.RequestFactory;
 import dev.troth.testkit.simulation.Simulation;
 import dev.troth.testkit.workload.GrowthWorkload;

@@ -1,8 +1,8 @@
 package dev.troth.testkit.load;
 
+import dev.troth.checker.history.History;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
-import dev.troth.testkit.history.History;
 import dev.troth.testkit.workload.Workload;
 import io.vertx.core.json.JsonObject;
 import java.time.Duration;

@@ -1,9 +1,10 @@
 package dev.troth.testkit.load;
 
+import dev.troth.checker.CheckReport;
+import dev.troth.checker.HistoryChecker;
+import dev.troth.checker.history.History;
 import dev.troth.node.deployment.Cluster;
-import dev.troth.testkit.checker.CheckReport;
-import dev.troth.testkit.checker.HistoryChecker;
-import dev.troth.testkit.history.History;
+import dev.troth.testkit.checker.LogReplay;
 import dev.troth.testkit.workload.Workload;
 import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
@@ -75,7 +76,8 @@ public final class BenchmarkSeries implements AutoCloseable {
     private void checkHistory(Benchmark.Result last, JsonObject report, List<String> violations) {
         long startNanos = System.nanoTime();
         HistoryChecker checker = new HistoryChecker(cluster.getFederation()).withSettledBy(last.lastDeadlineMillis());
-        CheckReport check = last.verifier().checkHistory(options.replay() ? checker.withReplay() : checker);
+        CheckReport check =
+                last.verifier().checkHistory(options.replay() ? checker.withReplay(LogReplay::new) : checker);
         progress.accept(check.toString());
         check.violationCounts()
                 .keySet()

@@ -1,12 +1,12 @@
 package dev.troth.testkit.load;
 
+import dev.troth.checker.history.History;
+import dev.troth.checker.history.Observation;
 import dev.troth.client.OutcomeSubscription;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.RoundStatus;
-import dev.troth.testkit.history.History;
-import dev.troth.testkit.history.Observation;
 import dev.troth.testkit.workload.Workload;
 import java.util.HashMap;
 import java.util.List;

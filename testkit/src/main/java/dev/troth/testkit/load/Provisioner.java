@@ -1,11 +1,11 @@
 package dev.troth.testkit.load;
 
+import dev.troth.checker.history.History;
+import dev.troth.checker.history.Observation;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Role;
 import dev.troth.protocol.TokenSecrets;
-import dev.troth.testkit.history.History;
-import dev.troth.testkit.history.Observation;
 import dev.troth.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,5 +1,10 @@
 package dev.troth.testkit.load;
 
+import dev.troth.checker.CheckReport;
+import dev.troth.checker.HistoryChecker;
+import dev.troth.checker.history.History;
+import dev.troth.checker.history.Observation;
+import dev.troth.checker.history.ReplicaLog;
 import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
@@ -11,11 +16,6 @@ import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiException;
-import dev.troth.testkit.checker.CheckReport;
-import dev.troth.testkit.checker.HistoryChecker;
-import dev.troth.testkit.history.History;
-import dev.troth.testkit.history.Observation;
-import dev.troth.testkit.history.ReplicaLog;
 import dev.troth.testkit.workload.PlannedPledge;
 import dev.troth.testkit.workload.Workload;
 import java.time.Duration;

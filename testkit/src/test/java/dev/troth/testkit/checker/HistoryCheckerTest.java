@@ -9,6 +9,10 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.checker.Check;
+import dev.troth.checker.CheckReport;
+import dev.troth.checker.history.Observation;
+import dev.troth.checker.history.ReplicaLog;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.ArchivedBlock;
@@ -22,8 +26,6 @@ import dev.troth.proto.Receipt;
 import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiErrors;
-import dev.troth.testkit.history.Observation;
-import dev.troth.testkit.history.ReplicaLog;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -39,7 +41,7 @@ class HistoryCheckerTest {
         run.otherReplicas.add(
                 new ReplicaLog("east", "replica-1", run.getBlocks("east").subList(3, 5)));
 
-        CheckReport report = run.createChecker().withReplay().check(run.history, run.getLogs());
+        CheckReport report = run.createChecker().withReplay(LogReplay::new).check(run.history, run.getLogs());
 
         assertThat(report.violations()).isEmpty();
         assertThat(report.finalizedRoundCount()).isEqualTo(4);
@@ -188,7 +190,7 @@ class HistoryCheckerTest {
                 event -> event.getEscrow().hasRecorded(),
                 event -> event.getEscrowBuilder().getRecordedBuilder().setSubject("somebody-else"));
         assertThat(run.createChecker()
-                        .withReplay()
+                        .withReplay(LogReplay::new)
                         .check(run.history, run.getLogs())
                         .violationCounts())
                 .containsOnlyKeys(Check.VERIFIABLE_LOG);

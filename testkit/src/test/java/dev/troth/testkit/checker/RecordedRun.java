@@ -2,6 +2,9 @@ package dev.troth.testkit.checker;
 
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
+import dev.troth.checker.HistoryChecker;
+import dev.troth.checker.history.History;
+import dev.troth.checker.history.ReplicaLog;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.CancelRoundRequest;
@@ -22,8 +25,6 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.Identifiers;
-import dev.troth.testkit.history.History;
-import dev.troth.testkit.history.ReplicaLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.troth.testkit.simulation.federation;
 
 import com.google.protobuf.ByteString;
+import dev.troth.checker.history.ReplicaLog;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.protocol.ApiException;
-import dev.troth.testkit.history.ReplicaLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.checker.history.History;
+import dev.troth.checker.history.Observation;
 import dev.troth.node.api.EncodedResults;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.PledgeIntake;
@@ -32,8 +34,6 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
-import dev.troth.testkit.history.History;
-import dev.troth.testkit.history.Observation;
 import dev.troth.testkit.simulation.Identities;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,11 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.checker.CheckReport;
+import dev.troth.checker.HistoryChecker;
+import dev.troth.checker.history.History;
 import dev.troth.proto.Event;
 import dev.troth.protocol.Identifiers;
-import dev.troth.testkit.checker.CheckReport;
-import dev.troth.testkit.checker.HistoryChecker;
-import dev.troth.testkit.history.History;
+import dev.troth.testkit.checker.LogReplay;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulatedNetwork;
 import dev.troth.testkit.simulation.Simulation;
@@ -184,7 +185,7 @@ public final class Scenario {
                 .withSettledBy(settledByMillis);
         // Every replica has already executed every block, so one more replay is worth its cost only in some runs.
         boolean replays = choices.drawChance(0.1);
-        CheckReport report = (replays ? checker.withReplay() : checker).check(history, logs.listLogs());
+        CheckReport report = (replays ? checker.withReplay(LogReplay::new) : checker).check(history, logs.listLogs());
         if (!report.isCorrect()) {
             throw context.createFailure(report.toString());
         }

@@ -1,11 +1,11 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.checker.history.History;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.Identifiers;
-import dev.troth.testkit.history.History;
 import dev.troth.testkit.simulation.federation.TermsGenerator.PlannedPledge;
 import java.time.Duration;
 import java.util.ArrayList;

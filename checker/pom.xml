@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.troth</groupId>
+    <artifactId>troth</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>troth-checker</artifactId>
+  <description>The history checker, which shares no rule code with the core</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.troth</groupId>
+      <artifactId>troth-ledger</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,153 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.ACKNOWLEDGED_IS_COUNTED;
+import static dev.troth.checker.Check.CORRECT_ANSWERS;
+import static dev.troth.checker.Check.DEFERRED_EFFECTS;
+import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
+import static dev.troth.checker.Check.LIVENESS;
+import static dev.troth.checker.Check.NO_AVOIDABLE_ABORT;
+import static dev.troth.checker.Check.NO_LEAKED_HOLD;
+import static dev.troth.checker.Check.ONE_OUTCOME;
+
+import dev.troth.proto.Disposition;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.Vote;
+import java.util.Set;
+
+/** Compares the logs of different organizations. */
+final class AgreementChecker {
+    private final FederationModel federation;
+    private final Set<String> faultyIds;
+    private final long settledByMillis;
+    private final Violations violations;
+
+    /** Work that was due at or before {@code settledByMillis} must be complete. */
+    AgreementChecker(FederationModel federation, Set<String> faultyIds, long settledByMillis, Violations violations) {
+        this.federation = federation;
+        this.faultyIds = faultyIds;
+        this.settledByMillis = settledByMillis;
+        this.violations = violations;
+    }
+
+    void check() {
+        federation.getRounds().parallelStream().forEach(this::checkRound);
+        for (OrganizationModel organization : federation.organizations().values()) {
+            organization.participations.values().parallelStream()
+                    .forEach(participation -> checkParticipation(organization.id, participation));
+            organization.escrow.pledgesByName.entrySet().parallelStream()
+                    .forEach(entry -> checkLocalPledge(organization.id, entry.getKey(), entry.getValue()));
+        }
+    }
+
+    private boolean isDue(RoundModel round) {
+        return round.terms.getDeadlineMillis() <= settledByMillis
+                || (round.outcome != null && round.outcome.getDecidedAtMillis() <= settledByMillis);
+    }
+
+    private void checkRound(RoundModel round) {
+        for (HomePledge pledge : round.pledges) {
+            checkHomePledge(round, pledge);
+        }
+        if (!isDue(round)) {
+            return;
+        }
+        if (!round.settled) {
+            violations.add(LIVENESS, "round %s is not %s", round.id, round.outcome == null ? "decided" : "settled");
+            return;
+        }
+        for (String organizationId : round.audience) {
+            Participation participation = federation.findParticipation(organizationId, round.id);
+            if (!faultyIds.contains(organizationId) && (participation == null || participation.outcome == null)) {
+                violations.add(LIVENESS, "%s has not applied the outcome of %s", organizationId, round.id);
+            }
+        }
+    }
+
+    private void checkHomePledge(RoundModel round, HomePledge pledge) {
+        LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
+        if (local == null
+                || local.status == PledgeStatus.PLEDGE_STATUS_REFUSED
+                || local.fingerprint != pledge.fingerprint
+                || !local.roundId.equals(round.id)) {
+            violations.add(Check.NO_DOUBLE_COUNT, "round %s counts %s, which has no escrow", round.id, pledge.getId());
+            return;
+        }
+        if (pledge.vote == Vote.VOTE_TAKEN && !local.votedTaken) {
+            violations.add(NO_AVOIDABLE_ABORT, "round %s treats %s as taken, but it is not", round.id, pledge.getId());
+        }
+        if (round.appliedBy.contains(pledge.organizationId)
+                && local.getFinalDisposition() == Disposition.DISPOSITION_UNSPECIFIED) {
+            violations.add(NO_LEAKED_HOLD, "%s is unresolved, but its organization sent Applied", pledge.getId());
+        }
+        if (pledge.deferred && isDue(round) && !local.effectIssued) {
+            violations.add(DEFERRED_EFFECTS, "the deferred effect of %s was never issued", pledge.getId());
+        }
+    }
+
+    private void checkParticipation(String organizationId, Participation participation) {
+        RoundModel round = federation.findRound(participation.roundId);
+        if (round == null || !Terms.areEquivalent(round.terms, participation.terms)) {
+            violations.add(
+                    Check.DURABILITY,
+                    "%s knows terms of %s that its home lacks",
+                    organizationId,
+                    participation.roundId);
+        } else if (participation.outcome != null && !participation.outcome.equals(round.outcome)) {
+            violations.add(
+                    ONE_OUTCOME,
+                    "%s applied %s for %s, but its home logged %s",
+                    organizationId,
+                    Terms.describe(participation.outcome),
+                    round.id,
+                    Terms.describe(round.outcome));
+        }
+    }
+
+    private void checkLocalPledge(String organizationId, String name, LocalPledge local) {
+        if (local.number == 0) {
+            if (local.status == PledgeStatus.PLEDGE_STATUS_PENDING && local.recordedAtMillis <= settledByMillis) {
+                violations.add(NO_LEAKED_HOLD, "pledge %s:%s was never answered", organizationId, name);
+            }
+            if (local.committedKw != 0) {
+                violations.add(EFFECTS_MATCH_OUTCOME, "%s:%s is committed but not accepted", organizationId, name);
+            }
+            return;
+        }
+        HomePledge pledge = federation.findHomePledge(organizationId, name, local);
+        if (pledge == null) {
+            violations.add(
+                    ACKNOWLEDGED_IS_COUNTED, "%s:%s is accepted, but %s lacks it", organizationId, name, local.roundId);
+            return;
+        }
+        if (local.status == PledgeStatus.PLEDGE_STATUS_WITHDRAWN && !pledge.withdrawn) {
+            violations.add(CORRECT_ANSWERS, "%s was released, but its home did not withdraw it", pledge.getId());
+        }
+        if (local.isResolved()) {
+            checkResolution(local, pledge);
+        }
+        Participation participation = federation.findParticipation(organizationId, local.roundId);
+        if (participation != null
+                && participation.outcome != null
+                && local.getFinalDisposition() == Disposition.DISPOSITION_UNSPECIFIED) {
+            violations.add(NO_LEAKED_HOLD, "%s is unresolved after the outcome of %s", pledge.getId(), local.roundId);
+        }
+    }
+
+    private void checkResolution(LocalPledge local, HomePledge pledge) {
+        if (local.disposition != pledge.disposition
+                || local.committedKw != pledge.committedKw
+                || local.deferred != pledge.deferred) {
+            violations.add(
+                    EFFECTS_MATCH_OUTCOME,
+                    "%s was resolved as %s with %d kW, but its home decided %s with %d kW",
+                    pledge.getId(),
+                    local.disposition,
+                    local.committedKw,
+                    pledge.disposition,
+                    pledge.committedKw);
+        }
+        if (local.disposition == Disposition.DISPOSITION_COMMITTED && !local.deferred && !local.effectIssued) {
+            violations.add(EFFECTS_MATCH_OUTCOME, "%s is committed, but has no effect", pledge.getId());
+        }
+    }
+}

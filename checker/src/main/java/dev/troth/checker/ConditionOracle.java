@@ -1,0 +1,139 @@
+package dev.troth.checker;
+
+import dev.troth.proto.Condition;
+import dev.troth.proto.Offer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Finds the largest set of pledges that satisfies its members' conditions, by the definition: remove a member whose
+ * condition is false, until there is none. A pledge's index is its number minus 1.
+ */
+final class ConditionOracle {
+    private final String product;
+    private final List<Offer> offers;
+    private final Map<String, Integer> indexesById;
+    private final Map<Integer, Integer> successorIndexes = new HashMap<>();
+    private final boolean hasConditions;
+
+    ConditionOracle(String product, List<Offer> offers, Map<String, Integer> indexesById) {
+        this.product = Terms.getProduct(product);
+        this.offers = offers;
+        this.indexesById = indexesById;
+        for (int index = 0; index < offers.size(); index++) {
+            Integer replacedIndex = indexesById.get(offers.get(index).getTerms().getReplaces());
+            if (replacedIndex != null && replacedIndex < index) {
+                successorIndexes.put(replacedIndex, index);
+            }
+        }
+        this.hasConditions = offers.stream().anyMatch(offer -> offer.getTerms().hasCondition());
+    }
+
+    /** Solves with every pledge at its full amount. */
+    BitSet solve(BitSet candidates) {
+        return solve(candidates, this::getOfferedKw);
+    }
+
+    BitSet solve(BitSet candidates, IntToLongFunction amountKw) {
+        if (!hasConditions) {
+            return (BitSet) candidates.clone();
+        }
+        Members members = new Members(candidates, amountKw);
+        // Alternating the direction removes a long chain of references in two passes, whichever way it points.
+        boolean ascending = true;
+        for (boolean changed = true; changed; ascending = !ascending) {
+            changed = false;
+            for (int step = 0; step < offers.size(); step++) {
+                int index = ascending ? step : offers.size() - 1 - step;
+                if (members.indexes.get(index)
+                        && !members.satisfies(offers.get(index).getTerms().getCondition())) {
+                    members.update(index, -1);
+                    changed = true;
+                }
+            }
+        }
+        return members.indexes;
+    }
+
+    long getTotalKw(BitSet members) {
+        return getTotalKw(members, this::getOfferedKw);
+    }
+
+    long getTotalKw(BitSet members, IntToLongFunction amountKw) {
+        return members.stream().filter(this::addsToTotal).mapToLong(amountKw).sum();
+    }
+
+    boolean addsToTotal(int index) {
+        return Terms.getProduct(offers.get(index).getProduct()).equals(product);
+    }
+
+    private long getOfferedKw(int index) {
+        return offers.get(index).getTerms().getKw();
+    }
+
+    private final class Members {
+        final BitSet indexes = new BitSet();
+        private final IntToLongFunction amountKw;
+        private final Map<String, Long> totalKwByZone = new HashMap<>();
+        private final Map<String, Integer> pledgeCountsByResource = new HashMap<>();
+        private long totalKw;
+
+        Members(BitSet candidates, IntToLongFunction amountKw) {
+            this.amountKw = amountKw;
+            candidates.stream().forEach(index -> update(index, 1));
+        }
+
+        /** Adds the pledge if {@code sign} is 1, and removes it if -1. */
+        void update(int index, int sign) {
+            Offer offer = offers.get(index);
+            indexes.set(index, sign > 0);
+            String resource = offer.getTerms().getResource();
+            pledgeCountsByResource.merge(resource, sign, Integer::sum);
+            pledgeCountsByResource.remove(resource, 0);
+            if (addsToTotal(index)) {
+                long kw = sign * amountKw.applyAsLong(index);
+                totalKw += kw;
+                totalKwByZone.merge(offer.getZone(), kw, Long::sum);
+            }
+        }
+
+        boolean satisfies(Condition condition) {
+            return switch (condition.getKindCase()) {
+                case KIND_NOT_SET -> true;
+                case TOTAL_AT_LEAST_KW -> totalKw >= condition.getTotalAtLeastKw();
+                case ZONE_TOTAL_AT_LEAST ->
+                    totalKwByZone.getOrDefault(condition.getZoneTotalAtLeast().getZone(), 0L)
+                            >= condition.getZoneTotalAtLeast().getKw();
+                case PARTICIPANTS_AT_LEAST -> pledgeCountsByResource.size() >= condition.getParticipantsAtLeast();
+                case REQUIRES_PLEDGE -> containsLatestVersion(condition.getRequiresPledge());
+                case REQUIRES_RESOURCE -> pledgeCountsByResource.containsKey(condition.getRequiresResource());
+                case ALL_OF ->
+                    countSatisfied(condition.getAllOf().getConditionsList())
+                            == condition.getAllOf().getConditionsCount();
+                case ANY_OF -> countSatisfied(condition.getAnyOf().getConditionsList()) > 0;
+                case AT_LEAST ->
+                    countSatisfied(condition.getAtLeast().getConditionsList())
+                            >= condition.getAtLeast().getCount();
+            };
+        }
+
+        private long countSatisfied(List<Condition> conditions) {
+            return conditions.stream().filter(this::satisfies).count();
+        }
+
+        private boolean containsLatestVersion(String pledgeId) {
+            Integer index = indexesById.get(pledgeId);
+            if (index == null) {
+                return false;
+            }
+            int latestIndex = index;
+            while (successorIndexes.containsKey(latestIndex)) {
+                latestIndex = successorIndexes.get(latestIndex);
+            }
+            return indexes.get(latestIndex);
+        }
+    }
+}

@@ -1,0 +1,289 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.CORRECT_ANSWERS;
+import static dev.troth.checker.Check.DEFERRED_EFFECTS;
+import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
+import static dev.troth.checker.Check.ENERGY;
+import static dev.troth.checker.Check.EXACTLY_ONCE;
+import static dev.troth.checker.Check.NO_AVOIDABLE_ABORT;
+import static dev.troth.checker.Check.NO_DOUBLE_COUNT;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.Effect;
+import dev.troth.proto.EffectIssued;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.LockState;
+import dev.troth.proto.PledgeAnswered;
+import dev.troth.proto.PledgeResolved;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.StreamMessage;
+import dev.troth.proto.Window;
+import dev.troth.protocol.Identifiers;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Follows the logs of one organization's resources, and checks the escrow rules after each event. */
+final class EscrowModel {
+    final Map<String, LocalPledge> pledgesByName = new HashMap<>();
+    long effectCount;
+
+    private final String organizationId;
+    private final Map<String, Participation> participations;
+    private final Violations violations;
+    private final Map<String, ResourceModel> resources = new HashMap<>();
+
+    EscrowModel(String organizationId, Map<String, Participation> participations, Violations violations) {
+        this.organizationId = organizationId;
+        this.participations = participations;
+        this.violations = violations;
+    }
+
+    void apply(String resourceId, EscrowEvent event, BlockContext block) throws InvalidProtocolBufferException {
+        switch (event.getKindCase()) {
+            case RESOURCE_PUT -> {
+                ResourceModel resource = resources.computeIfAbsent(resourceId, ResourceModel::new);
+                resource.setTerms(event.getResourcePut().getTerms());
+                Window future = Window.newBuilder()
+                        .setStartMillis(block.getTimeMillis())
+                        .setEndMillis(Long.MAX_VALUE)
+                        .build();
+                resource.declined.forEach(pledge -> resource.claim(pledge.window, -pledge.claimedKw));
+                checkLimits(resource, future, "a change of terms");
+                resource.declined.forEach(pledge -> resource.claim(pledge.window, pledge.claimedKw));
+            }
+            case RECORDED -> applyRecorded(resourceId, event, block);
+            case REFUSED -> {
+                LocalPledge pledge =
+                        addPledge(resourceId, event, event.getRefused().getTerms(), block);
+                pledge.status = PLEDGE_STATUS_REFUSED;
+                pledge.refusalCode = event.getRefused().getRefusal().getCode();
+            }
+            case RESOURCE_PUT_REFUSED, WITHDRAW_REQUESTED, KIND_NOT_SET -> {}
+            default -> applyToExistingPledge(resourceId, event, block);
+        }
+    }
+
+    /** Returns whether {@code effect} tells the agent exactly what {@code pledge} committed. */
+    static boolean matches(Effect effect, LocalPledge pledge) {
+        return pledge.disposition == Disposition.DISPOSITION_COMMITTED
+                && effect.getId().equals(effect.getPledgeId())
+                && effect.getKw() == pledge.committedKw
+                && effect.getRoundId().equals(pledge.roundId)
+                && effect.getResource().equals(pledge.resource.id)
+                && effect.getWindow().equals(pledge.window);
+    }
+
+    private void applyToExistingPledge(String resourceId, EscrowEvent event, BlockContext block)
+            throws InvalidProtocolBufferException {
+        String name = event.getPledgeName();
+        LocalPledge pledge = pledgesByName.get(name);
+        if (pledge == null) {
+            violations.add(EFFECTS_MATCH_OUTCOME, "%s for unrecorded pledge %s", event.getKindCase(), getId(name));
+            return;
+        }
+        if (!resourceId.equals(pledge.resource.id)) {
+            violations.add(
+                    EFFECTS_MATCH_OUTCOME,
+                    "%s for pledge %s of %s is in the log of %s",
+                    event.getKindCase(),
+                    getId(name),
+                    pledge.resource.id,
+                    resourceId);
+        }
+        switch (event.getKindCase()) {
+            case ANSWERED -> applyAnswered(name, pledge, event.getAnswered());
+            case WITHDRAW_ANSWERED -> {
+                if (!event.getWithdrawAnswered().hasRefusal()) {
+                    applyWithdrawal(name, pledge);
+                }
+            }
+            case LOCK_CHANGED ->
+                applyLockChanged(name, pledge, event.getLockChanged().getState(), block);
+            case RESOLVED -> applyResolved(name, pledge, event.getResolved());
+            case EFFECT_ISSUED -> applyEffectIssued(name, pledge, event.getEffectIssued(), block);
+            case EFFECT_RESPONDED -> {
+                pledge.effectResponse = event.getEffectResponded().getResponse();
+                if (pledge.effectResponse == EffectResponse.EFFECT_RESPONSE_DECLINED) {
+                    pledge.resource.declined.add(pledge);
+                }
+            }
+            default -> throw new IllegalArgumentException("unsupported escrow event " + event.getKindCase());
+        }
+    }
+
+    private LocalPledge addPledge(String resourceId, EscrowEvent event, PledgeTerms terms, BlockContext block) {
+        // The participation's id and window are shared by all of a round's pledges, which saves memory.
+        Participation round = participations.get(event.getRoundId());
+        if (round == null) {
+            violations.add(
+                    EFFECTS_MATCH_OUTCOME,
+                    "pledge %s is logged for unannounced round %s",
+                    getId(event.getPledgeName()),
+                    event.getRoundId());
+        }
+        LocalPledge pledge = new LocalPledge(
+                round == null ? event.getRoundId() : round.roundId,
+                resources.computeIfAbsent(resourceId, ResourceModel::new),
+                round == null ? Window.getDefaultInstance() : round.terms.getWindow(),
+                terms,
+                block.getTimeMillis());
+        if (pledgesByName.put(event.getPledgeName(), pledge) != null) {
+            violations.add(EXACTLY_ONCE, "pledge %s was recorded twice", getId(event.getPledgeName()));
+        }
+        return pledge;
+    }
+
+    private void applyRecorded(String resourceId, EscrowEvent event, BlockContext block) {
+        PledgeTerms terms = event.getRecorded().getTerms();
+        LocalPledge pledge = addPledge(resourceId, event, terms, block);
+        if (!terms.getReplaces().isEmpty()) {
+            pledge.predecessor = pledgesByName.get(Identifiers.getName(terms.getReplaces()));
+            pledge.resource.pendingReplacements.add(pledge);
+        }
+        if (!pledge.shared) {
+            long replacedKw = pledge.predecessor == null ? 0 : pledge.predecessor.kw;
+            claim(event.getPledgeName(), pledge, Math.max(0, pledge.kw - replacedKw));
+        }
+    }
+
+    private void applyAnswered(String name, LocalPledge pledge, PledgeAnswered answer) {
+        if (pledge.status != PLEDGE_STATUS_PENDING) {
+            violations.add(EXACTLY_ONCE, "pledge %s was answered twice", getId(name));
+            return;
+        }
+        pledge.resource.pendingReplacements.remove(pledge);
+        if (answer.hasRefusal()) {
+            pledge.status = PLEDGE_STATUS_REFUSED;
+            pledge.refusalCode = answer.getRefusal().getCode();
+            pledge.setClaimedKw(0);
+            return;
+        }
+        pledge.status = PLEDGE_STATUS_ACCEPTED;
+        pledge.number = answer.getNumber();
+        if (pledge.predecessor != null) {
+            applyWithdrawal(name, pledge.predecessor);
+            pledge.setClaimedKw(pledge.shared ? 0 : pledge.kw);
+        }
+    }
+
+    private void applyWithdrawal(String name, LocalPledge pledge) {
+        if (pledge.status != PLEDGE_STATUS_ACCEPTED) {
+            violations.add(EXACTLY_ONCE, "%s withdrew a pledge that is %s", getId(name), pledge.status);
+        }
+        pledge.status = PLEDGE_STATUS_WITHDRAWN;
+        pledge.setClaimedKw(0);
+    }
+
+    private void applyLockChanged(String name, LocalPledge pledge, LockState state, BlockContext block)
+            throws InvalidProtocolBufferException {
+        if (pledge.precommitted || (state == LockState.LOCK_STATE_PRECOMMITTED && !pledge.locked)) {
+            violations.add(CORRECT_ANSWERS, "the lock of %s cannot become %s", getId(name), state);
+        }
+        if (state == LockState.LOCK_STATE_PRECOMMITTED) {
+            if (!block.delivers(StreamMessage.KindCase.PRECOMMIT, pledge)) {
+                violations.add(
+                        CORRECT_ANSWERS, "the lock of %s was precommitted without its home's message", getId(name));
+            }
+            // Its claim now justifies TAKEN votes, so applyResolved requires that all of it is committed.
+            pledge.precommitted = true;
+            pledge.setLocked(false);
+            return;
+        }
+        boolean locked = state == LockState.LOCK_STATE_LOCKED || state == LockState.LOCK_STATE_RECALLED;
+        if (pledge.locked && !locked && !block.delivers(StreamMessage.KindCase.RELEASE_LOCKS, pledge)) {
+            violations.add(CORRECT_ANSWERS, "the lock of %s was released without its home's message", getId(name));
+        }
+        if (state == LockState.LOCK_STATE_TAKEN) {
+            pledge.votedTaken = true;
+            if (pledge.resource.fitsWithoutOtherLocks(pledge)) {
+                violations.add(NO_AVOIDABLE_ABORT, "%s voted TAKEN although its capacity was not taken", getId(name));
+            }
+        }
+        if (pledge.shared) {
+            pledge.setLocked(locked);
+            claim(name, pledge, locked ? pledge.kw : 0);
+        }
+    }
+
+    private void applyResolved(String name, LocalPledge pledge, PledgeResolved resolved) {
+        if (pledge.isResolved()) {
+            violations.add(EXACTLY_ONCE, "pledge %s was resolved twice", getId(name));
+            return;
+        }
+        pledge.disposition = resolved.getDisposition();
+        pledge.committedKw = resolved.getCommittedKw();
+        pledge.deferred = resolved.getDetail().getDeferred();
+        if (pledge.committedKw > pledge.claimedKw) {
+            violations.add(
+                    NO_DOUBLE_COUNT,
+                    "%s committed %d kW with %d kW in escrow",
+                    getId(name),
+                    pledge.committedKw,
+                    pledge.claimedKw);
+        }
+        if (pledge.precommitted && pledge.committedKw != pledge.kw) {
+            violations.add(
+                    NO_AVOIDABLE_ABORT,
+                    "%s was precommitted, but commits %d of %d kW",
+                    getId(name),
+                    pledge.committedKw,
+                    pledge.kw);
+        }
+        pledge.setLocked(false);
+        claim(name, pledge, pledge.committedKw);
+    }
+
+    private void applyEffectIssued(String name, LocalPledge pledge, EffectIssued effect, BlockContext block)
+            throws InvalidProtocolBufferException {
+        if (pledge.effectIssued) {
+            violations.add(EXACTLY_ONCE, "the effect of %s was issued twice", getId(name));
+        }
+        pledge.effectIssued = true;
+        pledge.effectLate = effect.getLate();
+        effectCount++;
+        boolean late = block.getTimeMillis() > pledge.window.getStartMillis();
+        if (pledge.disposition != Disposition.DISPOSITION_COMMITTED
+                || effect.getKw() != pledge.committedKw
+                || effect.getLate() != late) {
+            violations.add(
+                    EFFECTS_MATCH_OUTCOME,
+                    "%s is %s with %d kW (late=%b), but its effect has %d kW (late=%b)",
+                    getId(name),
+                    pledge.disposition,
+                    pledge.committedKw,
+                    late,
+                    effect.getKw(),
+                    effect.getLate());
+        }
+        if (pledge.deferred && !block.delivers(StreamMessage.KindCase.ACTIVATE, pledge)) {
+            violations.add(DEFERRED_EFFECTS, "the deferred effect of %s was issued without Activate", getId(name));
+        }
+    }
+
+    private void claim(String name, LocalPledge pledge, long kw) {
+        boolean increases = kw > pledge.claimedKw;
+        pledge.setClaimedKw(kw);
+        if (increases) {
+            checkLimits(pledge.resource, pledge.window, name);
+        }
+    }
+
+    private void checkLimits(ResourceModel resource, Window window, String cause) {
+        if (resource.exceedsCapacity(window)) {
+            violations.add(NO_DOUBLE_COUNT, "the escrow on %s exceeds its capacity after %s", resource.id, cause);
+        }
+        if (resource.exceedsEnergy(window)) {
+            violations.add(ENERGY, "the escrow on %s exceeds an energy budget after %s", resource.id, cause);
+        }
+    }
+
+    private String getId(String name) {
+        return Identifiers.join(organizationId, name);
+    }
+}

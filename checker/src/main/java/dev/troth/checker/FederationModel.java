@@ -1,0 +1,51 @@
+package dev.troth.checker;
+
+import dev.troth.protocol.Identifiers;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The final state of every organization's model. It is only read, from several threads. */
+record FederationModel(Map<String, OrganizationModel> organizations) {
+    List<RoundModel> getRounds() {
+        return organizations.values().stream()
+                .flatMap(organization -> organization.homeRounds.values().stream())
+                .toList();
+    }
+
+    @Nullable
+    RoundModel findRound(String roundId) {
+        OrganizationModel home =
+                Identifiers.isValidId(roundId) ? organizations.get(Identifiers.getOrganizationId(roundId)) : null;
+        return home == null ? null : home.homeRounds.get(roundId);
+    }
+
+    @Nullable
+    Participation findParticipation(String organizationId, String roundId) {
+        OrganizationModel organization = organizations.get(organizationId);
+        return organization == null ? null : organization.participations.get(roundId);
+    }
+
+    @Nullable
+    LocalPledge findLocalPledge(String organizationId, String name) {
+        OrganizationModel organization = organizations.get(organizationId);
+        return organization == null ? null : organization.escrow.pledgesByName.get(name);
+    }
+
+    @Nullable
+    LocalPledge findLocalPledge(String pledgeId) {
+        return Identifiers.isValidId(pledgeId)
+                ? findLocalPledge(Identifiers.getOrganizationId(pledgeId), Identifiers.getName(pledgeId))
+                : null;
+    }
+
+    /** Returns the home's entry for a pledge that its own organization logged as accepted. */
+    @Nullable
+    HomePledge findHomePledge(String organizationId, String name, LocalPledge local) {
+        RoundModel round = findRound(local.roundId);
+        HomePledge pledge = round == null ? null : round.findPledge(local.number);
+        return pledge != null && pledge.organizationId.equals(organizationId) && pledge.name.equals(name)
+                ? pledge
+                : null;
+    }
+}

@@ -1,0 +1,209 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.ACKNOWLEDGED_IS_COUNTED;
+import static dev.troth.checker.Check.CORRECT_ANSWERS;
+import static dev.troth.checker.Check.DURABILITY;
+import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
+import static dev.troth.checker.Check.ONE_OUTCOME;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
+
+import dev.troth.checker.history.Observation;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.Effect;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.Round;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.protocol.Identifiers;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Compares what clients were told with the logs. Thread-safe. */
+final class ObservationChecker {
+    private final FederationModel federation;
+    private final ReceiptChecker receipts;
+    private final Violations violations;
+
+    ObservationChecker(FederationModel federation, ReceiptChecker receipts, Violations violations) {
+        this.federation = federation;
+        this.receipts = receipts;
+        this.violations = violations;
+    }
+
+    void check(Observation observation) {
+        switch (observation) {
+            case Observation.RoundOpened(var roundId, var terms) -> {
+                RoundModel round = federation.findRound(roundId);
+                if (round == null || !Terms.areEquivalent(round.terms, terms)) {
+                    violations.add(DURABILITY, "acknowledged round %s is not in its home's log", roundId);
+                }
+            }
+            case Observation.PledgeReply reply -> checkReply(reply);
+            case Observation.PledgeRead(var _, var pledge) -> checkPledge(pledge);
+            case Observation.RoundRead(var organizationId, var round) -> checkRound(organizationId, round);
+            case Observation.OutcomeReport(var organizationId, var outcome) ->
+                checkOutcome(organizationId, outcome.getRoundId(), outcome.getSummary());
+            case Observation.EffectFeedRead feed -> checkFeed(feed);
+        }
+    }
+
+    private void checkReply(Observation.PledgeReply reply) {
+        SubmitPledgeRequest request = reply.request();
+        String organizationId = reply.organizationId();
+        LocalPledge local = federation.findLocalPledge(organizationId, request.getName());
+        if (local != null
+                && (local.fingerprint != Terms.getFingerprint(request.getTerms())
+                        || !local.roundId.equals(request.getRoundId()))) {
+            local = null; // The name is bound to another request.
+        }
+        boolean accepted = reply.status() == PLEDGE_STATUS_ACCEPTED || reply.status() == PLEDGE_STATUS_WITHDRAWN;
+        if (accepted) {
+            if (local == null || federation.findHomePledge(organizationId, request.getName(), local) == null) {
+                violations.add(
+                        ACKNOWLEDGED_IS_COUNTED,
+                        "acknowledged pledge %s:%s is not in round %s",
+                        organizationId,
+                        request.getName(),
+                        request.getRoundId());
+            }
+        } else if (reply.status() == PledgeStatus.PLEDGE_STATUS_PENDING) {
+            if (local == null) {
+                violations.add(DURABILITY, "pending pledge %s:%s is not logged", organizationId, request.getName());
+            }
+        } else if (bindsName(reply.errorCode())
+                && (local == null || local.status != PLEDGE_STATUS_REFUSED || local.refusalCode != reply.errorCode())) {
+            violations.add(
+                    CORRECT_ANSWERS,
+                    "%s:%s was refused with %s, but its log shows %s",
+                    organizationId,
+                    request.getName(),
+                    reply.errorCode(),
+                    local == null ? "nothing" : local.status);
+        }
+        if (reply.receipt() != null) {
+            receipts.checkAnswer(reply.receipt(), organizationId, request, accepted);
+        }
+    }
+
+    /** ID_CONFLICT is absent: it means that another request bound the name. */
+    private static boolean bindsName(ErrorCode code) {
+        return switch (code) {
+            case ERROR_CODE_DEADLINE_PASSED,
+                    ERROR_CODE_INSUFFICIENT_CAPACITY,
+                    ERROR_CODE_ROUND_DECIDED,
+                    ERROR_CODE_ROUND_FULL,
+                    ERROR_CODE_INVALID_STATE -> true;
+            default -> false;
+        };
+    }
+
+    private void checkPledge(Pledge pledge) {
+        LocalPledge local = federation.findLocalPledge(pledge.getId());
+        if (local == null || local.fingerprint != Terms.getFingerprint(pledge.getTerms())) {
+            violations.add(CORRECT_ANSWERS, "a read returned pledge %s, which is not logged", pledge.getId());
+            return;
+        }
+        // The home can list a pledge before the pledge's own organization has its answer.
+        RoundModel round = federation.findRound(local.roundId);
+        HomePledge home = round == null || local.number == 0 ? null : round.findPledge(local.number);
+        boolean answered = local.status != PledgeStatus.PLEDGE_STATUS_PENDING;
+        boolean statusAgrees = switch (pledge.getStatus()) {
+            case PLEDGE_STATUS_PENDING -> true;
+            case PLEDGE_STATUS_ACCEPTED -> home != null || !answered;
+            case PLEDGE_STATUS_WITHDRAWN -> home == null ? !answered : home.withdrawn;
+            case PLEDGE_STATUS_REFUSED -> local.status == PLEDGE_STATUS_REFUSED;
+            case PLEDGE_STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
+        };
+        boolean dispositionAgrees = home == null
+                || pledge.getDisposition() == Disposition.DISPOSITION_UNSPECIFIED
+                || (pledge.getDisposition() == Disposition.DISPOSITION_WITHDRAWN && home.withdrawn)
+                || (pledge.getDisposition() == home.disposition && pledge.getCommittedKw() == home.committedKw);
+        boolean responseAgrees = pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED
+                || local.effectResponse != EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
+        if (!statusAgrees || !dispositionAgrees || !responseAgrees) {
+            violations.add(
+                    CORRECT_ANSWERS,
+                    "a read returned %s as %s and %s, but its log shows %s and %s",
+                    pledge.getId(),
+                    pledge.getStatus(),
+                    pledge.getDisposition(),
+                    local.status,
+                    local.disposition);
+        }
+        if (pledge.hasReceipt()) {
+            SubmitPledgeRequest request = SubmitPledgeRequest.newBuilder()
+                    .setRoundId(local.roundId)
+                    .setName(Identifiers.getName(pledge.getId()))
+                    .setTerms(pledge.getTerms())
+                    .build();
+            receipts.checkAnswer(
+                    pledge.getReceipt(), Identifiers.getOrganizationId(pledge.getId()), request, local.number != 0);
+        }
+    }
+
+    private void checkRound(String organizationId, Round round) {
+        check(new Observation.RoundOpened(round.getId(), round.getTerms()));
+        round.getPledgesList().forEach(this::checkPledge);
+        if (round.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED
+                || round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED) {
+            OutcomeSummary summary = OutcomeSummary.newBuilder()
+                    .setStatus(round.getStatus())
+                    .setCommittedKw(round.getCommittedKw())
+                    .setAbortReason(round.getAbortReason())
+                    .setShortfallKw(round.getShortfallKw())
+                    .setDecidedAtMillis(round.getDecidedAtMillis())
+                    .build();
+            checkOutcome(organizationId, round.getId(), summary);
+            if (round.hasReceipt()) {
+                receipts.checkOutcome(round.getReceipt(), round.getId(), summary);
+            }
+        }
+    }
+
+    private void checkOutcome(String organizationId, String roundId, OutcomeSummary reported) {
+        RoundModel round = federation.findRound(roundId);
+        Participation participation = federation.findParticipation(organizationId, roundId);
+        if (round == null || round.outcome == null || participation == null || participation.outcome == null) {
+            violations.add(DURABILITY, "the outcome of %s that %s reported is not logged", roundId, organizationId);
+        } else if (!reported.equals(round.outcome)) {
+            violations.add(
+                    ONE_OUTCOME,
+                    "%s reported %s for %s, but its home logged %s",
+                    organizationId,
+                    Terms.describe(reported),
+                    roundId,
+                    Terms.describe(round.outcome));
+        }
+    }
+
+    private void checkFeed(Observation.EffectFeedRead feed) {
+        Set<String> effectIds = new HashSet<>();
+        for (Effect effect : feed.effects()) {
+            LocalPledge local = federation.findLocalPledge(effect.getPledgeId());
+            if (!effectIds.add(effect.getId())) {
+                violations.add(Check.EXACTLY_ONCE, "the feed delivered effect %s twice", effect.getId());
+            } else if (local == null
+                    || !local.effectIssued
+                    || local.effectLate != effect.getLate()
+                    || !EscrowModel.matches(effect, local)) {
+                violations.add(EFFECTS_MATCH_OUTCOME, "the feed's effect %s differs from the log", effect.getId());
+            }
+        }
+        OrganizationModel organization = federation.organizations().get(feed.organizationId());
+        long loggedCount = organization == null ? 0 : organization.escrow.effectCount;
+        if (feed.complete() && effectIds.size() != loggedCount) {
+            violations.add(
+                    EFFECTS_MATCH_OUTCOME,
+                    "the feed of %s has %d effects, but its log has %d",
+                    feed.organizationId(),
+                    effectIds.size(),
+                    loggedCount);
+        }
+    }
+}

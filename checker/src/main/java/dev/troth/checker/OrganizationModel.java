@@ -1,0 +1,155 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.CORRECT_ANSWERS;
+import static dev.troth.checker.Check.EXACTLY_ONCE;
+import static dev.troth.checker.Check.ONE_OUTCOME;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.ledger.event.BlockEvents;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Event;
+import dev.troth.proto.InvalidMessage;
+import dev.troth.proto.OutgoingBatch;
+import dev.troth.proto.ParticipationEvent;
+import dev.troth.proto.RoundEvent;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads one organization's log, checks what can be checked from it alone, and keeps the facts for the other checks. */
+final class OrganizationModel {
+    /** The messages received from one organization. */
+    private record InboundStream(String sender, BitSet appliedSequences) {}
+
+    final String id;
+    final Map<String, RoundModel> homeRounds = new HashMap<>();
+    final Map<String, Participation> participations = new HashMap<>();
+    final EscrowModel escrow;
+
+    private final Set<String> faultyIds;
+    private final Violations violations;
+    private final Map<Event.KindCase, Map<String, Long>> eventCountsByActor = new EnumMap<>(Event.KindCase.class);
+    private final Map<String, Long> sentCountsByReceiver = new HashMap<>();
+    private final Map<String, InboundStream> inboundStreams = new HashMap<>();
+
+    OrganizationModel(String id, Set<String> faultyIds, Violations violations) {
+        this.id = id;
+        this.faultyIds = faultyIds;
+        this.violations = violations;
+        this.escrow = new EscrowModel(id, participations, violations);
+    }
+
+    void apply(BlockHeader header, ArchivedBlock block) throws InvalidProtocolBufferException {
+        BlockContext context = new BlockContext(header, block);
+        for (Event event : BlockEvents.fromArchive(block).list()) {
+            checkEventSequence(event);
+            switch (event.getKindCase()) {
+                case ROUND -> applyRoundEvent(event.getActorId(), event.getRound(), header.getTimeMillis());
+                case ESCROW -> escrow.apply(event.getActorId(), event.getEscrow(), context);
+                case PARTICIPATION -> applyParticipationEvent(event.getActorId(), event.getParticipation());
+                case ORGANIZATION -> {
+                    if (event.getOrganization().hasInvalidMessage()) {
+                        reportInvalidMessage(event.getOrganization().getInvalidMessage());
+                    }
+                }
+                case KIND_NOT_SET -> throw new InvalidProtocolBufferException("an event has no kind");
+            }
+        }
+        block.getOutgoingList().forEach(this::checkStreamSequence);
+    }
+
+    private void checkEventSequence(Event event) {
+        Long previous = eventCountsByActor
+                .computeIfAbsent(event.getKindCase(), _ -> new HashMap<>())
+                .put(event.getActorId(), event.getSequence());
+        long expected = previous == null ? 1 : previous + 1;
+        if (event.getSequence() != expected) {
+            violations.add(
+                    Check.VERIFIABLE_LOG,
+                    "%s: the %s log of '%s' has sequence %d, expected %d",
+                    id,
+                    event.getKindCase(),
+                    event.getActorId(),
+                    event.getSequence(),
+                    expected);
+        }
+    }
+
+    private void checkStreamSequence(OutgoingBatch outgoing) {
+        long expected = sentCountsByReceiver.getOrDefault(outgoing.getReceiver(), 0L);
+        if (outgoing.getFirstSequence() != expected) {
+            violations.add(
+                    EXACTLY_ONCE,
+                    "the stream from %s to %s continues at %d, expected %d",
+                    id,
+                    outgoing.getReceiver(),
+                    outgoing.getFirstSequence(),
+                    expected);
+        }
+        sentCountsByReceiver.put(
+                outgoing.getReceiver(),
+                outgoing.getFirstSequence() + outgoing.getBatch().getMessageSizesCount());
+    }
+
+    private void applyRoundEvent(String roundId, RoundEvent event, long timeMillis) {
+        InboundStream stream = inboundStreams.computeIfAbsent(
+                event.getCause().getSender(), sender -> new InboundStream(sender, new BitSet()));
+        if (recordsMessage(event)) {
+            int sequence = Math.toIntExact(event.getCause().getSequence());
+            if (stream.appliedSequences().get(sequence)) {
+                violations.add(EXACTLY_ONCE, "%s applied message %d from %s twice", id, sequence, stream.sender());
+            }
+            stream.appliedSequences().set(sequence);
+        }
+        RoundModel round = homeRounds.get(roundId);
+        if (round != null) {
+            round.apply(event, stream.sender(), timeMillis);
+        } else if (event.hasOpened()) {
+            homeRounds.put(roundId, new RoundModel(roundId, event.getOpened(), violations));
+        } else if (!event.getOfferAnswered().hasRefusal()
+                && !event.getWithdrawAnswered().hasRefusal()) {
+            violations.add(ONE_OUTCOME, "round %s logged %s before it was opened", roundId, event.getKindCase());
+        }
+    }
+
+    /** A message can cause several events, but only one of these kinds. */
+    private static boolean recordsMessage(RoundEvent event) {
+        return switch (event.getKindCase()) {
+            case OFFER_ANSWERED, WITHDRAW_ANSWERED, VOTES_RECEIVED, APPLIED, EFFECT_REPORTED -> true;
+            default -> false;
+        };
+    }
+
+    private void applyParticipationEvent(String roundId, ParticipationEvent event) {
+        Participation participation = participations.get(roundId);
+        if (event.hasAnnounced()) {
+            if (participations.putIfAbsent(roundId, new Participation(roundId, event.getAnnounced())) != null) {
+                violations.add(EXACTLY_ONCE, "%s applied the announcement of %s twice", id, roundId);
+            }
+        } else if (participation == null) {
+            violations.add(ONE_OUTCOME, "%s logged %s for unannounced round %s", id, event.getKindCase(), roundId);
+        } else if (event.hasOutcomeApplied()) {
+            if (participation.outcome != null) {
+                violations.add(ONE_OUTCOME, "%s applied two outcomes for %s", id, roundId);
+            }
+            participation.outcome = event.getOutcomeApplied();
+        }
+    }
+
+    /** Unless its sender is known to be faulty, a rejected message is a bug on one side. */
+    private void reportInvalidMessage(InvalidMessage message) {
+        if (faultyIds.contains(message.getLocation().getSender())) {
+            return;
+        }
+        violations.add(
+                CORRECT_ANSWERS,
+                "%s rejected message %d from %s: %s",
+                id,
+                message.getLocation().getSequence(),
+                message.getLocation().getSender(),
+                message.getReason());
+    }
+}

@@ -1,0 +1,94 @@
+package dev.troth.checker;
+
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.Window;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The capacity of one resource and the claims on it, as of the event that the checker has reached. */
+final class ResourceModel {
+    private static final BigInteger MILLIS_PER_HOUR = BigInteger.valueOf(3_600_000);
+
+    final String id;
+    /** The shared pledges that hold a lock which is not precommitted. */
+    final Set<LocalPledge> locked = new LinkedHashSet<>();
+    /** The replacements that the home has not answered. */
+    final List<LocalPledge> pendingReplacements = new ArrayList<>();
+
+    /** They stay consumed, but do not prevent a lower capacity. */
+    final List<LocalPledge> declined = new ArrayList<>();
+
+    private final StepFunction claimedKw = new StepFunction();
+    private StepFunction scheduleOffsetKw = new StepFunction();
+    private ResourceTerms terms = ResourceTerms.getDefaultInstance();
+
+    ResourceModel(String id) {
+        this.id = id;
+    }
+
+    void setTerms(ResourceTerms newTerms) {
+        terms = newTerms;
+        scheduleOffsetKw = new StepFunction();
+        for (CapacityStep step : newTerms.getScheduleList()) {
+            scheduleOffsetKw.add(step.getWindow(), step.getCapacityKw() - newTerms.getCapacityKw());
+        }
+    }
+
+    /** Adds to the power that is committed, held firm or locked. A negative amount releases. */
+    void claim(Window window, long kw) {
+        if (kw != 0) {
+            claimedKw.add(window, kw);
+        }
+    }
+
+    boolean exceedsCapacity(Window window) {
+        for (long time = window.getStartMillis();
+                time < window.getEndMillis();
+                time = Math.min(claimedKw.getNextStepMillis(time), scheduleOffsetKw.getNextStepMillis(time))) {
+            if (claimedKw.getValue(time) > terms.getCapacityKw() + scheduleOffsetKw.getValue(time)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Tests the budgets whose period overlaps {@code window}. */
+    boolean exceedsEnergy(Window window) {
+        for (EnergyBudget budget : terms.getEnergyBudgetsList()) {
+            Window period = budget.getPeriod();
+            BigInteger limit = BigInteger.valueOf(budget.getEnergyKwh()).multiply(MILLIS_PER_HOUR);
+            if (period.getStartMillis() < window.getEndMillis()
+                    && window.getStartMillis() < period.getEndMillis()
+                    && claimedKw.integrate(period).compareTo(limit) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code pledge} would fit if every other round released its locks. */
+    boolean fitsWithoutOtherLocks(LocalPledge pledge) {
+        applyHypothesis(pledge, 1);
+        boolean fits = !exceedsCapacity(pledge.window) && !exceedsEnergy(pledge.window);
+        applyHypothesis(pledge, -1);
+        return fits;
+    }
+
+    private void applyHypothesis(LocalPledge pledge, int sign) {
+        claim(pledge.window, sign * (pledge.kw - pledge.claimedKw));
+        for (LocalPledge holder : locked) {
+            if (!holder.roundId.equals(pledge.roundId)) {
+                claim(holder.window, -sign * holder.claimedKw);
+            }
+        }
+        // The model claims only a replacement's increase, but the resource may hold up to all of it.
+        for (LocalPledge replacement : pendingReplacements) {
+            claim(replacement.window, sign * (replacement.kw - replacement.claimedKw));
+        }
+    }
+}

@@ -1,0 +1,234 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.ACKNOWLEDGED_IS_COUNTED;
+import static dev.troth.checker.Check.DISPOSITIONS;
+import static dev.troth.checker.Check.EXACTLY_ONCE;
+import static dev.troth.checker.Check.ONE_OUTCOME;
+
+import dev.troth.proto.Disposition;
+import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.Dispositions;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Offer;
+import dev.troth.proto.OfferAnswered;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.RoundDecided;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundOpened;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.TakenVote;
+import dev.troth.proto.Vote;
+import dev.troth.proto.Votes;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one round's log at its home, and checks each event against those before it. */
+final class RoundModel {
+    final String id;
+    final RoundTerms terms;
+    final List<String> audience;
+    /** In number order. */
+    final List<HomePledge> pledges = new ArrayList<>();
+    /** The organizations that have answered Applied. */
+    final Set<String> appliedBy = new HashSet<>();
+
+    @Nullable
+    OutcomeSummary outcome;
+
+    boolean settled;
+
+    private final Violations violations;
+    // The next three fields are most of a round's memory, so they are dropped once no check needs them.
+    private List<Offer> offers = new ArrayList<>();
+    private Map<String, Integer> indexesById = new HashMap<>();
+    private @Nullable OutcomeChecker outcomeChecker;
+
+    RoundModel(String id, RoundOpened opened, Violations violations) {
+        this.id = id;
+        this.terms = opened.getTerms();
+        this.audience = opened.getAudienceList();
+        this.violations = violations;
+    }
+
+    /** {@code sender} is the organization whose message caused the event, if one did. */
+    void apply(RoundEvent event, String sender, long timeMillis) {
+        switch (event.getKindCase()) {
+            case OPENED -> violations.add(EXACTLY_ONCE, "round %s was opened twice", id);
+            case OFFER_ANSWERED -> applyOfferAnswered(event.getOfferAnswered(), sender, timeMillis);
+            case WITHDRAW_ANSWERED -> {
+                if (!event.getWithdrawAnswered().hasRefusal()) {
+                    applyWithdrawal(event.getWithdrawAnswered().getNumber(), timeMillis);
+                }
+            }
+            case VOTES_REQUESTED -> setVotes(event.getVotesRequested().getNumbersList(), Vote.VOTE_ASKED);
+            case VOTES_RECEIVED -> applyVotes(event.getVotesReceived());
+            case LOCKS_RELEASED -> setVotes(event.getLocksReleased().getNumbersList(), Vote.VOTE_IDLE);
+            case PARKED ->
+                pledges.stream()
+                        .filter(pledge -> pledge.vote == Vote.VOTE_READY)
+                        .forEach(pledge -> pledge.vote = Vote.VOTE_IDLE);
+            case DECIDED -> applyDecision(event.getDecided(), timeMillis);
+            case APPLIED -> {
+                if (!appliedBy.add(sender)) {
+                    violations.add(EXACTLY_ONCE, "round %s logged Applied from %s twice", id, sender);
+                }
+            }
+            case ACTIVATED -> applyActivation(event.getActivated().getNumbersList());
+            case SETTLED -> settled = true;
+            case ATTEMPT_STARTED,
+                    RECALL_RECEIVED,
+                    PRECOMMITTED,
+                    GRACE_RESTARTED,
+                    GRACE_ELAPSED,
+                    EFFECT_REPORTED,
+                    CONFIRMATION_REQUESTED,
+                    CONFIRMED,
+                    CONFIRMATION_TIMED_OUT,
+                    ACTIVATION_APPLIED,
+                    NOTICE_SENT,
+                    KIND_NOT_SET -> {}
+        }
+    }
+
+    @Nullable
+    HomePledge findPledge(int number) {
+        return number >= 1 && number <= pledges.size() ? pledges.get(number - 1) : null;
+    }
+
+    private boolean isOpen(long timeMillis) {
+        return outcome == null && timeMillis < terms.getDeadlineMillis();
+    }
+
+    private void applyOfferAnswered(OfferAnswered answer, String sender, long timeMillis) {
+        Offer offer = answer.getOffer();
+        String pledgeId = Identifiers.join(sender, offer.getName());
+        if (answer.hasRefusal()) {
+            ErrorCode code = answer.getRefusal().getCode();
+            if (isOpen(timeMillis)
+                    && (code == ErrorCode.ERROR_CODE_DEADLINE_PASSED || code == ErrorCode.ERROR_CODE_ROUND_DECIDED)) {
+                violations.add(ACKNOWLEDGED_IS_COUNTED, "open round %s refused %s with %s", id, pledgeId, code);
+            }
+            return;
+        }
+        if (!isOpen(timeMillis)) {
+            violations.add(ACKNOWLEDGED_IS_COUNTED, "closed round %s accepted %s at %d", id, pledgeId, timeMillis);
+            return;
+        }
+        if (indexesById.putIfAbsent(pledgeId, pledges.size()) != null) {
+            violations.add(EXACTLY_ONCE, "round %s accepted %s twice", id, pledgeId);
+        }
+        if (answer.getNumber() != pledges.size() + 1) {
+            violations.add(
+                    ACKNOWLEDGED_IS_COUNTED,
+                    "round %s gave %s number %d, expected %d",
+                    id,
+                    pledgeId,
+                    answer.getNumber(),
+                    pledges.size() + 1);
+        }
+        offers.add(offer);
+        pledges.add(
+                new HomePledge(sender, offer.getName(), pledges.size() + 1, Terms.getFingerprint(offer.getTerms())));
+        if (!offer.getTerms().getReplaces().isEmpty()) {
+            applyWithdrawal(indexesById.getOrDefault(offer.getTerms().getReplaces(), -1) + 1, timeMillis);
+        }
+    }
+
+    private void applyWithdrawal(int number, long timeMillis) {
+        HomePledge pledge = findPledge(number);
+        if (pledge == null || pledge.withdrawn) {
+            violations.add(EXACTLY_ONCE, "round %s withdrew number %d, which is not a live pledge", id, number);
+        } else if (isOpen(timeMillis)) {
+            pledge.withdrawn = true;
+        } else {
+            violations.add(ACKNOWLEDGED_IS_COUNTED, "closed round %s let %s withdraw", id, pledge.getId());
+        }
+    }
+
+    private void applyVotes(Votes votes) {
+        setVotes(votes.getReadyList(), Vote.VOTE_READY);
+        setVotes(votes.getBusyList(), Vote.VOTE_BUSY);
+        setVotes(votes.getIdleList(), Vote.VOTE_IDLE);
+        setVotes(votes.getTakenList().stream().map(TakenVote::getNumber).toList(), Vote.VOTE_TAKEN);
+    }
+
+    private void setVotes(List<Integer> numbers, Vote vote) {
+        for (int number : numbers) {
+            HomePledge pledge = findPledge(number);
+            if (pledge == null) {
+                violations.add(DISPOSITIONS, "round %s logged a vote for unknown number %d", id, number);
+            } else if (outcome == null) {
+                pledge.vote = vote;
+            }
+        }
+    }
+
+    private void applyDecision(RoundDecided decision, long timeMillis) {
+        if (outcome != null) {
+            violations.add(ONE_OUTCOME, "round %s was decided twice", id);
+            return;
+        }
+        outcome = decision.getSummary();
+        if (readDispositions(decision.getDispositions())) {
+            OutcomeChecker checker = new OutcomeChecker(
+                    this, offers, new ConditionOracle(terms.getProduct(), offers, indexesById), violations);
+            checker.checkDecision(decision, timeMillis);
+            outcomeChecker = pledges.stream().anyMatch(pledge -> pledge.deferred) ? checker : null;
+        }
+        offers = List.of();
+        indexesById = Map.of();
+    }
+
+    /** Returns whether {@code dispositions} lists exactly the accepted pledges. */
+    private boolean readDispositions(Dispositions dispositions) {
+        boolean complete = dispositions.getNumbersCount() == pledges.size()
+                && dispositions.getDispositionsCount() == pledges.size();
+        for (int index = 0; complete && index < pledges.size(); index++) {
+            HomePledge pledge = pledges.get(index);
+            complete = dispositions.getNumbers(index) == pledge.number;
+            pledge.disposition = dispositions.getDispositions(index);
+            if (pledge.disposition == Disposition.DISPOSITION_COMMITTED) {
+                pledge.committedKw = offers.get(index).getTerms().getKw();
+            }
+        }
+        if (!complete) {
+            violations.add(
+                    ACKNOWLEDGED_IS_COUNTED,
+                    "the outcome of %s lists %d pledges, which are not the %d that it accepted",
+                    id,
+                    dispositions.getNumbersCount(),
+                    pledges.size());
+            return false;
+        }
+        for (DispositionDetail detail : dispositions.getDetailsList()) {
+            HomePledge pledge = findPledge(detail.getNumber());
+            if (pledge != null) {
+                pledge.deferred = detail.getDeferred();
+                pledge.committedKw = detail.getCommittedKw() == 0 ? pledge.committedKw : detail.getCommittedKw();
+            }
+        }
+        return true;
+    }
+
+    private void applyActivation(List<Integer> numbers) {
+        List<HomePledge> activated = new ArrayList<>();
+        for (int number : numbers) {
+            HomePledge pledge = findPledge(number);
+            if (pledge == null || !pledge.deferred || pledge.activated) {
+                violations.add(EXACTLY_ONCE, "round %s activated number %d, which is not deferred", id, number);
+            } else {
+                pledge.activated = true;
+                activated.add(pledge);
+            }
+        }
+        if (outcomeChecker != null) {
+            outcomeChecker.checkSupport(activated);
+        }
+    }
+}
