@@ -1,7 +1,7 @@
 package dev.troth.testkit.growth;
 
-import dev.troth.core.rules.Rules;
 import dev.troth.checker.history.ReplicaLog;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.history.BlockHistory;

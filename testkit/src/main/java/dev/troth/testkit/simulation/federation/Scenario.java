@@ -3,6 +3,7 @@ package dev.troth.testkit.simulation.federation;
 import dev.troth.checker.CheckReport;
 import dev.troth.checker.HistoryChecker;
 import dev.troth.checker.history.History;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Event;
 import dev.troth.protocol.Identifiers;
 import dev.troth.testkit.checker.LogReplay;
@@ -63,8 +64,8 @@ public final class Scenario {
      *
      * @throws SimulationFailure if a check fails
      */
-    public static Result run(long seed, Profile profile, Consumer<String> timeline) {
-        var context = new RunContext(seed, profile, timeline);
+    public static Result run(long seed, Profile profile, Rules initialRules, Consumer<String> timeline) {
+        var context = new RunContext(seed, profile, initialRules, timeline);
         try {
             var scenario = new Scenario(context);
             scenario.startFederation();

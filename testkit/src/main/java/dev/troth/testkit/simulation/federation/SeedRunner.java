@@ -1,5 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulationFailure;
 import java.util.List;
@@ -16,6 +17,7 @@ public final class SeedRunner {
     private final SortedMap<Long, SimulationFailure> failures = new TreeMap<>();
     private final SortedMap<String, Long> counters = new TreeMap<>();
     private final List<Profile> profiles;
+    private final Rules initialRules;
     private final Listener listener;
     private long passedCount;
     private long traceHash;
@@ -39,7 +41,8 @@ public final class SeedRunner {
             long traceHash,
             SortedMap<String, Long> counters) {}
 
-    private SeedRunner(List<Profile> profiles, Listener listener) {
+    private SeedRunner(List<Profile> profiles, Rules initialRules, Listener listener) {
+        this.initialRules = initialRules;
         this.profiles = profiles;
         this.listener = listener;
     }
@@ -49,10 +52,11 @@ public final class SeedRunner {
             long firstSeed,
             long seedCount,
             List<Profile> profiles,
+            Rules initialRules,
             int threadCount,
             int maxFailureCount,
             Listener listener) {
-        var runner = new SeedRunner(profiles, listener);
+        var runner = new SeedRunner(profiles, initialRules, listener);
         var nextOffset = new AtomicLong();
         Runnable worker = () -> {
             for (long offset = nextOffset.getAndIncrement();
@@ -75,7 +79,7 @@ public final class SeedRunner {
             addResults(
                     seed,
                     profiles.stream()
-                            .map(profile -> Scenario.run(seed, profile, _ -> {}))
+                            .map(profile -> Scenario.run(seed, profile, initialRules, _ -> {}))
                             .toList());
         } catch (SimulationFailure failure) {
             addFailure(seed, failure);
