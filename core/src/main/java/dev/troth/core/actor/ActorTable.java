@@ -4,6 +4,7 @@ import dev.troth.core.state.Prefetcher;
 import dev.troth.core.store.RowSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -87,6 +88,14 @@ public final class ActorTable<T extends Actor> {
     public @Nullable T peek(String id) {
         T actor = findResident(id);
         return actor != null ? actor : retiredLoader.apply(id);
+    }
+
+    /** Returns the actors that have not retired, ascending by id. */
+    public List<T> listLive() {
+        return resident.values().stream()
+                .filter(actor -> !actor.isRetired())
+                .sorted(Comparator.comparing(Actor::getId))
+                .toList();
     }
 
     public void markChanged(T actor) {

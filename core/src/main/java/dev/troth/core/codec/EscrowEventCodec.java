@@ -4,10 +4,14 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.actor.WireWriter;
 import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.core.escrow.event.PledgeEvent;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
+import dev.troth.proto.ConditionLost;
 import dev.troth.proto.EffectIssued;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockChanged;
+import dev.troth.proto.NoticeIssued;
 import dev.troth.proto.PledgeAnswered;
 import dev.troth.proto.PledgeRecorded;
 import dev.troth.proto.PledgeResolved;
@@ -20,14 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class EscrowEventCodec {
     private EscrowEventCodec() {}
 
-    /** @param withRoundFacts whether to write the fields that repeat facts of the round */
-    public static void writeNewPledge(WireWriter output, NewPledge event, boolean withRoundFacts) {
+    /** Omits the facts of the round unless {@code rules} have them. */
+    public static void writeNewPledge(WireWriter output, NewPledge event, Rules rules) {
         output.writeString(EscrowEvent.ROUND_ID_FIELD_NUMBER, event.roundId());
         output.writeString(EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, event.name());
         int mark = output.beginMessage(EscrowEvent.RECORDED_FIELD_NUMBER);
         PledgeTermsCodec.writeTerms(output, PledgeRecorded.TERMS_FIELD_NUMBER, event.terms());
         output.writeString(PledgeRecorded.SUBJECT_FIELD_NUMBER, event.subject());
-        if (withRoundFacts) {
+        if (rules.has(Feature.COMPLETE_ESCROW_LOG)) {
             int windowMark = output.beginMessage(PledgeRecorded.WINDOW_FIELD_NUMBER);
             output.writeLong(Window.START_MILLIS_FIELD_NUMBER, event.window().getStartMillis());
             output.writeLong(Window.END_MILLIS_FIELD_NUMBER, event.window().getEndMillis());
@@ -51,7 +55,7 @@ public final class EscrowEventCodec {
                 body.getOtherProduct());
     }
 
-    /** @param pledgeName in UTF-8 */
+    /** Takes the {@code pledgeName} in UTF-8. */
     public static void writePledgeEvent(WireWriter output, ByteString pledgeName, PledgeEvent event) {
         output.writeBytes(EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, pledgeName);
         switch (event) {
@@ -66,6 +70,10 @@ public final class EscrowEventCodec {
                 output.writeMessage(EscrowEvent.LOCK_CHANGED_FIELD_NUMBER, body);
             case PledgeEvent.Responded(EffectResponded body) ->
                 output.writeMessage(EscrowEvent.EFFECT_RESPONDED_FIELD_NUMBER, body);
+            case PledgeEvent.ConditionInvalidated _ ->
+                output.writeMessage(EscrowEvent.CONDITION_LOST_FIELD_NUMBER, ConditionLost.getDefaultInstance());
+            case PledgeEvent.Noticed(NoticeIssued body) ->
+                output.writeMessage(EscrowEvent.NOTICE_ISSUED_FIELD_NUMBER, body);
         }
     }
 
@@ -89,6 +97,8 @@ public final class EscrowEventCodec {
             case WITHDRAW_ANSWERED -> new PledgeEvent.WithdrawalAnswered(event.getWithdrawAnswered());
             case LOCK_CHANGED -> new PledgeEvent.LockStateChanged(event.getLockChanged());
             case EFFECT_RESPONDED -> new PledgeEvent.Responded(event.getEffectResponded());
+            case CONDITION_LOST -> new PledgeEvent.ConditionInvalidated();
+            case NOTICE_ISSUED -> new PledgeEvent.Noticed(event.getNoticeIssued());
             default -> null;
         };
     }

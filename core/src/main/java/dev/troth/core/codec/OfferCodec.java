@@ -1,5 +1,6 @@
 package dev.troth.core.codec;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.actor.WireWriter;
 import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.proto.Offer;
@@ -9,8 +10,9 @@ import dev.troth.proto.StreamMessage;
 public final class OfferCodec {
     private OfferCodec() {}
 
-    /** The {@code product} and the {@code zone} are the resource's. */
-    public static void writeOffer(WireWriter output, String roundName, NewPledge pledge, String product, String zone) {
+    /** The {@code product} and the {@code zone} are the resource's. An empty {@code termsHash} is omitted. */
+    public static void writeOffer(
+            WireWriter output, String roundName, NewPledge pledge, String product, String zone, ByteString termsHash) {
         output.writeString(StreamMessage.ROUND_NAME_FIELD_NUMBER, roundName);
         int mark = output.beginMessage(StreamMessage.OFFER_FIELD_NUMBER);
         output.writeString(Offer.NAME_FIELD_NUMBER, pledge.name());
@@ -18,5 +20,8 @@ public final class OfferCodec {
         output.writeString(Offer.PRODUCT_FIELD_NUMBER, product);
         output.writeString(Offer.ZONE_FIELD_NUMBER, zone);
         output.endMessage(mark);
+        if (!termsHash.isEmpty()) {
+            output.writeBytes(StreamMessage.TERMS_HASH_FIELD_NUMBER, termsHash);
+        }
     }
 }

@@ -21,7 +21,7 @@ public final class EscrowPrefetcher {
         this.indexes = indexes;
     }
 
-    /** @param rounds for each request, probably its round */
+    /** Prefetches what deciding {@code requests} reads. Each element of {@code rounds} is probably its request's round. */
     public void prefetchSubmissions(List<SubmitPledgeRequest> requests, List<@Nullable Participation> rounds) {
         PledgePages.prefetchLastPages(listUndecidedPledges(rounds), prefetcher);
         String[] resourceIds = new String[requests.size()];

@@ -63,8 +63,8 @@ final class Holdings {
         if (before.live() == after.live() && heldKw == 0 && lockedKw == 0 && precommittedKw == 0) {
             return;
         }
-        // Only a live pledge is committed, by the change that ends its life.
-        long committedKw = pledge.getCommittedKw();
+        // Only a live pledge consumes capacity, by the change that ends its life.
+        long committedKw = pledge.getConsumedKw();
         if (pledge.isShared()) {
             if (committedKw != 0) {
                 addCommitment(reservations.getOrCreate(pledge.getWindow()), pledge, committedKw);

@@ -5,10 +5,13 @@ import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.RoundBudget;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
 import dev.troth.core.state.WriteOnceIndex;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.proto.Announce;
 import dev.troth.proto.DecidedRoundRow;
 import dev.troth.proto.Event;
 import dev.troth.proto.ParticipationEvent;
@@ -99,7 +102,19 @@ public final class ParticipationHost {
         if (rounds.isResident(roundId) || retiredRoundIds.contains(roundId)) {
             throw new InvalidMessageException("round " + roundId + " was already announced");
         }
-        RoundTerms terms = inbound.message().getAnnounce().getTerms();
+        Announce announce = inbound.message().getAnnounce();
+        Rules rules = Rules.find(announce.getRulesVersion());
+        if (rules == null
+                || rules.encode() != announce.getRulesVersion()
+                || !log.getRules().includes(rules)) {
+            throw new InvalidMessageException("rules_version=" + Integer.toUnsignedString(announce.getRulesVersion())
+                    + " is not valid for a receiver at version "
+                    + log.getRules().getVersion());
+        }
+        if (!inbound.message().getTermsHash().isEmpty()) {
+            throw new InvalidMessageException("terms_hash is set with kind=ANNOUNCE");
+        }
+        RoundTerms terms = announce.getTerms();
         RoundBudget budget = getBudget(inbound.sender());
         if (!budget.hasRoomFor(terms)) {
             throw new InvalidMessageException(
@@ -108,6 +123,7 @@ public final class ParticipationHost {
         Participation round = createRound(ParticipationRow.newBuilder()
                 .setRoundId(roundId)
                 .setTerms(terms)
+                .setRulesVersion(rules.encode())
                 .build());
         rounds.add(round);
         recordEvent(
@@ -115,16 +131,15 @@ public final class ParticipationHost {
                 ParticipationEvent.newBuilder()
                         .setSequence(inbound.sequence())
                         .setAnnounced(terms)
+                        .setRulesVersion(rules.encode())
                         .build());
     }
 
     /** Logs and applies {@code event}, and updates the indexes of rounds. */
     public void recordEvent(Participation round, ParticipationEvent event) {
-        if (!event.hasFirmPledgesConfirmed()) {
-            log.append(
-                    round,
-                    Event.KindCase.PARTICIPATION,
-                    event.toBuilder().clearHasDeferredEffects().build());
+        ParticipationEvent logged = log.getRules().has(Feature.COMPLETE_ESCROW_LOG) ? event : toIncompleteLog(event);
+        if (logged != null) {
+            log.append(round, Event.KindCase.PARTICIPATION, logged);
         }
         round.applyEvent(event, log.getHeight());
         rounds.markChanged(round);
@@ -193,5 +208,15 @@ public final class ParticipationHost {
 
     private RoundBudget getBudget(String homeId) {
         return budgets.computeIfAbsent(homeId, _ -> new RoundBudget(maxRoundBytes));
+    }
+
+    /** Returns {@code event} without what only determines a message, or null if nothing else remains. */
+    private static @Nullable ParticipationEvent toIncompleteLog(ParticipationEvent event) {
+        if (event.hasPrepareAnswered()) {
+            return null;
+        }
+        return event.getHasDeferredEffects()
+                ? event.toBuilder().clearHasDeferredEffects().build()
+                : event;
     }
 }

@@ -24,11 +24,15 @@ public final class ParticipationViews {
         Round.Builder view = Round.newBuilder()
                 .setId(round.getId())
                 .setTerms(round.getTerms())
+                .setRulesVersion(round.getRules().getVersion())
                 .setPledgedKw(round.getPledges().getPledgedKw())
                 .setPledgeCount(round.getPledges().getAcceptedCount());
         OutcomeSummary outcome = round.getOutcome();
         if (outcome == null) {
             return view.setStatus(round.isClosed() ? ROUND_STATUS_CLOSING : ROUND_STATUS_OPEN);
+        }
+        if (round.hasNotice()) {
+            view.setRemainingKw(round.getRemainingKw());
         }
         return view.setStatus(outcome.getStatus())
                 .setCommittedKw(outcome.getCommittedKw())

@@ -1,5 +1,9 @@
 package dev.troth.core.escrow;
 
+import static dev.troth.core.escrow.CommandDecision.changePledge;
+import static dev.troth.core.escrow.CommandDecision.denyPermission;
+import static dev.troth.core.escrow.CommandDecision.refuse;
+import static dev.troth.core.escrow.CommandDecision.reply;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_DEADLINE_PASSED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
@@ -11,18 +15,13 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import dev.troth.core.actor.ActorTable;
-import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.clearing.ConditionReferences;
 import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.core.escrow.event.PledgeEvent;
-import dev.troth.core.view.CommandResult;
-import dev.troth.core.view.PledgeView;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
-import dev.troth.proto.EffectResponded;
-import dev.troth.proto.EffectResponse;
-import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeNameRow;
@@ -57,7 +56,7 @@ final class PledgeCommands {
     }
 
     CommandDecision decideSubmission(
-            Caller caller, SubmitPledgeRequest request, Map<String, PledgeNameRow> storedNames, long nowMillis) {
+            Caller caller, SubmitPledgeRequest request, Map<String, PledgeNameRow> storedNames, BlockContext block) {
         PledgeTerms terms = request.getTerms();
         ResourceActor resource = resources.find(terms.getResource());
         if (resource == null) {
@@ -92,7 +91,7 @@ final class PledgeCommands {
         OwnPledge replaced = terms.getReplaces().isEmpty()
                 ? null
                 : findPledge(Identifiers.getName(terms.getReplaces()), storedNames);
-        ApiError refusal = checkNewPledge(resource, round, terms, replaced, nowMillis);
+        ApiError refusal = checkNewPledge(resource, round, terms, replaced, block.timeMillis());
         if (refusal != null) {
             PledgeRefused refused = PledgeRefused.newBuilder()
                     .setTerms(terms)
@@ -119,7 +118,7 @@ final class PledgeCommands {
     }
 
     CommandDecision decideWithdrawal(
-            Caller caller, WithdrawPledgeRequest request, Map<String, PledgeNameRow> storedNames, long nowMillis) {
+            Caller caller, WithdrawPledgeRequest request, Map<String, PledgeNameRow> storedNames, BlockContext block) {
         OwnPledge pledge = findPledge(request.getName(), storedNames);
         if (pledge == null || !pledge.getRound().getId().equals(request.getRoundId())) {
             return refuse(
@@ -130,13 +129,21 @@ final class PledgeCommands {
         if (!resources.getOwner(pledge).isOperatedBy(caller)) {
             return denyPermission(caller, "withdraw pledge " + pledge.getId());
         }
+        String successorId = pledge.getDetails().getReplacedBy();
+        if (!successorId.isEmpty() && block.rules().has(Feature.CHECKED_WITHDRAWALS)) {
+            return refuse(
+                    ERROR_CODE_INVALID_STATE,
+                    "pledge " + pledge.getId() + " was replaced by " + successorId + "; withdraw that one instead");
+        }
         if (!pledge.isWithdrawn() && !pledge.isWithdrawalPending()) {
             Participation round = getRound(request.getRoundId());
-            ApiError refusal = round.isClosed() ? createClosedError(round, nowMillis) : checkChangeable(pledge);
+            ApiError refusal =
+                    round.isClosed() ? createClosedError(round, block.timeMillis()) : checkChangeable(pledge);
             if (refusal != null) {
                 return refuse(refusal);
             }
-            return new CommandDecision.ChangePledge(
+            return changePledge(
+                    round,
                     pledge,
                     new PledgeEvent.WithdrawalRequested(WithdrawRequested.newBuilder()
                             .setSubject(caller.getSubject())
@@ -146,30 +153,17 @@ final class PledgeCommands {
     }
 
     CommandDecision decideResponse(
-            Caller caller, RespondToEffectRequest request, Map<String, PledgeNameRow> storedNames) {
+            Caller caller, RespondToEffectRequest request, Map<String, PledgeNameRow> storedNames, BlockContext block) {
         OwnPledge pledge = findPledge(Identifiers.getName(request.getEffectId()), storedNames);
-        if (pledge == null || !pledge.isEffectIssued()) {
-            return refuse(ERROR_CODE_NOT_FOUND, "effect_id=" + request.getEffectId() + " was not issued");
-        }
-        if (!resources.getOwner(pledge).isOperatedBy(caller)) {
-            return denyPermission(caller, "respond to effect " + request.getEffectId());
-        }
-        EffectResponse previous = pledge.getEffectResponse();
-        if (previous != request.getResponse()) {
-            if (!EffectResponses.canFollow(previous, request.getResponse())) {
-                return refuse(
-                        ERROR_CODE_INVALID_STATE,
-                        "effect_id=" + request.getEffectId() + " was declined, which is final");
-            }
-            return new CommandDecision.ChangePledge(
-                    pledge,
-                    new PledgeEvent.Responded(EffectResponded.newBuilder()
-                            .setResponse(request.getResponse())
-                            .setSubject(caller.getSubject())
-                            .setReason(request.getReason())
-                            .build()));
-        }
-        return reply(pledge.toView());
+        return pledge == null
+                ? Responses.refuseUnissued(request)
+                : Responses.decideResponse(
+                        caller,
+                        request,
+                        resources.getOwner(pledge),
+                        getRound(pledge.getRound().getId()),
+                        pledge,
+                        block);
     }
 
     private CommandDecision repeatSubmission(Caller caller, SubmitPledgeRequest request, NameBinding binding) {
@@ -232,7 +226,12 @@ final class PledgeCommands {
             case PLEDGE_STATUS_PENDING -> "awaits the home's answer";
             case PLEDGE_STATUS_REFUSED -> "was refused";
             case PLEDGE_STATUS_WITHDRAWN -> "was withdrawn or replaced";
-            default -> pledge.isChangePending() ? "awaits the home's answer to another change" : null;
+            default -> {
+                if (pledge.isDeclined()) {
+                    yield "was declined, which is final";
+                }
+                yield pledge.isChangePending() ? "awaits the home's answer to another change" : null;
+            }
         };
         return problem == null
                 ? null
@@ -258,21 +257,5 @@ final class PledgeCommands {
 
     private Participation getRound(String roundId) {
         return Objects.requireNonNull(rounds.find(roundId));
-    }
-
-    private static CommandDecision reply(PledgeView pledge) {
-        return new CommandDecision.Reply(new CommandResult.OfPledge(pledge));
-    }
-
-    private static CommandDecision refuse(ErrorCode code, String message) {
-        return refuse(ApiErrors.create(code, message));
-    }
-
-    private static CommandDecision refuse(ApiError error) {
-        return new CommandDecision.Reply(new CommandResult.Refused(error));
-    }
-
-    private static CommandDecision denyPermission(Caller caller, String action) {
-        return new CommandDecision.Reply(Refusals.denyPermission(caller, action));
     }
 }

@@ -59,7 +59,10 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
                 .setDeferred(isDeferred())
                 .addAllTakenBy(details.getDispositionDetail().getTakenByList())
                 .setReason(details.getDispositionDetail().getReason())
-                .setEffectResponse(getEffectResponse());
+                .setEffectResponse(getEffectResponse())
+                .setConditionLost(hasLostCondition())
+                .setEffectIssued(isEffectIssued())
+                .setLate(isLate());
         if (!details.hasRefusal()) {
             return view.build();
         }

@@ -169,12 +169,47 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return hasLockState(LockState.LOCK_STATE_PRECOMMITTED_VALUE);
     }
 
-    /** Returns whether the pledge is committed and its effect waits for Activate. */
-    final boolean isDeferred() {
-        return isCommitted() && !isEffectIssued();
+    final boolean isLate() {
+        return isSet(PledgeField.LATE);
     }
 
-    /** Returns whether the pledge expects no further message from the home. */
+    final boolean isDeclined() {
+        return get(PledgeField.EFFECT_RESPONSE) == EffectResponse.EFFECT_RESPONSE_DECLINED_VALUE;
+    }
+
+    final boolean isExpired() {
+        return get(PledgeField.EFFECT_RESPONSE) == EffectResponse.EFFECT_RESPONSE_EXPIRED_VALUE;
+    }
+
+    final boolean hasLostCondition() {
+        return isSet(PledgeField.CONDITION_LOST);
+    }
+
+    /** Returns whether the pledge was firm or locked when it was declined, which was before the outcome. */
+    final boolean isConsumedByDecline() {
+        return isSet(PledgeField.CONSUMED_BY_DECLINE);
+    }
+
+    /** Returns what the pledge has consumed of its resource. */
+    final long getConsumedKw() {
+        return isConsumedByDecline() ? getKw() : getCommittedKw();
+    }
+
+    /** Returns whether an Activate may name the pledge. It may have crossed a decline. */
+    final boolean isActivatable() {
+        return isCommitted()
+                && !isEffectIssued()
+                && !isExpired()
+                && !hasLostCondition()
+                && getDetails().getDispositionDetail().getDeferred();
+    }
+
+    /** Returns whether the pledge is committed and its effect waits for Activate. */
+    final boolean isDeferred() {
+        return isActivatable() && !isDeclined();
+    }
+
+    /** Returns whether the pledge awaits no further message from the home. */
     final boolean isFinished() {
         return hasStatus(PledgeStatus.PLEDGE_STATUS_REFUSED_VALUE)
                 || (isSet(PledgeField.DISPOSITION) && !isDeferred() && !isWithdrawalPending());
@@ -184,7 +219,7 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return page.get(slot, field);
     }
 
-    private boolean isSet(PledgeField field) {
+    final boolean isSet(PledgeField field) {
         return get(field) != 0;
     }
 

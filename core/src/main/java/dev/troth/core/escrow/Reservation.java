@@ -9,7 +9,6 @@ import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Everything that is committed or held firm on one resource for exactly one window. Its pledges are the firm ones. */
 final class Reservation extends PledgeList implements WindowMap.Value {
@@ -25,9 +24,6 @@ final class Reservation extends PledgeList implements WindowMap.Value {
     boolean changed;
 
     private final List<NamedRound> namedRounds = new ArrayList<>(0);
-
-    /** A round's pledges are committed consecutively, in one block. This is the round, if it is named. */
-    private @Nullable String committingRoundId;
 
     Reservation(Window window, PledgeLinks links) {
         super(links);
@@ -47,13 +43,15 @@ final class Reservation extends PledgeList implements WindowMap.Value {
 
     void addCommitment(String roundId, long kw) {
         committedKw += kw;
-        if (roundId.equals(committingRoundId)) {
-            namedRounds.add(new NamedRound(roundId, namedRounds.removeLast().kw() + kw));
-        } else if (namedRounds.size() < Holders.MAX_NAMED_ROUNDS) {
+        for (int index = 0; index < namedRounds.size(); index++) {
+            NamedRound named = namedRounds.get(index);
+            if (named.roundId().equals(roundId)) {
+                namedRounds.set(index, new NamedRound(roundId, named.kw() + kw));
+                return;
+            }
+        }
+        if (namedRounds.size() < Holders.MAX_NAMED_ROUNDS) {
             namedRounds.add(new NamedRound(roundId, kw));
-            committingRoundId = roundId;
-        } else {
-            committingRoundId = null;
         }
     }
 

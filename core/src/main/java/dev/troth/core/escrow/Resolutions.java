@@ -1,6 +1,7 @@
 package dev.troth.core.escrow;
 
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_DECLINED;
 import static dev.troth.proto.Disposition.DISPOSITION_UNSPECIFIED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
@@ -44,7 +45,9 @@ final class Resolutions {
         for (int position = 0; position < pledges.size(); position++) {
             OwnPledge pledge = pledges.get(position);
             Disposition disposition = dispositions.getDispositions(position);
-            if (disposition == Disposition.UNRECOGNIZED || disposition == DISPOSITION_UNSPECIFIED) {
+            if (disposition == Disposition.UNRECOGNIZED
+                    || disposition == DISPOSITION_UNSPECIFIED
+                    || (disposition == DISPOSITION_DECLINED && !pledge.isDeclined())) {
                 throw new InvalidMessageException(
                         "pledge number=" + pledge.getNumber() + " has an unknown disposition");
             }
@@ -74,7 +77,7 @@ final class Resolutions {
             problem = "by an aborted round";
         } else if (pledge.isWithdrawn()) {
             problem = "after its withdrawal";
-        } else if (pledge.isShared() && !pledge.isLocked()) {
+        } else if (pledge.isShared() && !pledge.isLocked() && !pledge.isConsumedByDecline()) {
             problem = "without a lock";
         } else if (committedKw != pledge.getKw()
                 && (committedKw < getMinimumKw(pledge) || committedKw > pledge.getKw())) {

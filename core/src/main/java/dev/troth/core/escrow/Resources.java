@@ -110,6 +110,7 @@ public final class Resources {
         switch (event.getKindCase()) {
             case RESOURCE_PUT -> applyPut(resource, event.getResourcePut());
             case RESOURCE_PUT_REFUSED, REFUSED -> {}
+            case RESOURCE_STATE, PLEDGE_STATE -> {} // An actor that does not start from them has this state already.
             default ->
                 throw new InvariantViolation(
                         "kind=" + event.getKindCase() + " is not an event of the whole resource " + resource.getId());

@@ -29,7 +29,7 @@ final class RoundPledges extends PledgePages {
     private int acceptedCount;
     private long pledgedKw;
 
-    // Not stored, and not rebuilt for a retired round, whose pledges expect no message.
+    // Not stored. A retired round has no pending pledge, and so needs no lastNumber.
     private int lastNumber;
     private int answeredCount;
     private int unfinishedCount;
@@ -49,14 +49,16 @@ final class RoundPledges extends PledgePages {
         deadlineMillis = row.getTerms().getDeadlineMillis();
         acceptedCount = row.getAcceptedCount();
         pledgedKw = row.getPledgedKw();
+        answeredCount = row.getOfferedCount();
     }
 
     /** Reads every pledge of a round that was stored as live. */
     void indexPledges() {
         for (OwnPledge pledge : listPledges()) {
             unfinishedCount += pledge.isFinished() ? 0 : 1;
-            if (!pledge.isPending()) {
-                answeredCount++;
+            if (pledge.isPending()) {
+                answeredCount--;
+            } else {
                 lastNumber = pledge.getNumber();
             }
         }
@@ -156,7 +158,7 @@ final class RoundPledges extends PledgePages {
         return linkCount > 0;
     }
 
-    /** Returns whether no pledge expects a further message from the home. */
+    /** Returns whether no pledge awaits a further message from the home. */
     boolean isFinished() {
         return unfinishedCount == 0;
     }

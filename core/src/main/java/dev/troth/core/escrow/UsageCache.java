@@ -23,7 +23,9 @@ final class UsageCache {
     private static final int ADDED_PRECOMMITTED_KW = 3;
     private static final int ADDED_LOCKED_KW = 4;
     // For each UsageLevel, the tree's peak in the window, or UNKNOWN.
-    private static final int FIRST_PEAK_KW = 5;
+    private static final int RESERVED_PEAK_KW = 5;
+    private static final int PRECOMMITTED_PEAK_KW = 6;
+    private static final int LOCKED_PEAK_KW = 7;
     private static final int FIELD_COUNT = 8;
 
     private final UsageTree tree;
@@ -44,7 +46,12 @@ final class UsageCache {
     /** Returns the maximum in {@code window}, which must not be empty. */
     long getPeakKw(Window window, UsageLevel level) {
         int entry = loadEntry(window);
-        int peakIndex = entry + FIRST_PEAK_KW + level.ordinal();
+        int peakIndex = entry
+                + switch (level) {
+                    case RESERVED -> RESERVED_PEAK_KW;
+                    case PRECOMMITTED -> PRECOMMITTED_PEAK_KW;
+                    case LOCKED -> LOCKED_PEAK_KW;
+                };
         if (entries[peakIndex] == UNKNOWN) {
             entries[peakIndex] = tree.getPeakKw(window.getStartMillis(), window.getEndMillis(), level);
         }
@@ -82,7 +89,7 @@ final class UsageCache {
         }
         entries[entry + START_MILLIS] = window.getStartMillis();
         entries[entry + END_MILLIS] = window.getEndMillis();
-        Arrays.fill(entries, entry + FIRST_PEAK_KW, entry + FIELD_COUNT, UNKNOWN);
+        Arrays.fill(entries, entry + RESERVED_PEAK_KW, entry + FIELD_COUNT, UNKNOWN);
     }
 
     private void evictEntry(int entry) {

@@ -2,6 +2,7 @@ package dev.troth.core.machine;
 
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.escrow.EscrowHost;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
@@ -97,7 +98,7 @@ public final class StateMachine {
                 outgoing,
                 pledges.answeredPledges(),
                 pledges.effects(),
-                List.of(),
+                pledges.notices(),
                 getNextTimerMillis(),
                 nextKeySet,
                 input.block.getCheckpoint() ? captureChanges(input.height) : List.of());
@@ -146,10 +147,14 @@ public final class StateMachine {
                             .build(),
                     store);
         }
+        Rules previousRules = rules;
         rules = Rules.decode(block.getRulesVersion());
         actors.log.beginBlock(input.height, timeMillis, rules, block.getSaltSeed());
         if (input.height == 1) {
             actors.organization.recordGenesis(block.getGenesis());
+        }
+        if (rules.has(Feature.COMPLETE_ESCROW_LOG) && !previousRules.has(Feature.COMPLETE_ESCROW_LOG)) {
+            actors.escrow.logState();
         }
         // This input's lookups, and those of every later one, saw all rows up to its storedHeight.
         if (input.storedHeight > evictedHeight) {

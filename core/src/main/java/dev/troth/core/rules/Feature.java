@@ -33,6 +33,9 @@ public enum Feature {
     /** The log of a resource or a participation determines its state. */
     COMPLETE_ESCROW_LOG(2),
 
+    /** Withdrawing a pledge that was replaced is refused. */
+    CHECKED_WITHDRAWALS(2),
+
     /** A participant refuses an outcome that contradicts the round's terms or the condition of its own pledge. */
     CHECKED_OUTCOMES(2),
 

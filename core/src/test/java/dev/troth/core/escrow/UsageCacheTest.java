@@ -3,6 +3,7 @@ package dev.troth.core.escrow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.proto.Window;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +23,7 @@ class UsageCacheTest {
             cache.add(added, reservedKw, precommittedKw, lockedKw);
 
             Window queried = chooseWindow(random);
-            UsageLevel level = UsageLevel.values()[random.nextInt(UsageLevel.values().length)];
+            UsageLevel level = List.of(UsageLevel.values()).get(random.nextInt(UsageLevel.values().length));
             assertThat(cache.getPeakKw(queried, level))
                     .isEqualTo(expected.getPeakKw(queried.getStartMillis(), queried.getEndMillis(), level));
         }

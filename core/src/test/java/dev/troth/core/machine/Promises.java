@@ -134,9 +134,8 @@ final class Promises {
                     filter(round.getPledgesList(), pledge -> pledge.getId().startsWith(organization.id + ":"));
             assertThat(view.getStatus()).isEqualTo(round.getStatus());
             assertThat(filter(view.getPledgesList(), pledge -> pledge.getId().startsWith(organization.id + ":")))
-                    .extracting(pledge ->
-                            pledge.toBuilder().clearWithdrawalRefusal().build())
-                    .isEqualTo(own);
+                    .extracting(Promises::omitOwnersFields)
+                    .isEqualTo(own.stream().map(Promises::omitOwnersFields).toList());
             assertThat(organization.listEffects())
                     .filteredOn(effect -> effect.getRoundId().equals(roundId))
                     .extracting(Effect::getId, Effect::getKw)
@@ -145,6 +144,14 @@ final class Promises {
                             .toList());
         }
         new DecisionOracle(federation, round).checkDecision();
+    }
+
+    private static Pledge omitOwnersFields(Pledge pledge) {
+        return pledge.toBuilder()
+                .clearWithdrawalRefusal()
+                .clearEffectIssued()
+                .clearLate()
+                .build();
     }
 
     private static void checkReplay(TestFederation federation, TestOrganization home, String roundId)

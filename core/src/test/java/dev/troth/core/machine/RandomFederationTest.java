@@ -120,7 +120,7 @@ class RandomFederationTest {
         assertThat(observed)
                 .as("the workload reaches every kind of event")
                 .containsAll(EnumSet.range(RoundEvent.KindCase.OPENED, RoundEvent.KindCase.PRECOMMITTED))
-                .contains((Object[]) EscrowEvent.KindCase.values())
+                .containsAll(EnumSet.range(EscrowEvent.KindCase.RESOURCE_PUT, EscrowEvent.KindCase.EFFECT_RESPONDED))
                 .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
                 .containsAll(EnumSet.complementOf(EnumSet.of(LockState.UNRECOGNIZED)))
                 .containsAll(

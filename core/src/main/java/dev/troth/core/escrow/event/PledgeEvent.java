@@ -6,6 +6,7 @@ import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockChanged;
+import dev.troth.proto.NoticeIssued;
 import dev.troth.proto.WithdrawAnswer;
 import dev.troth.proto.WithdrawRequested;
 import org.jspecify.annotations.Nullable;
@@ -29,4 +30,8 @@ public sealed interface PledgeEvent {
     record LockStateChanged(LockChanged body) implements PledgeEvent {}
 
     record Responded(EffectResponded body) implements PledgeEvent {}
+
+    record ConditionInvalidated() implements PledgeEvent {}
+
+    record Noticed(NoticeIssued body) implements PledgeEvent {}
 }

@@ -32,6 +32,12 @@ public record PledgeField(int word, int shift, int width) {
     /** The home's number. A refused pledge repeats the last one given, so a round's answered pledges are sorted by it. */
     public static final PledgeField NUMBER = new PledgeField(1, 17, 31);
 
+    // The next three are 0 under rules version 1.
+    public static final PledgeField LATE = new PledgeField(1, 48, 1);
+    public static final PledgeField CONDITION_LOST = new PledgeField(1, 49, 1);
+    /** A decline before the outcome turned the pledge's firm hold or its lock into a commitment. */
+    public static final PledgeField CONSUMED_BY_DECLINE = new PledgeField(1, 50, 1);
+
     public static final PledgeField RESOURCE_NUMBER = new PledgeField(2, 0, 31);
     public static final PledgeField SUBJECT_INDEX = new PledgeField(2, 31, 31);
 

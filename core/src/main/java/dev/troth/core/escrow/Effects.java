@@ -1,0 +1,117 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_DECLINED;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_EXPIRED;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
+
+import dev.troth.core.escrow.event.PledgeEvent;
+import dev.troth.core.rules.Feature;
+import dev.troth.proto.EffectResponded;
+import dev.troth.proto.NoticeIssued;
+import dev.troth.proto.NoticeReason;
+import dev.troth.proto.Window;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Collects the events that tell the agents of one round's committed pledges what to do: effects and notices. */
+final class Effects {
+    private final Participation round;
+    private final long remainingKw;
+    private final List<PledgeChange> changes = new ArrayList<>();
+
+    /** @param remainingKw the round's committed kW that still hold, including what the current message reports */
+    Effects(Participation round, long remainingKw) {
+        this.round = round;
+        this.remainingKw = remainingKw;
+    }
+
+    List<PledgeChange> getChanges() {
+        return changes;
+    }
+
+    void addResolution(OwnPledge pledge, PledgeEvent.Resolved resolution, BlockContext block) {
+        addEvent(pledge, resolution);
+        if (resolution.disposition() != DISPOSITION_COMMITTED) {
+            return;
+        }
+        if (pledge.isDeclined()) {
+            addNotice(pledge, NOTICE_REASON_DECLINED);
+        } else if (resolution.detail() == null || !resolution.detail().getDeferred()) {
+            addDueEffect(pledge, resolution.committedKw(), block);
+        }
+    }
+
+    void addActivation(OwnPledge pledge, BlockContext block) {
+        addDueEffect(pledge, pledge.getCommittedKw(), block);
+    }
+
+    /** Adds the response of an agent or an operator to a committed pledge. */
+    void addResponse(OwnPledge pledge, EffectResponded response, BlockContext block) {
+        addEvent(pledge, new PledgeEvent.Responded(response));
+        if (response.getResponse() == EFFECT_RESPONSE_DECLINED && block.rules().has(Feature.EFFECT_NOTICES)) {
+            addNotice(pledge, NOTICE_REASON_DECLINED);
+        }
+    }
+
+    /** Adds the events for a Notice, which names the {@code lost} pledges and which the round has not applied yet. */
+    void addLosses(List<OwnPledge> lost) {
+        BitSet lostIndexes = new BitSet();
+        for (OwnPledge pledge : lost) {
+            lostIndexes.set(pledge.getIndex());
+            addEvent(pledge, new PledgeEvent.ConditionInvalidated());
+            if (!pledge.isDeclined() && !pledge.isExpired()) {
+                addNotice(pledge, NOTICE_REASON_CONDITION_LOST);
+            }
+        }
+        if (missesTarget(remainingKw) && !missesTarget(round.getRemainingKw())) {
+            for (OwnPledge pledge : round.getPledges().listPledges()) {
+                if (pledge.isEffectIssued()
+                        && !pledge.isDeclined()
+                        && !pledge.hasLostCondition()
+                        && !lostIndexes.get(pledge.getIndex())) {
+                    addNotice(pledge, NOTICE_REASON_TARGET_LOST);
+                }
+            }
+        }
+    }
+
+    private void addDueEffect(OwnPledge pledge, long kw, BlockContext block) {
+        Window window = round.getWindow();
+        if (block.timeMillis() >= window.getEndMillis() && block.rules().has(Feature.EFFECT_NOTICES)) {
+            addEvent(
+                    pledge,
+                    new PledgeEvent.Responded(EffectResponded.newBuilder()
+                            .setResponse(EFFECT_RESPONSE_EXPIRED)
+                            .build()));
+            addNotice(pledge, NOTICE_REASON_EXPIRED);
+            return;
+        }
+        addEvent(pledge, new PledgeEvent.Issued(kw, /* late= */ block.timeMillis() > window.getStartMillis()));
+        if (round.hasNotice() && missesTarget(remainingKw)) {
+            addNotice(pledge, NOTICE_REASON_TARGET_LOST);
+        }
+    }
+
+    private boolean missesTarget(long kw) {
+        return kw < round.getTerms().getTargetKw();
+    }
+
+    private void addNotice(OwnPledge pledge, NoticeReason reason) {
+        addEvent(
+                pledge,
+                new PledgeEvent.Noticed(NoticeIssued.newBuilder()
+                        .setReason(reason)
+                        .setRemainingKw(remainingKw)
+                        .setTargetKw(round.getTerms().getTargetKw())
+                        .build()));
+    }
+
+    private void addEvent(OwnPledge pledge, PledgeEvent event) {
+        changes.add(new PledgeChange(pledge, event));
+    }
+}
