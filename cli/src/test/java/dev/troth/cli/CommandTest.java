@@ -12,6 +12,7 @@ import dev.troth.node.deployment.TemporaryCluster;
 import dev.troth.proto.Federation;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.RandomAccessFile;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -280,6 +281,34 @@ class CommandTest {
         succeed("resource put org-01:" + directory.getFileName() + " --capacity 1MW");
         succeed("backup create " + directory + " --organization org-01");
         return directory.resolve("archive/blocks-0000000000000000001.log");
+    }
+
+    @Test
+    void scrubFailsUntilTheReplicaWithTheLastCopyHasSuppliedIt() throws IOException {
+        var organization = cluster.getOrganization("org-01");
+        succeed("replica scrub --organization org-01");
+        organization.getReplica("replica-3").kill();
+        for (String replicaId : List.of("replica-1", "replica-2")) {
+            Path dataDirectory =
+                    organization.getReplica(replicaId).getDirectory().getDataDirectory();
+            try (var file = new RandomAccessFile(
+                    dataDirectory
+                            .resolve("archive/blocks-0000000000000000001.log")
+                            .toFile(),
+                    "rw")) {
+                file.seek(100);
+                int original = file.read();
+                file.seek(100);
+                file.write(~original);
+            }
+        }
+
+        Result refused = run("replica scrub --except org-01:replica-3 --timeout 5s");
+        succeed("cluster start");
+
+        assertThat(refused.exitStatus()).isOne();
+        assertThat(refused.out()).contains("archive is damaged at height=1").doesNotContain("replica-3");
+        assertThat(succeed("replica scrub --except org-01:replica-3")).containsPattern("org-01:replica-2 +yes");
     }
 
     @Test

@@ -37,6 +37,7 @@ import picocli.CommandLine.Spec;
         description = "Inspect, add, replace, remove and recover an organization's replicas.",
         subcommands = {
             ReplicaCommand.StatusCommand.class,
+            ScrubCommand.class,
             ReplicaCommand.CreateCommand.class,
             ReplicaCommand.AddCommand.class,
             ReplicaCommand.RemoveCommand.class,

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 /** Finds an organization's current replicas, and the status of each. */
 final class ReplicaGroup implements AutoCloseable {
 
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     /** The latest key set that any replica reports, and the status of each of its members by replica id. */
     record View(KeySet keySet, Map<String, ReplicaStatus> statuses) {
@@ -86,6 +86,15 @@ final class ReplicaGroup implements AutoCloseable {
             }
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
+    }
+
+    /** Returns each member's status, with the progress of a scrub that started at most {@code maxAge} ago. */
+    List<ReplicaStatus> scrubArchives(List<Member> members, Duration maxAge) {
+        List<CompletableFuture<ReplicaStatus>> requests = members.stream()
+                .map(member -> client.scrubArchive(member.getUrl(), token, maxAge)
+                        .thenApply(status -> StatusClient.attributeStatus(status, organizationId, member.getId())))
+                .toList();
+        return requests.stream().map(CompletableFuture::join).toList();
     }
 
     /** Starts from the configured URLs, and follows the key set to replicas that were added since. */

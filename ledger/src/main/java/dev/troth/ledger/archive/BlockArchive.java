@@ -91,6 +91,11 @@ public final class BlockArchive implements AutoCloseable {
         return height;
     }
 
+    /** Returns the height up to which the blocks are durable. */
+    public long getSyncedHeight() {
+        return syncedHeight;
+    }
+
     /** Appends the block at the next height. It is durable after {@link #sync}. */
     public void append(ArchivedBlock block) {
         appendAll(List.of(block));

@@ -7,13 +7,16 @@ import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListBlocksResponse;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Serves auditors from the block archive, on the executor for bulk reads, so that a long listing delays no receipt. */
+/** Serves requests for the block archive, on the executor for bulk reads, so that a long listing delays no receipt. */
 final class ArchiveReads {
     private final ReplicaService replica;
     private final Executor executor;
@@ -52,6 +55,15 @@ final class ArchiveReads {
                     return output -> new BundleExporter(history::readBlock, history::getKeyHistory)
                             .export(roundId, height, output);
                 });
+    }
+
+    CompletableFuture<ReplicaStatus> scrubArchive(ScrubArchiveRequest request) {
+        if (request.getMaxAgeMillis() < 0) {
+            throw InputErrors.createMismatch("max_age", "a duration of at least 0", request.getMaxAgeMillis() + "ms");
+        }
+        return replica.scrubArchive(Duration.ofMillis(request.getMaxAgeMillis()))
+                .thenApply(archive ->
+                        replica.getStatus().toBuilder().setArchive(archive).build());
     }
 
     private ListBlocksResponse readBlocks(long firstHeight, int limit) {

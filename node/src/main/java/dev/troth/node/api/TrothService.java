@@ -52,6 +52,7 @@ import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Round;
+import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.WithdrawPledgeRequest;
@@ -130,8 +131,8 @@ public final class TrothService {
         return new BodyAccount(bodyAdmission);
     }
 
-    public boolean isReady() {
-        return replica.getStatus().getReady();
+    public boolean isServing() {
+        return replica.isServing();
     }
 
     /** Returns the time of the last certified block, or 0 before the first. */
@@ -292,6 +293,10 @@ public final class TrothService {
             }
             return replica.declareDiskIntact(caller, reason).thenApply(_ -> replica.getStatus());
         });
+    }
+
+    public CompletableFuture<ReplicaStatus> scrubArchive(Caller caller, ScrubArchiveRequest request) {
+        return access.runRead(caller, Permission.ADMINISTER, REQUEST_COST, () -> archiveReads.scrubArchive(request));
     }
 
     public CompletableFuture<ListBlocksResponse> listBlocks(Caller caller, ListBlocksRequest request) {

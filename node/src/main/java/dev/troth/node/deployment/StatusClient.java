@@ -3,6 +3,7 @@ package dev.troth.node.deployment;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.protocol.json.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -42,8 +43,22 @@ public final class StatusClient implements AutoCloseable {
 
     /** Never fails: without an answer, the status holds only the cause, as its wait reason. */
     public CompletableFuture<ReplicaStatus> fetchStatus(String url, String token) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url).resolve("/v1/status"))
-                .header("Authorization", "Bearer " + token)
+        return sendRequest(url, token, HttpRequest.newBuilder(URI.create(url).resolve("/v1/status")));
+    }
+
+    /** Like {@link #fetchStatus}, with the progress of a scrub of the archive that started at most {@code maxAge} ago. */
+    public CompletableFuture<ReplicaStatus> scrubArchive(String url, String token, Duration maxAge) {
+        String body = Json.print(ScrubArchiveRequest.newBuilder().setMaxAgeMillis(maxAge.toMillis()));
+        return sendRequest(
+                url,
+                token,
+                HttpRequest.newBuilder(URI.create(url).resolve("/v1/archive/scrub"))
+                        .header("Content-Type", "application/json")
+                        .POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    private CompletableFuture<ReplicaStatus> sendRequest(String url, String token, HttpRequest.Builder builder) {
+        HttpRequest request = builder.header("Authorization", "Bearer " + token)
                 .timeout(REQUEST_TIMEOUT)
                 .build();
         return client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())

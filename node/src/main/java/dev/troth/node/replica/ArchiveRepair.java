@@ -18,16 +18,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores damaged archive blocks from the other replicas. Reads report damage, and a slow scrub finds it in the blocks
+ * Restores damaged archive blocks from the other replicas. Reads report damage, and {@link ArchiveScrubber} finds it in the blocks
  * that nobody reads, before the other copies are lost too.
  */
 final class ArchiveRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveRepair.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
-    private static final Duration FIRST_SCRUB_DELAY = Duration.ofMinutes(10);
-    private static final Duration DELAY_BETWEEN_SCRUBS = Duration.ofDays(1);
-    private static final Duration SCRUB_STEP_INTERVAL = Duration.ofMillis(100);
-    private static final long SCRUB_STEP_BYTES = 1 << 20;
     private static final int MAX_REPAIR_BLOCK_COUNT = 256;
 
     /** Further damage is found again by the next read or scrub. */
@@ -47,7 +43,21 @@ final class ArchiveRepair {
 
     void start() {
         executor.repeat(RETRY_INTERVAL, this::requestRepair);
-        executor.schedule(FIRST_SCRUB_DELAY, () -> scrub(1));
+    }
+
+    /** Returns how many blocks are known to be damaged. Thread-safe. */
+    int getDamagedCount() {
+        return damagedHeights.size();
+    }
+
+    /** Returns the first block that is known to be damaged, or null. Thread-safe. */
+    @Nullable
+    Long findFirstDamagedHeight() {
+        return damagedHeights.ceiling(0L);
+    }
+
+    boolean isReported(long height) {
+        return damagedHeights.contains(height);
     }
 
     /** Returns the archived block, or null if it is damaged, in which case its repair starts. Thread-safe. */
@@ -90,7 +100,7 @@ final class ArchiveRepair {
     private void requestRepair() {
         Long height = damagedHeights.higher(requestedHeight);
         if (height == null) {
-            height = damagedHeights.ceiling(0L);
+            height = findFirstDamagedHeight();
         }
         if (height != null
                 && transfers.request(TransferPurpose.TRANSFER_PURPOSE_REPAIR, height, MAX_REPAIR_BLOCK_COUNT)) {
@@ -107,16 +117,5 @@ final class ArchiveRepair {
             LOGGER.warn("Another replica sent an invalid block: height={} cause={}", height, exception.getMessage());
             return false;
         }
-    }
-
-    private void scrub(long firstHeight) {
-        long height = firstHeight;
-        for (long readBytes = 0; readBytes < SCRUB_STEP_BYTES && height <= archive.getHeight(); height++) {
-            ArchivedBlock block = readOrReport(height);
-            readBytes += block == null ? SCRUB_STEP_BYTES : block.getSerializedSize();
-        }
-        boolean finished = height > archive.getHeight();
-        long nextHeight = finished ? 1 : height;
-        executor.schedule(finished ? DELAY_BETWEEN_SCRUBS : SCRUB_STEP_INTERVAL, () -> scrub(nextHeight));
     }
 }

@@ -27,6 +27,7 @@ final class Readiness {
     private final GroupClock clock;
     private final BlockHistory history;
     private final BlockSigner signer;
+    private final ArchiveRepair repair;
     private volatile long requiredHeight = Long.MAX_VALUE;
     private volatile long publishedHeight;
     private boolean probing;
@@ -37,13 +38,15 @@ final class Readiness {
             ReplicatedLog log,
             GroupClock clock,
             BlockHistory history,
-            BlockSigner signer) {
+            BlockSigner signer,
+            ArchiveRepair repair) {
         this.config = config;
         this.executor = executor;
         this.log = log;
         this.clock = clock;
         this.history = history;
         this.signer = signer;
+        this.repair = repair;
         this.publishedHeight = history.getCertifiedHeight();
     }
 
@@ -72,6 +75,11 @@ final class Readiness {
         return publishedHeight >= Math.max(requiredHeight, log.getStatus().committedHeight() - MAX_LAG_BLOCKS);
     }
 
+    /** Returns whether clients should use this replica. One with a damaged archive is not ready, but it still serves. */
+    boolean isServing() {
+        return getWaitReason(log.getStatus()).isEmpty();
+    }
+
     ApiException createRefusal() {
         return ApiErrors.createException(
                 ErrorCode.ERROR_CODE_UNAVAILABLE,
@@ -82,6 +90,11 @@ final class Readiness {
         LogStatus logStatus = log.getStatus();
         ChainState state = history.getChainState();
         String waitReason = getWaitReason(logStatus);
+        Long damagedHeight = repair.findFirstDamagedHeight();
+        if (waitReason.isEmpty() && damagedHeight != null) {
+            waitReason = "its archive is damaged at height=" + damagedHeight + ", and it waits for another replica's"
+                    + " copy; it serves meanwhile, but erase no other disk";
+        }
         String leaderId = logStatus.leaderId();
         return ReplicaStatus.newBuilder()
                 .setOrganizationId(config.organizationId())

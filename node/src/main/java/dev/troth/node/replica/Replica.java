@@ -24,7 +24,7 @@ import dev.troth.node.replication.RaftReplicatedLog;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
-import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.ArchiveStatus;
 import dev.troth.proto.BlockSignature;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Certificate;
@@ -37,7 +37,6 @@ import dev.troth.proto.KeySetTraffic;
 import dev.troth.proto.OperatorAction;
 import dev.troth.proto.RefusedBatches;
 import dev.troth.proto.ReplicaStatus;
-import dev.troth.proto.TransferPurpose;
 import dev.troth.proto.TransferResponse;
 import dev.troth.proto.TransferTraffic;
 import java.time.Duration;
@@ -55,7 +54,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica implements ReplicaService {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-    private static final int MAX_CERTIFICATE_FETCH_COUNT = 1024;
 
     private final Environment environment;
     private final ReplicaConfig config;
@@ -67,10 +65,12 @@ public final class Replica implements ReplicaService {
     private final GroupClock clock;
     private final BlockTransferClient transfers;
     private final ArchiveRepair repair;
+    private final ArchiveScrubber scrubber;
     private final ArchivedHistory history;
     private final CheckpointWriter checkpoints;
     private final PeerStreams peers;
     private final Certifier certifier;
+    private final CertificateFetcher certificates;
     private final BlockProposer proposer;
     private final ExecutionPipeline pipeline;
     private final CommandRouter router;
@@ -78,7 +78,6 @@ public final class Replica implements ReplicaService {
     private final Readiness readiness;
     private final KeySetGuard keySetGuard;
     private final List<BlockListener> listeners = new ArrayList<>();
-    private long heightAtLastTick;
 
     /** Loads the last checkpoint. Nothing runs until {@link #start}. */
     public Replica(Environment environment, ReplicaConfig config) {
@@ -95,6 +94,7 @@ public final class Replica implements ReplicaService {
         transfers = new BlockTransferClient(environment, links, links::getConnectedReplicaIds);
         BlockArchive archive = BlockArchive.open(environment.openDisk(BlockArchive.DIRECTORY_NAME));
         repair = new ArchiveRepair(archive, stages.archive(), transfers);
+        scrubber = new ArchiveScrubber(environment, archive, stages.archive(), repair);
         history = new ArchivedHistory(
                 archive, stages.archive(), repair, executor.getLoadedChainState(), log::setArchivedHeight);
         checkpoints = new CheckpointWriter(stages, store, history);
@@ -109,6 +109,7 @@ public final class Replica implements ReplicaService {
                 config.signingKeys());
         BlockSigner signer = new BlockSigner(config);
         certifier = new Certifier(stages.publish(), links, signer, executor.getLoadedHeight(), this::publishBlock);
+        certificates = new CertificateFetcher(certifier, transfers, history);
         proposer = new BlockProposer(
                 environment, stages.propose(), config, log, clock, peers, checkpoints, executor, archive.getHeight());
         pipeline = new ExecutionPipeline(
@@ -120,7 +121,7 @@ public final class Replica implements ReplicaService {
                 replicaId,
                 this::forwardCommands);
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
-        readiness = new Readiness(config, stages.publish(), log, clock, history, signer);
+        readiness = new Readiness(config, stages.publish(), log, clock, history, signer, repair);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, readiness::isCaughtUp);
         addListener(peers);
     }
@@ -168,6 +169,7 @@ public final class Replica implements ReplicaService {
         log.start(new LogListener(), loadedState != null || history.hasBlock(1));
         history.start();
         repair.start();
+        scrubber.start();
         clock.start();
         peers.start();
         pipeline.start();
@@ -223,6 +225,16 @@ public final class Replica implements ReplicaService {
     @Override
     public ReplicaStatus getStatus() {
         return readiness.describe().addAllPeers(peers.getPeerStatuses()).build();
+    }
+
+    @Override
+    public CompletableFuture<ArchiveStatus> scrubArchive(Duration maxAge) {
+        return scrubber.scrubArchive(maxAge).thenApplyAsync(Function.identity(), stages.publish());
+    }
+
+    @Override
+    public boolean isServing() {
+        return readiness.isServing();
     }
 
     @Override
@@ -312,34 +324,16 @@ public final class Replica implements ReplicaService {
         router.expireRequests();
         waiters.expireWaiters();
         readiness.probeLeader();
-        if (certifier.isWaiting() && history.getCertifiedHeight() == heightAtLastTick) {
-            certifier.repeatSignatures();
-            requestCertificates(history.getCertifiedHeight() + 1);
-        }
-        heightAtLastTick = history.getCertifiedHeight();
-    }
-
-    private void requestCertificates(long firstHeight) {
-        transfers.request(TransferPurpose.TRANSFER_PURPOSE_CERTIFY, firstHeight, MAX_CERTIFICATE_FETCH_COUNT);
+        certificates.onTick();
     }
 
     private void onTransferResponse(TransferResponse response) {
         transfers.onResponse(response);
         switch (response.getRequest().getPurpose()) {
-            case TRANSFER_PURPOSE_CERTIFY -> stages.publish().execute(() -> offerCertificates(response));
+            case TRANSFER_PURPOSE_CERTIFY -> stages.publish().execute(() -> certificates.onResponse(response));
             case TRANSFER_PURPOSE_EXECUTE -> pipeline.onFetchResponse(response);
             case TRANSFER_PURPOSE_REPAIR -> repair.onResponse(response);
             case TRANSFER_PURPOSE_UNSPECIFIED, UNRECOGNIZED -> {}
-        }
-    }
-
-    private void offerCertificates(TransferResponse response) {
-        long height = response.getRequest().getFirstHeight();
-        for (ArchivedBlock block : response.getBlocksList()) {
-            certifier.offerCertificate(height++, block.getCertificate());
-        }
-        if (response.getBlocksCount() > 0 && certifier.needsCertificate(height)) {
-            requestCertificates(height);
         }
     }
 

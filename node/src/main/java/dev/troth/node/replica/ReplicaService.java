@@ -3,10 +3,12 @@ package dev.troth.node.replica;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
 import dev.troth.node.history.BlockHistory;
+import dev.troth.proto.ArchiveStatus;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ReplicaStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -44,6 +46,12 @@ public interface ReplicaService {
     CompletableFuture<Void> checkKeySet(KeySet next);
 
     ReplicaStatus getStatus();
+
+    /** Returns the progress of a scrub of the archive, which it starts unless one started at most {@code maxAge} ago. */
+    CompletableFuture<ArchiveStatus> scrubArchive(Duration maxAge);
+
+    /** Returns whether the replica is ready, or would be if its archive had no damaged block. */
+    boolean isServing();
 
     /** Returns false while commands and reads are refused because this replica's state may be old. */
     boolean isCaughtUp();

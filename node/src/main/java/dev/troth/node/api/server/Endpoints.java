@@ -25,6 +25,7 @@ import dev.troth.proto.Organization;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import io.vertx.core.http.HttpMethod;
@@ -111,6 +112,12 @@ final class Endpoints {
                     "/v1/recovery/declare-disk-intact",
                     DeclareDiskIntactRequest.getDefaultInstance(),
                     TrothService::declareDiskIntact),
+            create(
+                    "ScrubArchive",
+                    POST,
+                    "/v1/archive/scrub",
+                    ScrubArchiveRequest.getDefaultInstance(),
+                    TrothService::scrubArchive),
             create("ListBlocks", GET, "/v1/blocks", ListBlocksRequest.getDefaultInstance(), TrothService::listBlocks));
 
     static final Route EXPORT_ROUND = new Route("ExportRound", GET, "/v1/rounds/{round_id}/bundle");

@@ -108,7 +108,7 @@ final class GrpcRoutes {
                 throw ApiErrors.createException(
                         ErrorCode.ERROR_CODE_NOT_FOUND, "unknown service " + InputErrors.quote(request.getService()));
             }
-            ServingStatus status = service.isReady() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+            ServingStatus status = service.isServing() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
             call.reply(CompletableFuture.completedFuture(
                     HealthCheckResponse.newBuilder().setStatus(status).build()));
         });

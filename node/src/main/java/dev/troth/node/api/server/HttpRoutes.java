@@ -33,7 +33,7 @@ final class HttpRoutes {
                 .method(HttpMethod.HEAD)
                 .handler(routing -> new HttpCall(service, routing).send(200, TEXT_TYPE, Buffer.buffer("live\n")));
         router.get("/health/ready").method(HttpMethod.HEAD).handler(routing -> {
-            boolean ready = service.isReady();
+            boolean ready = service.isServing();
             new HttpCall(service, routing)
                     .send(ready ? 200 : 503, TEXT_TYPE, Buffer.buffer(ready ? "ready\n" : "not ready\n"));
         });

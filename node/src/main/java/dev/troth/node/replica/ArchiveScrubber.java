@@ -1,0 +1,98 @@
+package dev.troth.node.replica;
+
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ArchiveStatus;
+import dev.troth.proto.ArchivedBlock;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the whole archive, so that {@link ArchiveRepair} learns of damage in blocks that nobody else reads. It makes a slow
+ * pass each day, and a fast one when an operator is about to give up another copy. Runs on the archive executor.
+ */
+final class ArchiveScrubber {
+    private static final Duration FIRST_PASS_DELAY = Duration.ofMinutes(10);
+    private static final Duration DELAY_BETWEEN_PASSES = Duration.ofDays(1);
+    private static final Duration BACKGROUND_STEP_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REQUESTED_STEP_INTERVAL = Duration.ofMillis(1);
+    private static final long STEP_BYTES = 1 << 20;
+
+    private final Environment environment;
+    private final BlockArchive archive;
+    private final SerialExecutor executor;
+    private final ArchiveRepair repair;
+    private @Nullable Pass pass;
+
+    ArchiveScrubber(Environment environment, BlockArchive archive, SerialExecutor executor, ArchiveRepair repair) {
+        this.environment = environment;
+        this.archive = archive;
+        this.executor = executor;
+        this.repair = repair;
+    }
+
+    void start() {
+        executor.schedule(FIRST_PASS_DELAY, () -> {
+            if (pass == null) {
+                startPass();
+            }
+        });
+    }
+
+    /** Returns the progress of a pass that started at most {@code maxAge} ago, or else of a new one. Thread-safe. */
+    CompletableFuture<ArchiveStatus> scrubArchive(Duration maxAge) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Pass current = pass == null || pass.getAge().compareTo(maxAge) > 0 ? startPass() : pass;
+                    current.stepInterval = REQUESTED_STEP_INTERVAL;
+                    return ArchiveStatus.newBuilder()
+                            .setDurableHeight(archive.getSyncedHeight())
+                            .setScrubbedHeight(current.scrubbedHeight)
+                            .setScrubComplete(current.complete)
+                            .setDamagedBlockCount(repair.getDamagedCount())
+                            .build();
+                },
+                executor);
+    }
+
+    private Pass startPass() {
+        Pass started = new Pass();
+        pass = started;
+        executor.execute(started::runStep);
+        return started;
+    }
+
+    /** One pass from height 1. It stops when another replaces it. */
+    private final class Pass {
+        private final long startNanos = environment.getMonotonicNanos();
+        private Duration stepInterval = BACKGROUND_STEP_INTERVAL;
+        private long scrubbedHeight;
+        private boolean complete;
+
+        Duration getAge() {
+            return Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
+        }
+
+        void runStep() {
+            if (!equals(pass)) {
+                return;
+            }
+            if (complete) {
+                startPass();
+                return;
+            }
+            for (long readBytes = 0; readBytes < STEP_BYTES && scrubbedHeight < archive.getHeight(); ) {
+                ArchivedBlock block = repair.readOrReport(scrubbedHeight + 1);
+                readBytes += block == null ? STEP_BYTES : block.getSerializedSize();
+                // While the list of damaged blocks is full, the pass waits, so that it skips none.
+                if (block != null || repair.isReported(scrubbedHeight + 1)) {
+                    scrubbedHeight++;
+                }
+            }
+            complete = scrubbedHeight >= archive.getHeight();
+            executor.schedule(complete ? DELAY_BETWEEN_PASSES : stepInterval, this::runStep);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.proto.ArchiveStatus;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.ScrubArchiveRequest;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import dev.troth.testkit.simulation.SimulatedStorage;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Damage that no read has found must not pass for a copy when a disk is about to be erased. */
+class ArchiveScrubTest extends TwoOrganizationScenario {
+    @BeforeEach
+    void waitUntilArchived() {
+        simulation.runFor(ofSeconds(3));
+    }
+
+    @Test
+    void reportsDamageUntilTheLastCopyReturnsAndThenSurvivesItsErasure() {
+        Runnable restart = getReplica(2).beginOutage(SimulatedMachine::crash);
+        damageFirstBlock(getReplica(0));
+        damageFirstBlock(getReplica(1));
+
+        for (int index = 0; index < 2; index++) {
+            ReplicaStatus status = runScrub(getReplica(index));
+            assertThat(status.getArchive().getDamagedBlockCount()).isPositive();
+            assertThat(status.getReady()).isFalse();
+            assertThat(status.getWaitReason()).contains("archive", "height=1");
+            assertThat(getReplica(index).getService().isServing()).isTrue();
+        }
+
+        restart.run();
+        waitUntilReady(participant);
+        assertThat(runScrub(getReplica(0)).getArchive().getDamagedBlockCount()).isZero();
+        restart = getReplica(2).beginOutage(SimulatedMachine::crash);
+        getReplica(2).getMachine().getStorage().erase();
+        restart.run();
+        waitUntilReady(participant);
+        assertThat(getReplica(2).getHistory().readBlock(1).hasCertificate()).isTrue();
+    }
+
+    @Test
+    void aPassThatIsOlderThanTheRequestDoesNotCount() {
+        assertThat(runScrub(getReplica(0)).getReady()).isTrue();
+        participant.getReplicas().forEach(this::damageFirstBlock);
+        assertThat(requestScrub(getReplica(0), ofMinutes(1)).getArchive().getScrubComplete())
+                .isTrue();
+
+        assertThat(runScrub(getReplica(0)).getArchive().getDamagedBlockCount()).isPositive();
+    }
+
+    @Test
+    void theBackgroundPassFindsDamageWithoutARequest() {
+        participant.getReplicas().forEach(this::damageFirstBlock);
+
+        simulation.runFor(ofMinutes(11));
+
+        assertThat(participant.getReplicas())
+                .allMatch(replica -> replica.getStatus().getWaitReason().contains("archive"));
+    }
+
+    @Test
+    void refusesANegativeAge() {
+        var request = ScrubArchiveRequest.newBuilder().setMaxAgeMillis(-1).build();
+
+        assertRefused(
+                getReplica(0), service -> service.scrubArchive(ADMIN, request), ErrorCode.ERROR_CODE_INVALID_ARGUMENT);
+    }
+
+    private void damageFirstBlock(SimulatedReplica replica) {
+        SimulatedStorage storage = replica.getMachine().getStorage();
+        String fileName =
+                storage.openDisk(BlockArchive.DIRECTORY_NAME).listFiles().getFirst();
+        storage.corruptByte(BlockArchive.DIRECTORY_NAME, fileName, 100);
+    }
+
+    private ReplicaStatus runScrub(SimulatedReplica replica) {
+        requestScrub(replica, Duration.ZERO);
+        simulation.runFor(ofSeconds(3));
+        ReplicaStatus status = requestScrub(replica, ofSeconds(4));
+        ArchiveStatus archive = status.getArchive();
+        assertThat(archive.getScrubComplete()).isTrue();
+        assertThat(archive.getScrubbedHeight()).isEqualTo(archive.getDurableHeight());
+        return status;
+    }
+
+    private ReplicaStatus requestScrub(SimulatedReplica replica, Duration maxAge) {
+        var request = ScrubArchiveRequest.newBuilder()
+                .setMaxAgeMillis(maxAge.toMillis())
+                .build();
+        return call(replica, service -> service.scrubArchive(ADMIN, request));
+    }
+}
