@@ -138,9 +138,11 @@ public final class ParticipationHost {
     /** Logs and applies {@code event}, and updates the indexes of rounds. */
     public void recordEvent(Participation round, ParticipationEvent event) {
         ParticipationEvent logged = log.getRules().has(Feature.COMPLETE_ESCROW_LOG) ? event : toIncompleteLog(event);
-        if (logged != null) {
-            log.append(round, Event.KindCase.PARTICIPATION, logged);
+        if (logged == null) {
+            // The event changes nothing, and a checkpoint of version 1 must not write the row again.
+            return;
         }
+        log.append(round, Event.KindCase.PARTICIPATION, logged);
         round.applyEvent(event, log.getHeight());
         rounds.markChanged(round);
         if (event.hasAnnounced()) {

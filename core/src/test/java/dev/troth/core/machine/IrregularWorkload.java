@@ -18,6 +18,7 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
@@ -61,8 +62,12 @@ final class IrregularWorkload {
     private int roundCount;
 
     IrregularWorkload(long seed) {
+        this(seed, Rules.VERSION_1);
+    }
+
+    IrregularWorkload(long seed, Rules initialRules) {
         random = new SplittableRandom(seed);
-        federation = new TestFederation(random.nextLong(), ORGANIZATION_IDS.toArray(String[]::new));
+        federation = new TestFederation(random.nextLong(), initialRules, ORGANIZATION_IDS.toArray(String[]::new));
         unitKw = choose(List.of(1L, 1_000L, Limits.MAX_PLEDGE_KW / MAX_PLEDGE_UNITS));
         unitMillis = choose(List.of(HOUR / 4, HOUR, Limits.MAX_ENERGY_PERIOD_MILLIS / MAX_PERIOD_UNITS));
         sharedPercent = choose(List.of(10, 50, 90));

@@ -21,6 +21,7 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.CapacityStep;
 import dev.troth.proto.Condition;
 import dev.troth.proto.EffectResponse;
@@ -54,8 +55,12 @@ final class RandomWorkload {
     private final List<Submission> submissions = new ArrayList<>();
 
     RandomWorkload(long seed) {
+        this(seed, Rules.VERSION_1);
+    }
+
+    RandomWorkload(long seed, Rules initialRules) {
         random = new SplittableRandom(seed);
-        federation = new TestFederation(random.nextLong(), ORGANIZATION_IDS);
+        federation = new TestFederation(random.nextLong(), initialRules, ORGANIZATION_IDS);
     }
 
     void run() {

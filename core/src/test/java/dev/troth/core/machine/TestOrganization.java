@@ -32,9 +32,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 
 /**
  * One organization as two state machines that execute the same blocks. The first never restarts and its store lags by
@@ -47,10 +49,16 @@ final class TestOrganization {
     final Map<String, List<StreamMessage>> sent = new TreeMap<>();
     final MemoryStateStore store = new MemoryStateStore();
     final List<EffectNotice> notices = new ArrayList<>();
+    /** Covers what block headers and state digests certify: the events, the messages and the rows. */
+    final CRC32C outputChecksum = new CRC32C();
+
     long leaderTerm = 1;
 
     /** Of the next block. */
     Rules rules;
+
+    /** The height from which the blocks have the newest rules. */
+    long upgradeHeight = Long.MAX_VALUE;
 
     private final Genesis genesis;
     private final StateMachine machine = StateMachine.load(store);
@@ -75,6 +83,9 @@ final class TestOrganization {
 
     BlockOutput executeBlock(
             long timeMillis, List<Delivery> deliveries, List<CommandBatch> batches, boolean checkpoint) {
+        if (height + 1 >= upgradeHeight) {
+            rules = Rules.NEWEST;
+        }
         Block.Builder builder = Block.newBuilder()
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(leaderTerm)
@@ -109,7 +120,12 @@ final class TestOrganization {
             restartedStore.write(restartedRows);
             restarted = StateMachine.load(restartedStore);
             assertThat(restarted.getNextTimerMillis()).isEqualTo(output.nextTimerMillis());
+            for (EncodedRow row : unstoredRows) {
+                outputChecksum.update(row.key());
+                outputChecksum.update(Objects.requireNonNullElse(row.value(), new byte[0]));
+            }
         }
+        outputChecksum.update(output.events().getBytes().asReadOnlyByteBuffer());
         events.addAll(output.events().list());
         notices.addAll(output.notices());
         output.effects().forEach(effect -> effects.add(effect.toProto()));
@@ -126,6 +142,8 @@ final class TestOrganization {
         for (OutgoingMessages batch : output.outgoing()) {
             List<StreamMessage> stream = sent.computeIfAbsent(batch.receiver(), _ -> new ArrayList<>());
             assertThat(batch.firstSequence()).isEqualTo(stream.size());
+            batch.messages().forEach(bytes -> outputChecksum.update(bytes.asReadOnlyByteBuffer()));
+            outputChecksum.update(batch.urgent() ? 1 : 0);
             batch.messages()
                     .forEach(bytes -> stream.add(Protobufs.parseTrusted(StreamMessage.parser(), bytes, "message")));
         }
