@@ -1,7 +1,10 @@
 package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.rules.WireSchema;
 import dev.troth.core.validation.Validation;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.Protobufs;
@@ -12,12 +15,16 @@ import dev.troth.proto.Block;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Slice;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Parses each block and passes its slices through the inbox. Called serially, in height order. */
 final class BlockVerifier {
+    private static final Function<Rules, WireSchema> SCHEMAS = WireSchema.createAll(Block.getDescriptor());
+
     private long lastHeight;
     private Rules lastRules = Rules.VERSION_1;
 
@@ -36,8 +43,9 @@ final class BlockVerifier {
         if (height != lastHeight + 1) {
             throw new InvariantViolation("the block at height=" + height + " follows height=" + lastHeight);
         }
-        Block block = Protobufs.parseTrusted(Block.parser(), blockBytes, "block");
-        Rules rules = Rules.decode(block.getRulesVersion(), "the log");
+        Rules rules = Rules.decode(readRulesVersion(blockBytes), "the log");
+        Block block =
+                Protobufs.parseTrusted(Block.parser(), SCHEMAS.apply(rules).hideNewerContent(blockBytes), "block");
         if (inbox == null) {
             ChainState initial = ChainState.fromGenesis(block.getGenesis());
             inbox = new Inbox(initial.getInboxState());
@@ -63,5 +71,23 @@ final class BlockVerifier {
         }
         lastHeight = height;
         return new VerifiedBlock(height, blockBytes, Hashes.hashInputs(blockBytes), block, verdicts, inbox.getState());
+    }
+
+    /** The version determines how the rest of the block is parsed. */
+    private static int readRulesVersion(ByteString blockBytes) {
+        CodedInputStream input = blockBytes.newCodedInput();
+        int version = 0;
+        try {
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                if (WireFormat.getTagFieldNumber(tag) == Block.RULES_VERSION_FIELD_NUMBER) {
+                    version = input.readUInt32();
+                } else {
+                    input.skipField(tag);
+                }
+            }
+        } catch (IOException exception) {
+            throw new InvariantViolation("trusted block is malformed: " + exception.getMessage(), exception);
+        }
+        return version;
     }
 }

@@ -7,6 +7,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.clearing.ConditionReferences;
+import dev.troth.core.rules.Rules;
+import dev.troth.core.rules.WireSchema;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.validation.Defaults;
@@ -27,17 +29,22 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The work on one block that needs no actor state, and therefore runs off the fold thread. */
 final class InputPreparer {
     private static final Parser<StreamMessage> PARSER = DiscardUnknownFieldsParser.wrap(StreamMessage.parser());
 
+    private static final Function<Rules, WireSchema> SCHEMAS = WireSchema.createAll(StreamMessage.getDescriptor());
+
     private final String organizationId;
+    private final WireSchema schema;
     private final List<String> pledgeNames = new ArrayList<>();
     private final List<String> newRoundIds = new ArrayList<>();
 
-    private InputPreparer(String organizationId) {
+    private InputPreparer(String organizationId, Rules rules) {
+        this.schema = SCHEMAS.apply(rules);
         this.organizationId = organizationId;
     }
 
@@ -48,7 +55,7 @@ final class InputPreparer {
             Block block,
             List<Delivery> deliveries,
             long storedHeight) {
-        InputPreparer preparer = new InputPreparer(organizationId);
+        InputPreparer preparer = new InputPreparer(organizationId, Rules.decode(block.getRulesVersion()));
         List<PreparedInput.Messages> messages =
                 deliveries.stream().map(preparer::prepareDelivery).toList();
         List<PreparedInput.Commands> batches = block.getCommandBatchesList().stream()
@@ -103,7 +110,9 @@ final class InputPreparer {
     private PreparedInput.Message prepareMessage(String sender, long sequence, PackedBytes batch, int index) {
         StreamMessage message;
         try {
-            message = PARSER.parseFrom(batch.getArray(), batch.getOffset(index), batch.getLength(index));
+            message = schema.canHideContent()
+                    ? PARSER.parseFrom(schema.hideNewerContent(batch.get(index)))
+                    : PARSER.parseFrom(batch.getArray(), batch.getOffset(index), batch.getLength(index));
         } catch (InvalidProtocolBufferException _) {
             // The library's text is not part of the rules, so it stays out of the log.
             InboundMessage empty = new InboundMessage(sender, sequence, "", StreamMessage.getDefaultInstance());

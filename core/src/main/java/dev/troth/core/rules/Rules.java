@@ -51,7 +51,16 @@ public enum Rules {
     }
 
     public boolean has(Feature feature) {
-        return version >= feature.firstVersion;
+        return !precedes(feature.firstVersion);
+    }
+
+    boolean precedes(int otherVersion) {
+        return version < otherVersion;
+    }
+
+    /** Returns the version that follows this one, or null if this release has none. */
+    public @Nullable Rules findNext() {
+        return find(version + 1);
     }
 
     /** Returns the number that blocks and headers state. */

@@ -1,6 +1,8 @@
 package dev.troth.core.validation;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import dev.troth.core.rules.WireSchema;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
@@ -99,16 +101,17 @@ final class FieldChecks {
 
     /** Protobuf keeps the fields that it does not know, so without this check they would be logged and ignored. */
     static void checkNoUnknownField(String field, Message message) throws InvalidFieldException {
-        if (!message.getUnknownFields().isEmpty()) {
-            throw new InvalidFieldException(
-                    field,
-                    "has the unknown field number "
-                            + message.getUnknownFields()
-                                    .asMap()
-                                    .keySet()
-                                    .iterator()
-                                    .next());
+        if (message.getUnknownFields().isEmpty()) {
+            return;
         }
+        int number = message.getUnknownFields().asMap().keySet().iterator().next();
+        FieldDescriptor newer = WireSchema.findHiddenField(message.getDescriptorForType(), number);
+        throw new InvalidFieldException(
+                field,
+                newer == null
+                        ? "has the unknown field number " + number
+                        : "has " + newer.getName() + ", which needs rules version " + WireSchema.getFirstVersion(newer)
+                                + "; this organization has not activated that version yet");
     }
 
     /** Truncates {@code text} and masks its control characters, because errors are logged and shown in terminals. */
