@@ -81,6 +81,9 @@ public final class BundleVerifier {
         for (RunProof run : block.getRunsList()) {
             for (Event event : verifyRun(run, header)) {
                 appendEvent(event, header);
+                if (!RoundReplay.isAllowedInBlock(event.getRound(), rules)) {
+                    throw createFailure(event, "needs newer rules than those of its block");
+                }
                 if (event.getRound().hasCause()) {
                     verifyCause(remainingCauses, event, certificates.batches());
                 }

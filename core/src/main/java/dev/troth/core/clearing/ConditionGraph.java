@@ -4,9 +4,9 @@ import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.Condition;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +18,9 @@ import java.util.stream.IntStream;
  * The conditions of a round, compiled for propagation. Immutable once constructed.
  *
  * <p>Every leaf of a condition has the form {@code counter >= threshold}, where a counter is a sum over the member
- * pledges: the total, a zone's total, the number of distinct resources, or the kW on one resource or with one
- * id. Every inner node is a gate that tolerates a fixed number of false children. Counters only fall as pledges are
- * removed, so each counter's leaves are sorted by descending threshold and become false in that order.
+ * pledges: the total, a zone's total, the number of distinct resources, or the kW on one resource or with one id. Every
+ * inner node is a gate that tolerates a fixed number of false children. Counters only fall as pledges are removed, so
+ * each counter's leaves are sorted by descending threshold and become false in that order.
  *
  * <p>A <em>parent</em> is a gate's index, or the bitwise complement of the index of the pledge that owns the condition.
  */
@@ -29,75 +29,81 @@ final class ConditionGraph {
     static final int TOTAL = 0;
     static final int PARTICIPANTS = 1;
 
-    record Leaf(int counter, long threshold, int parent) {}
-
-    record Gate(int tolerance, int parent) {}
-
+    /** Read again only to explain a false condition, so that no parsed condition is retained. */
     private final List<Candidate> pledges;
+
     private final long[] pledgedKw;
     private final boolean[] addsToTotal;
-    private final List<Leaf> leaves = new ArrayList<>();
-    private final List<Gate> gates = new ArrayList<>();
-    private final Map<String, String> latestReplacements = new HashMap<>();
+
+    // Both are empty unless the round has a cap.
+    private final long[] minKw;
+    private final long[] pricesPerMwh;
+
     private final Map<String, Integer> countersByZone = new HashMap<>();
     private final Map<String, Integer> countersByResource = new HashMap<>();
     private final Map<String, Integer> countersByPledge = new HashMap<>();
-    /** For each replaced pledge, the least that it could have been called for. Empty without condition amounts. */
-    private final Map<String, Long> replacedKwById = new HashMap<>();
+
+    /** For the counter of each required pledge, the threshold of a leaf without {@code min_kw}. */
+    private final long[] defaultThresholds;
+
+    /** Maps the counter of a replaced pledge to that of its latest replacement, and any other counter to itself. */
+    private final int[] resolvedCounters;
 
     private final int[] zoneCounters;
     private final int[] resourceCounters;
     private final int[] pledgeCounters;
-    private final int[] firstLeaves;
-    private int counterCount = PARTICIPANTS + 1;
+    private final Leaves leaves;
 
+    /** The tolerance and the parent of each gate. */
+    private int[] gates = new int[0];
+
+    private int gateCount;
+    private int counterCount = PARTICIPANTS + 1;
+    private boolean countsParticipants;
+
+    /** Reads each element of {@code pledges} once, so the list may decode them on demand. */
     ConditionGraph(RoundTerms terms, Rules rules, List<Candidate> pledges) {
-        this.pledges = List.copyOf(pledges);
+        this.pledges = pledges;
         int pledgeCount = pledges.size();
         pledgedKw = new long[pledgeCount];
         addsToTotal = new boolean[pledgeCount];
-        // A replacement follows its predecessor, so a backward pass resolves a chain of any length in one step each.
-        for (int index = pledgeCount - 1; index >= 0; index--) {
-            Candidate pledge = this.pledges.get(index);
-            pledgedKw[index] = pledge.terms().getKw();
-            addsToTotal[index] = pledge.product().equals(terms.getProduct());
-            if (rules.has(Feature.CONDITION_AMOUNTS)
-                    && !latestReplacements.isEmpty()
-                    && latestReplacements.containsKey(pledge.id())) {
-                long minKw = terms.getCapKw() == 0 ? 0 : pledge.terms().getMinKw();
-                replacedKwById.put(pledge.id(), minKw == 0 ? pledge.terms().getKw() : minKw);
-            }
-            if (!pledge.terms().getReplaces().isEmpty()) {
-                latestReplacements.put(pledge.terms().getReplaces(), resolveReplacement(pledge.id()));
-            }
-        }
+        minKw = new long[terms.getCapKw() == 0 ? 0 : pledgeCount];
+        pricesPerMwh = new long[minKw.length];
+        Names[] names = new Names[pledgeCount];
+        Leaves.Builder builder = new Leaves.Builder();
         for (int index = 0; index < pledgeCount; index++) {
-            if (this.pledges.get(index).terms().hasCondition()) {
-                addCondition(getCondition(index), ~index);
+            Candidate pledge = pledges.get(index);
+            PledgeTerms pledgeTerms = pledge.terms();
+            pledgedKw[index] = pledgeTerms.getKw();
+            addsToTotal[index] = pledge.product().equals(terms.getProduct());
+            if (minKw.length > 0) {
+                minKw[index] = pledgeTerms.getMinKw();
+                pricesPerMwh[index] = pledgeTerms.getPricePerMwh();
+            }
+            long requiredKw =
+                    rules.has(Feature.CONDITION_AMOUNTS) ? Conditions.getDefaultRequiredKw(terms, pledgeTerms) : 1;
+            names[index] = new Names(
+                    pledge.id(), pledgeTerms.getResource(), pledge.zone(), pledgeTerms.getReplaces(), requiredKw);
+            if (pledgeTerms.hasCondition()) {
+                addCondition(pledgeTerms.getCondition(), ~index, builder);
             }
         }
-        leaves.sort(Comparator.comparingInt(Leaf::counter).thenComparingLong(leaf -> -leaf.threshold()));
+        defaultThresholds = new long[counterCount];
+        Arrays.fill(defaultThresholds, 1);
+        resolvedCounters = IntStream.range(0, counterCount).toArray();
+        pledgeCounters = linkPledges(names);
+        builder.resolve(defaultThresholds, counter -> resolvedCounters[counter]);
 
         // A pledge feeds only the counters that some leaf reads, so a round without conditions hashes nothing.
-        boolean countsParticipants = leaves.stream().anyMatch(leaf -> leaf.counter() == PARTICIPANTS);
         zoneCounters = new int[pledgeCount];
         resourceCounters = new int[pledgeCount];
-        pledgeCounters = new int[pledgeCount];
         for (int index = 0; index < pledgeCount; index++) {
-            Candidate pledge = this.pledges.get(index);
-            String resource = pledge.terms().getResource();
-            zoneCounters[index] = addsToTotal[index] ? findCounter(countersByZone, pledge.zone()) : NO_COUNTER;
+            zoneCounters[index] = addsToTotal[index] ? findCounter(countersByZone, names[index].zone) : NO_COUNTER;
             resourceCounters[index] = countsParticipants
-                    ? allocateCounter(countersByResource, resource)
-                    : findCounter(countersByResource, resource);
-            pledgeCounters[index] = findCounter(countersByPledge, pledge.id());
+                    ? allocateCounter(countersByResource, names[index].resource)
+                    : findCounter(countersByResource, names[index].resource);
         }
-
-        firstLeaves = new int[counterCount + 1];
-        leaves.forEach(leaf -> firstLeaves[leaf.counter() + 1]++);
-        for (int counter = 0; counter < counterCount; counter++) {
-            firstLeaves[counter + 1] += firstLeaves[counter];
-        }
+        leaves = builder.build(counterCount);
     }
 
     /** Creates a graph without conditions, which answers only for amounts. */
@@ -109,77 +115,53 @@ final class ConditionGraph {
             pledgedKw[index] = kwByIndex.applyAsLong(index);
             addsToTotal[index] = isCounted.test(index);
         }
-        zoneCounters = new int[0];
-        resourceCounters = new int[0];
-        pledgeCounters = new int[0];
-        firstLeaves = new int[counterCount + 1];
+        minKw = pricesPerMwh = defaultThresholds = new long[0];
+        zoneCounters = resourceCounters = pledgeCounters = resolvedCounters = new int[0];
+        leaves = Leaves.NONE;
     }
 
-    /** Returns the children of a gate, or an empty list for a leaf. */
-    static List<Condition> getChildren(Condition condition) {
-        return switch (condition.getKindCase()) {
-            case ALL_OF -> condition.getAllOf().getConditionsList();
-            case ANY_OF -> condition.getAnyOf().getConditionsList();
-            case AT_LEAST -> condition.getAtLeast().getConditionsList();
-            default -> List.of();
-        };
+    /** What linking needs of a pledge. */
+    private record Names(String id, String resource, String zone, String replacedId, long requiredKw) {}
+
+    /** Returns the counter that a leaf of one of the conditions reads. */
+    int getCounter(Condition leaf) {
+        return resolvedCounters[allocateCounter(leaf)];
     }
 
-    /** Returns the counter value that a leaf needs, or the number of true children that a gate needs. */
-    long getThreshold(Condition condition) {
-        return switch (condition.getKindCase()) {
-            case TOTAL_AT_LEAST_KW -> condition.getTotalAtLeastKw();
-            case ZONE_TOTAL_AT_LEAST -> condition.getZoneTotalAtLeast().getKw();
-            case PARTICIPANTS_AT_LEAST -> condition.getParticipantsAtLeast();
-            case REQUIRES_PLEDGE ->
-                condition.getMinKw() != 0
-                        ? condition.getMinKw()
-                        : replacedKwById.getOrDefault(condition.getRequiresPledge(), 1L);
-            case REQUIRES_RESOURCE -> Math.max(condition.getMinKw(), 1);
-            case ANY_OF -> 1;
-            case ALL_OF -> condition.getAllOf().getConditionsCount();
-            case AT_LEAST -> condition.getAtLeast().getCount();
-            case KIND_NOT_SET -> throw new InvariantViolation("a condition without a kind passed validation");
-        };
-    }
-
-    /** Returns the counter that {@code leaf} reads. It allocates one only during construction. */
-    int resolveCounter(Condition leaf) {
-        return switch (leaf.getKindCase()) {
-            case TOTAL_AT_LEAST_KW -> TOTAL;
-            case PARTICIPANTS_AT_LEAST -> PARTICIPANTS;
-            case ZONE_TOTAL_AT_LEAST ->
-                allocateCounter(countersByZone, leaf.getZoneTotalAtLeast().getZone());
-            case REQUIRES_RESOURCE -> allocateCounter(countersByResource, leaf.getRequiresResource());
-            case REQUIRES_PLEDGE -> allocateCounter(countersByPledge, resolveReplacement(leaf.getRequiresPledge()));
-            case ALL_OF, ANY_OF, AT_LEAST, KIND_NOT_SET ->
-                throw new InvariantViolation("an empty " + leaf.getKindCase() + " condition passed validation");
-        };
+    long getThreshold(Condition leaf) {
+        long threshold = Conditions.getThreshold(leaf);
+        return threshold != 0 ? threshold : defaultThresholds[allocateCounter(leaf)];
     }
 
     boolean hasConditions() {
-        return !leaves.isEmpty();
+        return leaves.size() > 0;
     }
 
     /** Returns the number of pledges, leaves and gates. */
     long getSize() {
-        return (long) pledges.size() + leaves.size() + gates.size();
+        return (long) pledges.size() + leaves.size() + gateCount;
     }
 
     int getPledgeCount() {
         return pledges.size();
     }
 
-    Candidate getPledge(int index) {
-        return pledges.get(index);
-    }
-
-    Condition getCondition(int index) {
-        return pledges.get(index).terms().getCondition();
+    PledgeTerms getTerms(int index) {
+        return pledges.get(index).terms();
     }
 
     long getPledgedKw(int index) {
         return pledgedKw[index];
+    }
+
+    /** Requires a cap. Returns 0 for an indivisible pledge. */
+    long getMinKw(int index) {
+        return minKw[index];
+    }
+
+    /** Requires a cap. */
+    long getPricePerMwh(int index) {
+        return pricesPerMwh[index];
     }
 
     boolean addsToTotal(int index) {
@@ -210,38 +192,75 @@ final class ConditionGraph {
                 .toArray();
     }
 
-    /** The leaves of {@code counter} are those from {@code getFirstLeaf(counter)} to {@code getFirstLeaf(counter + 1)}. */
-    int getFirstLeaf(int counter) {
-        return firstLeaves[counter];
-    }
-
-    Leaf getLeaf(int leafIndex) {
-        return leaves.get(leafIndex);
+    Leaves getLeaves() {
+        return leaves;
     }
 
     int getGateCount() {
-        return gates.size();
+        return gateCount;
     }
 
-    Gate getGate(int gateIndex) {
-        return gates.get(gateIndex);
+    int getGateTolerance(int gate) {
+        return gates[2 * gate];
     }
 
-    private void addCondition(Condition condition, int parent) {
-        List<Condition> children = getChildren(condition);
+    int getGateParent(int gate) {
+        return gates[2 * gate + 1];
+    }
+
+    private void addCondition(Condition condition, int parent, Leaves.Builder builder) {
+        List<Condition> children = Conditions.getChildren(condition);
         if (children.isEmpty()) {
-            leaves.add(new Leaf(resolveCounter(condition), getThreshold(condition), parent));
+            countsParticipants |= condition.hasParticipantsAtLeast();
+            builder.add(allocateCounter(condition), Conditions.getThreshold(condition), parent);
             return;
         }
-        int gateIndex = gates.size();
-        gates.add(new Gate(children.size() - (int) getThreshold(condition), parent));
+        int gate = gateCount++;
+        if (2 * gate == gates.length) {
+            gates = Arrays.copyOf(gates, 2 * (gate + gate / 2 + 8));
+        }
+        gates[2 * gate] = children.size() - (int) Conditions.getThreshold(condition);
+        gates[2 * gate + 1] = parent;
         for (Condition child : children) {
-            addCondition(child, gateIndex);
+            addCondition(child, gate, builder);
         }
     }
 
-    private String resolveReplacement(String pledgeId) {
-        return latestReplacements.getOrDefault(pledgeId, pledgeId);
+    /** Returns the counter that each pledge feeds. The latest of a chain of replacements feeds that of the whole chain. */
+    private int[] linkPledges(Names[] names) {
+        int[] counters = new int[names.length];
+        Arrays.fill(counters, NO_COUNTER);
+        Map<String, Integer> latestIndexById = new HashMap<>();
+        // A replacement follows its predecessor, so a backward pass resolves a chain of any length in one step each.
+        for (int index = names.length - 1; index >= 0 && !countersByPledge.isEmpty(); index--) {
+            int latestIndex = latestIndexById.getOrDefault(names[index].id, index);
+            if (!names[index].replacedId.isEmpty()) {
+                latestIndexById.put(names[index].replacedId, latestIndex);
+            }
+            int counter = findCounter(countersByPledge, names[index].id);
+            if (counter != NO_COUNTER) {
+                if (counters[latestIndex] == NO_COUNTER) {
+                    counters[latestIndex] = counter;
+                }
+                resolvedCounters[counter] = counters[latestIndex];
+                defaultThresholds[counter] = latestIndex == index ? 1 : names[index].requiredKw;
+            }
+        }
+        return counters;
+    }
+
+    /** It allocates a counter only during construction. */
+    private int allocateCounter(Condition leaf) {
+        return switch (leaf.getKindCase()) {
+            case TOTAL_AT_LEAST_KW -> TOTAL;
+            case PARTICIPANTS_AT_LEAST -> PARTICIPANTS;
+            case ZONE_TOTAL_AT_LEAST ->
+                allocateCounter(countersByZone, leaf.getZoneTotalAtLeast().getZone());
+            case REQUIRES_RESOURCE -> allocateCounter(countersByResource, leaf.getRequiresResource());
+            case REQUIRES_PLEDGE -> allocateCounter(countersByPledge, leaf.getRequiresPledge());
+            case ALL_OF, ANY_OF, AT_LEAST, KIND_NOT_SET ->
+                throw new InvariantViolation("an empty " + leaf.getKindCase() + " condition passed validation");
+        };
     }
 
     private int allocateCounter(Map<String, Integer> counters, String key) {

@@ -13,8 +13,7 @@ public final class ConditionReferences {
     /** Returns the names of the required pledges of the pledging organization. Requires validated {@code terms}. */
     public static List<String> listOwnPledgeNames(PledgeTerms terms) {
         Condition condition = terms.getCondition();
-        if (!condition.hasRequiresPledge()
-                && ConditionGraph.getChildren(condition).isEmpty()) {
+        if (!condition.hasRequiresPledge() && Conditions.getChildren(condition).isEmpty()) {
             return List.of();
         }
         List<String> names = new ArrayList<>();
@@ -22,10 +21,14 @@ public final class ConditionReferences {
         return names;
     }
 
+    /** Returns the id of the pledge or resource that {@code leaf} requires, or an empty string. */
+    public static String getReferencedId(Condition leaf) {
+        return leaf.hasRequiresPledge() ? leaf.getRequiresPledge() : leaf.getRequiresResource();
+    }
+
     /** Returns whether {@code condition} has a {@code min_kw}, which only some rules allow. */
     public static boolean hasAmount(Condition condition) {
-        return condition.getMinKw() != 0
-                || ConditionGraph.getChildren(condition).stream().anyMatch(ConditionReferences::hasAmount);
+        return Conditions.findLeaf(condition, leaf -> leaf.getMinKw() != 0) != null;
     }
 
     private static void collectNames(Condition condition, String organizationId, List<String> names) {
@@ -33,7 +36,7 @@ public final class ConditionReferences {
                 && Identifiers.getOrganizationId(condition.getRequiresPledge()).equals(organizationId)) {
             names.add(Identifiers.getName(condition.getRequiresPledge()));
         }
-        for (Condition child : ConditionGraph.getChildren(condition)) {
+        for (Condition child : Conditions.getChildren(condition)) {
             collectNames(child, organizationId, names);
         }
     }

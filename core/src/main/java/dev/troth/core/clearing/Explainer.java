@@ -1,9 +1,8 @@
 package dev.troth.core.clearing;
 
 import dev.troth.proto.Condition;
+import dev.troth.proto.PledgeTerms;
 import java.util.BitSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Says why a pledge cannot join a solved set. The text is logged, so it is part of the rules. Not thread-safe. */
 public final class Explainer {
@@ -20,39 +19,21 @@ public final class Explainer {
      * empty string if the condition would be true, which cannot happen for a candidate that the solver removed.
      */
     public String explainUnmet(int index) {
-        if (!graph.getPledge(index).terms().hasCondition()) {
+        PledgeTerms terms = graph.getTerms(index);
+        if (!terms.hasCondition()) {
             return "";
         }
         members.setSavepoint();
         members.addKw(index, graph.getPledgedKw(index) - members.getCalledKw(index));
-        Condition leaf = findFalseLeaf(graph.getCondition(index));
+        Condition leaf = Conditions.findFalseLeaf(
+                terms.getCondition(), candidate -> getValue(candidate) >= graph.getThreshold(candidate));
         String reason = leaf == null ? "" : describeLeaf(leaf);
         members.rollBack();
         return reason;
     }
 
-    /** Returns null if {@code condition} is true. */
-    private @Nullable Condition findFalseLeaf(Condition condition) {
-        long threshold = graph.getThreshold(condition);
-        List<Condition> children = ConditionGraph.getChildren(condition);
-        if (children.isEmpty()) {
-            return getValue(condition) >= threshold ? null : condition;
-        }
-        Condition firstFalseLeaf = null;
-        int trueCount = 0;
-        for (Condition child : children) {
-            Condition falseLeaf = findFalseLeaf(child);
-            if (falseLeaf == null) {
-                trueCount++;
-            } else if (firstFalseLeaf == null) {
-                firstFalseLeaf = falseLeaf;
-            }
-        }
-        return trueCount >= threshold ? null : firstFalseLeaf;
-    }
-
     private long getValue(Condition leaf) {
-        return members.getCounterValue(graph.resolveCounter(leaf));
+        return members.getCounterValue(graph.getCounter(leaf));
     }
 
     private String describeLeaf(Condition leaf) {

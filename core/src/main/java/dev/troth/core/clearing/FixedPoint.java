@@ -15,6 +15,7 @@ import java.util.function.IntToLongFunction;
  */
 final class FixedPoint {
     private final ConditionGraph graph;
+    private final Leaves leaves;
     /** By pledge; 0 for a pledge that is not a member. */
     private final UndoableArray calledKw;
 
@@ -33,6 +34,7 @@ final class FixedPoint {
     /** Starts from all {@code candidates}, at the kW that {@code amounts} gives, and evaluates no condition yet. */
     FixedPoint(ConditionGraph graph, BitSet candidates, IntToLongFunction amounts) {
         this.graph = graph;
+        leaves = graph.getLeaves();
         calledKw = new UndoableArray(graph.getPledgeCount());
         counterValues = new UndoableArray(graph.getCounterCount());
         falseLeafCounts = new UndoableArray(graph.getCounterCount());
@@ -151,26 +153,25 @@ final class FixedPoint {
     }
 
     private int getNextLeaf(int counter) {
-        return graph.getFirstLeaf(counter) + (int) falseLeafCounts.get(counter);
+        return leaves.getFirstLeaf(counter) + (int) falseLeafCounts.get(counter);
     }
 
     private boolean hasTrueLeafAbove(int counter, long value) {
         int leafIndex = getNextLeaf(counter);
-        return leafIndex < graph.getFirstLeaf(counter + 1)
-                && graph.getLeaf(leafIndex).threshold() > value;
+        return leafIndex < leaves.getFirstLeaf(counter + 1) && leaves.getThreshold(leafIndex) > value;
     }
 
     private void falsifyNextLeaf(int counter) {
-        int parent = graph.getLeaf(getNextLeaf(counter)).parent();
+        int parent = leaves.getParent(getNextLeaf(counter));
         falseLeafCounts.add(counter, 1);
         stepCount++;
         while (parent >= 0) {
             stepCount++;
-            ConditionGraph.Gate gate = graph.getGate(parent);
-            if (falseChildCounts.add(parent, 1) != gate.tolerance() + 1L) {
+
+            if (falseChildCounts.add(parent, 1) != graph.getGateTolerance(parent) + 1L) {
                 return;
             }
-            parent = gate.parent();
+            parent = graph.getGateParent(parent);
         }
         reduceKw(~parent, calledKw.get(~parent));
     }

@@ -1,12 +1,11 @@
 package dev.troth.core.clearing;
 
 import dev.troth.core.validation.Limits;
-import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
 
 /**
- * The cap rule of rules version 1. Its results are logged and replayed, so any change to the order of trials or to the
+ * The cap rule. Its results are logged and replayed, so any change to the order of trials or to the
  * counting of steps needs a new rules version.
  *
  * <p>An optimal selection is NP-hard. This rule starts from the full set, which is feasible, and lowers or removes
@@ -65,8 +64,7 @@ final class MeritOrder {
         // The limits leave room for a price and an index in one long, which sorts without objects.
         return members.stream()
                 .filter(graph::addsToTotal)
-                .mapToLong(index ->
-                        -(graph.getPledge(index).terms().getPricePerMwh() * Limits.MAX_PLEDGES_PER_ROUND + index))
+                .mapToLong(index -> -(graph.getPricePerMwh(index) * Limits.MAX_PLEDGES_PER_ROUND + index))
                 .sorted()
                 .mapToInt(key -> Math.floorMod(-key, Limits.MAX_PLEDGES_PER_ROUND))
                 .toArray();
@@ -83,8 +81,7 @@ final class MeritOrder {
             if (kw == 0) {
                 continue;
             }
-            PledgeTerms pledge = graph.getPledge(index).terms();
-            long divisibleKw = pledge.getMinKw() == 0 ? 0 : kw - pledge.getMinKw();
+            long divisibleKw = graph.getMinKw(index) == 0 ? 0 : kw - graph.getMinKw(index);
             long reductionKw = excessKw > divisibleKw && canReduce(index, kw)
                     ? kw
                     : findLargestReduction(index, Math.min(excessKw, divisibleKw), stepLimit);

@@ -9,8 +9,8 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
 /**
- * Evaluates the conditions of one round. Immutable and thread-safe. Sets of pledges are bit sets of indexes into the list
- * given to {@link #compile}, and no method changes or retains its arguments.
+ * Evaluates the conditions of one round. Immutable; only an explainer reads the list given to {@link #compile} again.
+ * Sets of pledges are bit sets of indexes into that list, and no method changes or retains one.
  */
 public final class Solver {
     private final RoundTerms terms;
@@ -21,7 +21,7 @@ public final class Solver {
         this.graph = graph;
     }
 
-    /** Compiles {@code pledges}: every accepted pledge in order of acceptance, including withdrawn and replaced ones. */
+    /** Compiles {@code pledges}: every accepted pledge in order of acceptance, including withdrawn and replaced ones. The solver retains the list, which may decode its elements on demand. */
     public static Solver compile(RoundTerms terms, Rules rules, List<Candidate> pledges) {
         RoundTerms canonical = Defaults.apply(terms);
         return new Solver(canonical, new ConditionGraph(canonical, rules, pledges));

@@ -16,7 +16,6 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.Refusals;
-import dev.troth.core.clearing.ConditionReferences;
 import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.rules.Feature;
@@ -33,6 +32,7 @@ import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.proto.WithdrawRequested;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.Identifiers;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,11 @@ final class PledgeCommands {
     }
 
     CommandDecision decideSubmission(
-            Caller caller, SubmitPledgeRequest request, Map<String, PledgeNameRow> storedNames, BlockContext block) {
+            Caller caller,
+            SubmitPledgeRequest request,
+            Map<String, PledgeNameRow> storedNames,
+            List<String> memberIds,
+            BlockContext block) {
         PledgeTerms terms = request.getTerms();
         ResourceActor resource = resources.find(terms.getResource());
         if (resource == null) {
@@ -73,13 +77,15 @@ final class PledgeCommands {
         if (round == null) {
             return refuse(Refusals.createUnknownRoundError(request.getRoundId()));
         }
-        for (String name : ConditionReferences.listOwnPledgeNames(terms)) {
-            NameBinding required = indexes.getNames().find(name, storedNames);
-            if (required != null && !required.roundId().equals(round.getId())) {
-                return refuse(
-                        ERROR_CODE_INVALID_ARGUMENT,
-                        "requires_pledge must name a pledge of round " + round.getId() + ", but name=" + name
-                                + " is bound to another round");
+        if (terms.hasCondition()) {
+            String problem = ReferenceChecks.findProblem(
+                    terms,
+                    round,
+                    block.rules(),
+                    memberIds,
+                    name -> indexes.getNames().find(name, storedNames));
+            if (problem != null) {
+                return refuse(ERROR_CODE_INVALID_ARGUMENT, problem);
             }
         }
         if (indexes.getPendingBytes(round.getHomeId()) >= MAX_PENDING_BYTES_PER_HOME) {

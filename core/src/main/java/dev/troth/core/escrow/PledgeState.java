@@ -50,6 +50,11 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
                 .build();
     }
 
+    /** Returns whether the terms have more than a resource, an amount and an escrow class. */
+    final boolean hasOptions() {
+        return get(PledgeField.OPTIONS_LENGTH) > 0;
+    }
+
     final boolean hasTerms(PledgeTerms terms) {
         return terms.getKw() == getKw()
                 && terms.getEscrow() == getEscrow()

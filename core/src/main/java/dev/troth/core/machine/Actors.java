@@ -33,7 +33,8 @@ final class Actors {
         streams = new Streams(
                 organizationId, Rules.decode(machineRow.getInitialRulesVersion()), machineRow.getStreamsList());
         organization = new OrganizationHost(organizationRow, store, log, streams);
-        rounds = new RoundHost(organizationId, store, log, streams, Limits.MAX_ROUND_BYTES_PER_HOME);
+        rounds = new RoundHost(
+                organizationId, store, log, streams, Limits.MAX_ROUND_BYTES_PER_HOME, Limits.MAX_OFFER_BYTES_PER_HOME);
         List<Participation> liveRounds = new ArrayList<>();
         resources = new Resources(store);
         participations = new ParticipationHost(

@@ -155,7 +155,9 @@ final class Dispatcher {
     private CommandResult routeCommand(Caller caller, Command command) {
         OrganizationHost organization = actors.organization;
         return switch (command.getKindCase()) {
-            case SUBMIT_PLEDGE -> actors.escrow.submitPledge(caller, command.getSubmitPledge(), input.storedNames);
+            case SUBMIT_PLEDGE ->
+                actors.escrow.submitPledge(
+                        caller, command.getSubmitPledge(), input.storedNames, organization.getOrganizationIds());
             case WITHDRAW_PLEDGE ->
                 actors.escrow.withdrawPledge(caller, command.getWithdrawPledge(), input.storedNames);
             case RESPOND_TO_EFFECT ->

@@ -2,6 +2,7 @@ package dev.troth.core.machine;
 
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.escrow.Participation;
+import dev.troth.core.round.RoundPrefetching;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.SubmitPledgeRequest;
 import java.util.Arrays;
@@ -35,7 +36,7 @@ final class InputPrefetcher {
             senders[index] = inbound.sender();
             pledgeNames[index] = inbound.message().getOffer().getName();
         }
-        actors.rounds.prefetchMessages(homeRoundIds, senders, pledgeNames, prefetcher);
+        RoundPrefetching.prefetchMessages(actors.rounds.getTable(), homeRoundIds, senders, pledgeNames, prefetcher);
         actors.escrow
                 .getPrefetcher()
                 .prefetchAnswers(actors.participations.getTable().prefetchActors(participationIds, prefetcher));
@@ -65,7 +66,7 @@ final class InputPrefetcher {
             senders[index] = actors.organizationId;
             pledgeNames[index] = requests.get(index).getName();
         }
-        actors.rounds.prefetchMessages(homeRoundIds, senders, pledgeNames, prefetcher);
+        RoundPrefetching.prefetchMessages(actors.rounds.getTable(), homeRoundIds, senders, pledgeNames, prefetcher);
         actors.escrow.getPrefetcher().prefetchSubmissions(requests, participations);
     }
 }

@@ -43,7 +43,7 @@ final class RoundSnapshot implements RoundView {
         // Solving for every page would make reading a round quadratic in its size.
         if (round != null && limit > 0 && firstIndex == 0 && participation.getOutcome() == null) {
             completion = RoundViews.captureHoldingKw(round);
-            visitedPledgeCount = count;
+            visitedPledgeCount = RoundViews.estimateSolverWork(round);
         } else {
             completion = UnaryOperator.identity();
             visitedPledgeCount = endIndex - firstIndex;

@@ -4,6 +4,7 @@ import static dev.troth.core.round.PledgeChunk.CAPACITY;
 
 import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.actor.WireWriter;
+import dev.troth.core.clearing.Candidate;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
@@ -14,6 +15,7 @@ import dev.troth.proto.Disposition;
 import dev.troth.proto.Offer;
 import dev.troth.proto.RoundRow;
 import dev.troth.protocol.Identifiers;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -128,6 +130,26 @@ final class AcceptedPledges {
 
     Offer parseOffer(int index) {
         return getChunk(index).parseOffer(index % CAPACITY);
+    }
+
+    /** Returns a list that parses a pledge each time that it is read. */
+    List<Candidate> viewCandidates() {
+        return new AbstractList<>() {
+            @Override
+            public Candidate get(int index) {
+                Offer offer = parseOffer(index);
+                return new Candidate(
+                        Identifiers.join(getOwnerId(index), offer.getName()),
+                        offer.getTerms(),
+                        offer.getProduct(),
+                        offer.getZone());
+            }
+
+            @Override
+            public int size() {
+                return size;
+            }
+        };
     }
 
     /** Returns the index in the audience of the organization that made the pledge. */

@@ -1,18 +1,14 @@
 package dev.troth.core.round;
 
-import dev.troth.core.clearing.Candidate;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.AttemptStarted;
 import dev.troth.proto.ClosingRow;
 import dev.troth.proto.LocksReleased;
-import dev.troth.proto.Offer;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.TakenVote;
 import dev.troth.proto.Votes;
 import dev.troth.proto.VotesRequested;
-import dev.troth.protocol.Identifiers;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -80,16 +76,7 @@ final class Closing {
             return Solver.compileUnconditional(
                     terms, pledges.size(), pledges::getKw, index -> pledges.getCountedKw(index) > 0);
         }
-        List<Candidate> candidates = new ArrayList<>(pledges.size());
-        for (int index = 0; index < pledges.size(); index++) {
-            Offer offer = pledges.parseOffer(index);
-            candidates.add(new Candidate(
-                    Identifiers.join(pledges.getOwnerId(index), offer.getName()),
-                    offer.getTerms(),
-                    offer.getProduct(),
-                    offer.getZone()));
-        }
-        return Solver.compile(terms, rules, candidates);
+        return Solver.compile(terms, rules, pledges.viewCandidates());
     }
 
     void startAttempt(AttemptStarted event, long timeMillis) {

@@ -63,7 +63,7 @@ final class ConfirmationRules {
     }
 
     static @Nullable RoundEvent decideTimeout(RoundActor round, long nowMillis) {
-        return nowMillis < round.getConfirmationTimeoutMillis()
+        return nowMillis < RoundTimers.getConfirmationTimeoutMillis(round)
                 ? null
                 : RoundEvent.newBuilder()
                         .setConfirmationTimedOut(ConfirmationTimedOut.getDefaultInstance())

@@ -1,6 +1,5 @@
 package dev.troth.core.round;
 
-import dev.troth.core.actor.TimerQueue;
 import dev.troth.proto.ConfirmationRow;
 import dev.troth.proto.ConfirmationsRow;
 import dev.troth.proto.RoundEvent;
@@ -102,10 +101,6 @@ final class Confirmations {
 
     long getRequestMillis() {
         return requestMillis;
-    }
-
-    long getTimeoutMillis(long graceMillis) {
-        return isAwaiting() ? requestMillis + graceMillis : TimerQueue.NEVER;
     }
 
     /** The caller must not change the set. */

@@ -12,6 +12,8 @@ import java.util.function.UnaryOperator;
 
 /** What only the home knows about a round. */
 public final class RoundViews {
+    private static final int PLAIN_OFFER_BYTES = 128;
+
     private RoundViews() {}
 
     /** Replaces a participant's view of the round with the home's, without pledges. */
@@ -47,6 +49,11 @@ public final class RoundViews {
     /** Requires {@code firstIndex <= endIndex <= pledge_count}. */
     public static PledgeRange capturePledges(RoundActor round, int firstIndex, int endIndex) {
         return new AcceptedRange(round, firstIndex, endIndex);
+    }
+
+    /** Returns the work of {@link #captureHoldingKw}, in plain pledges. A large condition counts as many. */
+    public static int estimateSolverWork(RoundActor round) {
+        return (int) Math.max(round.getPledges().size(), round.getPledges().getOfferBytes() / PLAIN_OFFER_BYTES);
     }
 
     /** Returns a function that adds the kW whose conditions hold now. It runs the solver, and any thread may call it. */

@@ -42,6 +42,9 @@ public enum Feature {
     /** A condition that names what can never hold is refused. */
     CHECKED_REFERENCES(2),
 
+    /** A home bounds the memory of the pledges that it has accepted, for each organization and in total. */
+    OFFER_BUDGET(2),
+
     /** A timer prunes commitments and logs that. Version 1 prunes while it captures a checkpoint. */
     LOGGED_PRUNING(2),
 

@@ -34,6 +34,9 @@ public final class Limits {
     /** The memory of one home's unsettled rounds, in each organization. It allows 524,288 rounds that name no audience. */
     public static final long MAX_ROUND_BYTES_PER_HOME = 256 << 20;
 
+    /** The peak memory of the accepted pledges of one home's unsettled rounds: about 4 million without a condition. */
+    public static final long MAX_OFFER_BYTES_PER_HOME = 1L << 30;
+
     /** Counts every accepted pledge, including withdrawn and replaced ones. */
     public static final int MAX_PLEDGES_PER_ROUND = 600_000;
 

@@ -1,0 +1,138 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+
+import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.clearing.ConditionReferences;
+import dev.troth.core.clearing.Conditions;
+import dev.troth.core.escrow.event.PledgeEvent;
+import dev.troth.core.rules.Feature;
+import dev.troth.proto.Condition;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundTerms;
+import dev.troth.protocol.Identifiers;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds what one participant can see to be false in an outcome. It knows the round's total and its own pledges, and
+ * assumes that any other part of a condition holds, so it never refuses an outcome that follows the rules.
+ */
+final class OutcomeContradictions {
+    private final Participation round;
+    private final OutcomeSummary summary;
+    private final List<OwnPledge> pledges;
+    private final List<PledgeEvent.Resolved> resolutions;
+
+    // The next three are filled when a condition first names one of this organization's own.
+
+    /** The committed kW of each pledge, or of its latest replacement. */
+    private final Map<String, Long> committedKwByPledge = new HashMap<>();
+
+    private final Map<String, Long> committedKwByResource = new HashMap<>();
+    private final Map<String, Long> defaultRequiredKwByPledge = new HashMap<>();
+
+    private OutcomeContradictions(
+            Participation round,
+            OutcomeSummary summary,
+            List<OwnPledge> pledges,
+            List<PledgeEvent.Resolved> resolutions) {
+        this.round = round;
+        this.summary = summary;
+        this.pledges = pledges;
+        this.resolutions = resolutions;
+    }
+
+    /** Takes every accepted pledge of this organization, in the order of acceptance, and its resolution. */
+    static void checkOutcome(
+            Participation round,
+            OutcomeSummary summary,
+            List<OwnPledge> pledges,
+            List<PledgeEvent.Resolved> resolutions)
+            throws InvalidMessageException {
+        if (summary.getStatus() == ROUND_STATUS_FINALIZED) {
+            new OutcomeContradictions(round, summary, pledges, resolutions).checkFinalized();
+        }
+    }
+
+    private void checkFinalized() throws InvalidMessageException {
+        RoundTerms terms = round.getTerms();
+        if (summary.getCommittedKw() < terms.getTargetKw()) {
+            throw new InvalidMessageException(
+                    "committed_kw=" + summary.getCommittedKw() + " misses target_kw=" + terms.getTargetKw());
+        }
+        if (summary.getDecidedAtMillis() < terms.getDeadlineMillis()
+                || (terms.getDecideByMillis() != 0 && summary.getDecidedAtMillis() >= terms.getDecideByMillis())) {
+            throw new InvalidMessageException("the round is finalized before its deadline or after its decide_by time");
+        }
+        long ownKw = 0;
+        for (int position = 0; position < pledges.size(); position++) {
+            OwnPledge pledge = pledges.get(position);
+            long committedKw = resolutions.get(position).committedKw();
+            if (committedKw == 0) {
+                continue;
+            }
+            ownKw += pledge.getCountedKw() > 0 ? committedKw : 0;
+            if (committedKw != pledge.getKw() && terms.getCapKw() == 0) {
+                throw new InvalidMessageException(
+                        "pledge number=" + pledge.getNumber() + " is called in part, without a cap");
+            }
+            if (pledge.hasOptions()) {
+                checkCondition(pledge);
+            }
+        }
+        if (ownKw > summary.getCommittedKw()) {
+            throw new InvalidMessageException(
+                    "committed_kw=" + summary.getCommittedKw() + " is less than the receiver's own " + ownKw + " kW");
+        }
+    }
+
+    private void checkCondition(OwnPledge pledge) throws InvalidMessageException {
+        PledgeTerms terms = pledge.getTerms();
+        String organizationId = Identifiers.getOrganizationId(terms.getResource());
+        if (terms.hasCondition()
+                && Conditions.findFalseLeaf(terms.getCondition(), leaf -> canHold(leaf, organizationId)) != null) {
+            throw new InvalidMessageException(
+                    "pledge number=" + pledge.getNumber() + " is committed with a false condition");
+        }
+    }
+
+    private boolean canHold(Condition leaf, String organizationId) {
+        long threshold = Conditions.getThreshold(leaf);
+        if (leaf.hasTotalAtLeastKw() || leaf.hasZoneTotalAtLeast()) {
+            return summary.getCommittedKw() >= threshold;
+        }
+        String id = ConditionReferences.getReferencedId(leaf);
+        if (id.isEmpty() || !Identifiers.getOrganizationId(id).equals(organizationId)) {
+            return true;
+        }
+        indexPledges();
+        return leaf.hasRequiresResource()
+                ? committedKwByResource.getOrDefault(id, 0L) >= threshold
+                : committedKwByPledge.getOrDefault(id, 0L)
+                        >= (threshold != 0 ? threshold : defaultRequiredKwByPledge.getOrDefault(id, 1L));
+    }
+
+    /** A replacement follows its predecessor, so a backward pass resolves each chain. */
+    private void indexPledges() {
+        if (!committedKwByPledge.isEmpty()) {
+            return;
+        }
+        for (int position = pledges.size() - 1; position >= 0; position--) {
+            OwnPledge pledge = pledges.get(position);
+            long committedKw = resolutions.get(position).committedKw();
+            committedKwByResource.merge(pledge.getResourceId(), committedKw, Long::sum);
+            long latestKw = committedKwByPledge.computeIfAbsent(pledge.getId(), _ -> committedKw);
+            OwnPledge replaced = pledge.findReplaced();
+            if (replaced != null) {
+                committedKwByPledge.put(replaced.getId(), latestKw);
+                if (round.getRules().has(Feature.CONDITION_AMOUNTS)) {
+                    defaultRequiredKwByPledge.put(
+                            replaced.getId(), Conditions.getDefaultRequiredKw(round.getTerms(), replaced.getTerms()));
+                }
+            }
+        }
+    }
+}

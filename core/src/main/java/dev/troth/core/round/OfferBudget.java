@@ -1,0 +1,91 @@
+package dev.troth.core.round;
+
+import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_FULL;
+
+import dev.troth.core.clearing.Conditions;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Condition;
+import dev.troth.proto.Offer;
+import dev.troth.protocol.ApiErrors;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Bounds the memory that accepted pledges take at their home, until their round settles. A pledge is charged for its
+ * peak, when the round closes and its condition is compiled. The charges are part of the rules.
+ */
+final class OfferBudget {
+    /** The answer of a home whose budget is spent. It has no figure, because a bundle could not show one. */
+    static final ApiError REFUSAL = ApiErrors.create(
+            ERROR_CODE_ROUND_FULL,
+            "the home's memory for the pledges of this organization or this round is in use until rounds settle;"
+                    + " a smaller condition needs less");
+
+    private static final int PLEDGE_BYTES = 128;
+    private static final int NODE_BYTES = 64;
+
+    /** For the counter of a leaf that names a pledge, a resource or a zone. */
+    private static final int NAME_BYTES = 192;
+
+    /** An organization may use this multiple of what is free. One alone gets two thirds, and leaves the rest to others. */
+    private static final int SHARE_OF_FREE_BYTES = 2;
+
+    private final long maxBytes;
+    private final Map<String, long[]> usedBytesByOwner = new HashMap<>();
+    private long usedBytes;
+
+    OfferBudget(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    static int computeCharge(Offer offer) {
+        // The array that holds the offers doubles when it grows.
+        int plainBytes = PLEDGE_BYTES + 2 * offer.getSerializedSize();
+        return plainBytes
+                + (offer.getTerms().hasCondition()
+                        ? computeCharge(offer.getTerms().getCondition())
+                        : 0);
+    }
+
+    /** A round may use half of the budget, which also bounds the time of its closing. */
+    boolean canAdmit(RoundActor round, String ownerId, int charge) {
+        return getCounter(ownerId)[0] + charge <= SHARE_OF_FREE_BYTES * (maxBytes - usedBytes - charge)
+                && round.getCharges().getTotalBytes() + charge <= maxBytes / 2;
+    }
+
+    void charge(RoundActor round, String ownerId, int charge) {
+        round.getCharges().add(round.getAudience().findIndex(ownerId), charge);
+        add(ownerId, charge);
+    }
+
+    /** Counts the charges of a round that was loaded. */
+    void addRound(RoundActor round) {
+        round.getCharges()
+                .forEach((ownerIndex, bytes) -> add(round.getAudience().getOrganizationId(ownerIndex), bytes));
+    }
+
+    void removeRound(RoundActor round) {
+        round.getCharges()
+                .forEach((ownerIndex, bytes) -> add(round.getAudience().getOrganizationId(ownerIndex), -bytes));
+        round.getCharges().clear();
+    }
+
+    private void add(String ownerId, int bytes) {
+        getCounter(ownerId)[0] += bytes;
+        usedBytes += bytes;
+    }
+
+    private long[] getCounter(String ownerId) {
+        return usedBytesByOwner.computeIfAbsent(ownerId, _ -> new long[1]);
+    }
+
+    private static int computeCharge(Condition condition) {
+        boolean hasName =
+                condition.hasRequiresPledge() || condition.hasRequiresResource() || condition.hasZoneTotalAtLeast();
+        int bytes = NODE_BYTES + (hasName ? NAME_BYTES : 0);
+        for (Condition child : Conditions.getChildren(condition)) {
+            bytes += computeCharge(child);
+        }
+        return bytes;
+    }
+}

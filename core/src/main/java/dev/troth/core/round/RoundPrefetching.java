@@ -1,0 +1,50 @@
+package dev.troth.core.round;
+
+import dev.troth.core.actor.ActorTable;
+import dev.troth.core.state.Prefetcher;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Loads round actors into the processor's cache before their messages execute. It changes no result. */
+public final class RoundPrefetching {
+    private RoundPrefetching() {}
+
+    /**
+     * Prefetches what handling one message for each round reads.
+     *
+     * @param roundIds an element may be null, or name no round
+     * @param senders parallel to {@code roundIds}
+     * @param pledgeNames parallel to {@code roundIds}; empty for another message than an offer
+     */
+    public static void prefetchMessages(
+            ActorTable<RoundActor> rounds,
+            @Nullable String[] roundIds,
+            String[] senders,
+            String[] pledgeNames,
+            Prefetcher prefetcher) {
+        List<@Nullable RoundActor> found = rounds.prefetchActors(roundIds, prefetcher);
+        @Nullable AcceptedPledges[] pledges = new AcceptedPledges[roundIds.length];
+        for (int index = 0; index < pledges.length; index++) {
+            RoundActor round = found.get(index);
+            if (round != null) {
+                pledges[index] = round.getPledges();
+                prefetcher.touch(round.getPledges().size());
+                prefetcher.touch(round.getDeadlineMillis());
+                prefetcher.touchReference(round.getAudience());
+                prefetcher.touchReference(round.getDigest().getTermsHash());
+                prefetcher.touch(round.getCharges().getTotalBytes());
+            }
+        }
+        for (AcceptedPledges roundPledges : pledges) {
+            if (roundPledges != null) {
+                roundPledges.prefetchHeaders(prefetcher);
+            }
+        }
+        for (int index = 0; index < pledges.length; index++) {
+            AcceptedPledges roundPledges = pledges[index];
+            if (roundPledges != null) {
+                roundPledges.prefetchOffer(senders[index], pledgeNames[index], prefetcher);
+            }
+        }
+    }
+}

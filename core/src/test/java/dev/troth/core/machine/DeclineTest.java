@@ -1,0 +1,121 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.AGENT;
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createResponse;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.getRefusal;
+import static dev.troth.core.machine.Requests.requirePledge;
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
+import static dev.troth.proto.Disposition.DISPOSITION_DECLINED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.troth.core.rules.Rules;
+import dev.troth.proto.EffectNotice;
+import dev.troth.proto.Pledge;
+import dev.troth.protocol.Identifiers;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** East requires west's pledge, and west declines. */
+class DeclineTest extends Scenario {
+    private static final String ROUND = "home:peak";
+    private static final long HEAL = DEADLINE + 60_000;
+
+    DeclineTest() {
+        super(Rules.VERSION_2);
+    }
+
+    @BeforeEach
+    void createResources() {
+        putResources(40, "home:plant", "east:plant", "west:plant", "north:plant");
+    }
+
+    @AfterEach
+    void checkSettlementAfterHealing() {
+        federation.runUntil(HEAL + 600_000);
+        assertThat(getRound(ROUND).getSettled()).isTrue();
+    }
+
+    @Test
+    void leavesOutAPledgeThatIsDeclinedWhileTheRoundCloses() {
+        openRoundWithPledges(40);
+        submitAccepted(ROUND, "p", createShared("north:plant", 1));
+        federation.pause("north", HEAL);
+        federation.runUntil(DEADLINE + 1_000);
+
+        declineEffect("west:p");
+        federation.runUntil(DEADLINE + 4_000);
+
+        assertThat(getRound(ROUND).getPledgesList().subList(0, 3))
+                .extracting(Pledge::getDisposition)
+                .containsExactly(DISPOSITION_COMMITTED, DISPOSITION_CONDITION_UNMET, DISPOSITION_DECLINED);
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(40);
+        assertThat(listEffects("east")).isEmpty();
+    }
+
+    @Test
+    void notifiesTheDependentsOfARoundThatHasLeftMemory() {
+        openRoundWithPledges(80);
+        federation.runUntil(DEADLINE + 5_000);
+        federation.storeCheckpoints();
+        assertThat(federation.getOrganization("home").isInMemory(ROUND)).isFalse();
+
+        declineEffect("west:p");
+        federation.runFor(REPLY_MILLIS);
+
+        assertThat(federation.getOrganization("east").notices)
+                .extracting(EffectNotice::getReason, EffectNotice::getIssued, EffectNotice::getRemainingKw)
+                .containsExactly(tuple(NOTICE_REASON_CONDITION_LOST, true, 40L));
+        assertThat(federation.getOrganization("home").notices)
+                .extracting(EffectNotice::getReason)
+                .containsExactly(NOTICE_REASON_TARGET_LOST);
+        assertThat(getRound("north", ROUND).getRemainingKw()).isEqualTo(40);
+        assertThat(getRound(ROUND).getPledgesList())
+                .extracting(Pledge::getConditionLost)
+                .containsExactly(false, true, false);
+        federation.storeCheckpoints();
+        assertThat(federation.getOrganization("home").isInMemory(ROUND)).isFalse();
+    }
+
+    @Test
+    void neverActivatesAnEffectThatHasLostItsCondition() {
+        openRoundWithPledges(40);
+        federation.isolate("west", HEAL);
+        federation.runUntil(DEADLINE + 1_000);
+        assertThat(getPledge("east:p").getDeferred()).isTrue();
+
+        declineEffect("west:p");
+        federation.runUntil(HEAL + 5_000);
+
+        assertThat(listEffects("east")).isEmpty();
+        assertThat(listEffects("west")).isEmpty();
+        assertThat(federation.getOrganization("east").notices)
+                .extracting(EffectNotice::getReason, EffectNotice::getIssued)
+                .containsExactly(tuple(NOTICE_REASON_CONDITION_LOST, false));
+    }
+
+    private void openRoundWithPledges(long targetKw) {
+        openRound(ROUND, createRoundTerms(targetKw));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40).setCondition(requirePledge("west:p")));
+        submitAccepted(ROUND, "p", createFirm("west:plant", 40));
+    }
+
+    private void declineEffect(String pledgeId) {
+        assertThat(getRefusal(federation.execute(
+                                Identifiers.getOrganizationId(pledgeId),
+                                AGENT,
+                                createResponse(pledgeId, EFFECT_RESPONSE_DECLINED)))
+                        .getMessage())
+                .isEmpty();
+    }
+}
