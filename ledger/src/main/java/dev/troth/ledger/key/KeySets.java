@@ -3,12 +3,15 @@ package dev.troth.ledger.key;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.Organization;
 import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,14 @@ public final class KeySets {
                 throw new VerificationException(field + ".public_key repeats the key of another member");
             }
         }
+    }
+
+    /** Returns the keys of every epoch from 0, given the already verified certificate that ends each but the last. */
+    public static List<KeySet> listEpochs(KeySet initialKeySet, List<Certificate> epochEnds) {
+        List<KeySet> keySets = new ArrayList<>(List.of(initialKeySet));
+        epochEnds.forEach(
+                epochEnd -> keySets.add(Certificates.getTrustedHeader(epochEnd).getNextKeySet()));
+        return keySets;
     }
 
     /** Returns the validated keys of the epoch that follows {@code header}, the last header of its epoch. */

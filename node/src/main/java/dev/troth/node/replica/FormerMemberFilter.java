@@ -2,7 +2,6 @@ package dev.troth.node.replica;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.ChainState;
-import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.node.group.GroupMesh;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Refuses the connections of replicas that another organization has removed, whose TLS certificates remain valid. A
@@ -85,11 +83,11 @@ final class FormerMemberFilter {
     }
 
     private static boolean isFormerMember(InboxState inbox, String peerId, String replicaId) {
-        Stream<KeySet> keySets = Stream.concat(
-                Stream.of(Objects.requireNonNull(KeySets.findInitialKeySet(inbox.getFederation(), peerId))),
-                inbox.getKeyHistory(peerId).stream()
-                        .map(epochEnd -> Certificates.getTrustedHeader(epochEnd).getNextKeySet()));
+        List<KeySet> keySets = KeySets.listEpochs(
+                Objects.requireNonNull(KeySets.findInitialKeySet(inbox.getFederation(), peerId)),
+                inbox.getKeyHistory(peerId));
         return !GroupMesh.getMemberIds(inbox.getKeySet(peerId)).contains(replicaId)
-                && keySets.anyMatch(keySet -> GroupMesh.getMemberIds(keySet).contains(replicaId));
+                && keySets.stream()
+                        .anyMatch(keySet -> GroupMesh.getMemberIds(keySet).contains(replicaId));
     }
 }

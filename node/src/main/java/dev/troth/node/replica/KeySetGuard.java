@@ -1,8 +1,10 @@
 package dev.troth.node.replica;
 
+import com.google.protobuf.ByteString;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupLinks;
+import dev.troth.node.group.GroupMesh;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.KeySet;
@@ -54,8 +56,9 @@ final class KeySetGuard {
         this.isCaughtUp = isCaughtUp;
     }
 
-    /** Completes if {@code next} may be submitted. {@code current} must come from a linearizable read. */
-    CompletableFuture<Void> checkKeySet(KeySet current, KeySet next) {
+    /** Completes if {@code next} may be submitted. {@code epochs} must come from a linearizable read. */
+    CompletableFuture<Void> checkKeySet(List<KeySet> epochs, KeySet next) {
+        KeySet current = epochs.getLast();
         if (Long.compareUnsigned(next.getEpoch(), current.getEpoch()) <= 0) {
             // Epochs never decrease, so the command changes nothing: it is a retry, or the fold refuses it.
             return CompletableFuture.completedFuture(null);
@@ -66,6 +69,14 @@ final class KeySetGuard {
                     ErrorCode.ERROR_CODE_INVALID_STATE,
                     "epoch=" + Long.toUnsignedString(next.getEpoch()) + " must be the next epoch, "
                             + (current.getEpoch() + 1)));
+        }
+        for (Member member : next.getMembersList()) {
+            if (reusesFormerId(epochs, member)) {
+                return CompletableFuture.failedFuture(ApiErrors.createException(
+                        ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+                        "members lists id=" + member.getId() + " for a new replica, but a removed replica had that id,"
+                                + " and its TLS certificate would be trusted again; choose an id that was never used"));
+            }
         }
         List<String> candidateIds = next.getMembersList().stream()
                 .filter(member -> hasSameAddress(current, member))
@@ -149,6 +160,18 @@ final class KeySetGuard {
         } else {
             links.send(receiverId, GroupChannel.KEY_SET, traffic.toByteString());
         }
+    }
+
+    /** A removed replica that returns with a key that it had before is the same replica. */
+    private static boolean reusesFormerId(List<KeySet> epochs, Member member) {
+        List<ByteString> formerKeys = epochs.stream()
+                .flatMap(keySet -> keySet.getMembersList().stream())
+                .filter(listed -> listed.getId().equals(member.getId()))
+                .map(Member::getPublicKey)
+                .toList();
+        return !GroupMesh.getMemberIds(epochs.getLast()).contains(member.getId())
+                && !formerKeys.isEmpty()
+                && !formerKeys.contains(member.getPublicKey());
     }
 
     private static boolean hasSameAddress(KeySet current, Member member) {

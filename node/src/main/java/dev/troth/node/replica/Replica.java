@@ -11,6 +11,7 @@ import dev.troth.core.store.StateStore;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.key.KeySets;
 import dev.troth.node.clock.GroupClock;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
@@ -219,7 +220,7 @@ public final class Replica implements ReplicaService {
     @Override
     public CompletableFuture<Void> checkKeySet(KeySet next) {
         return read(/* stale= */ false, _ -> next)
-                .thenComposeAsync(_ -> keySetGuard.checkKeySet(readiness.getKeySet(), next), stages.publish());
+                .thenComposeAsync(_ -> keySetGuard.checkKeySet(listKeyEpochs(), next), stages.publish());
     }
 
     @Override
@@ -312,6 +313,10 @@ public final class Replica implements ReplicaService {
 
     private static Federation getFederation(ChainState state) {
         return state.getInboxState().getFederation();
+    }
+
+    private List<KeySet> listKeyEpochs() {
+        return KeySets.listEpochs(config.getInitialKeySet(), history.getKeyHistory(config.organizationId()));
     }
 
     private void applyKeySet(KeySet keySet) {

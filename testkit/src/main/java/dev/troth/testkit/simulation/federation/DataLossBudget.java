@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
  */
 final class DataLossBudget {
     /** A replica's archive becomes durable shortly after the replica reports that it is ready. */
-    private static final Duration STABLE_DURATION = Duration.ofSeconds(1);
+    static final Duration STABLE_DURATION = Duration.ofSeconds(1);
 
     private final RunContext context;
     private final List<SimulatedReplica> unrecoveredReplicas = new ArrayList<>();

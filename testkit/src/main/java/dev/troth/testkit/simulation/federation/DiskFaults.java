@@ -2,10 +2,15 @@ package dev.troth.testkit.simulation.federation;
 
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.ScrubArchiveRequest;
+import dev.troth.testkit.simulation.Identities;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,13 +91,9 @@ record DiskFaults(
         return loseData(organization, victims.drawReplica(organization), storage -> corruptFile(storage, "raft"));
     }
 
-    /**
-     * Damage in an archive stays unnoticed until the block is read, so it is confined to one replica: otherwise every
-     * copy of a block could be lost.
-     */
     private @Nullable Runnable corruptArchive(SimulatedOrganization organization) {
-        SimulatedReplica replica = organization.findUnreliableReplica();
-        if (replica == null || !budget.allowsLoss(organization)) {
+        SimulatedReplica replica = victims.drawReplica(organization);
+        if (!budget.allowsLoss(organization)) {
             return null;
         }
         recordArchiveLoss(organization, replica);
@@ -101,30 +102,54 @@ record DiskFaults(
     }
 
     private @Nullable Runnable truncateArchive(SimulatedOrganization organization) {
-        SimulatedReplica replica = organization.findUnreliableReplica();
-        return replica == null
-                ? null
-                : loseData(organization, replica, storage -> {
-                    recordArchiveLoss(organization, replica);
-                    Disk disk = storage.openDisk("archive");
-                    for (String fileName : choices.drawSubset(disk.listFiles(), 0.7)) {
-                        try (DiskFile file = disk.open(fileName)) {
-                            file.truncate(choices.drawChance(0.3) ? 0 : choices.drawInt(0, (int) file.getSize()));
-                            file.sync();
-                            context.recordStep("truncate_file", fileName + " to " + file.getSize());
-                        }
-                    }
-                });
+        SimulatedReplica replica = victims.drawReplica(organization);
+        return loseData(organization, replica, storage -> {
+            recordArchiveLoss(organization, replica);
+            Disk disk = storage.openDisk("archive");
+            for (String fileName : choices.drawSubset(disk.listFiles(), 0.7)) {
+                try (DiskFile file = disk.open(fileName)) {
+                    file.truncate(choices.drawChance(0.3) ? 0 : choices.drawInt(0, (int) file.getSize()));
+                    file.sync();
+                    context.recordStep("truncate_file", fileName + " to " + file.getSize());
+                }
+            }
+        });
     }
 
-    /** A block may be on a bare majority only, so its damaged copy counts as lost until every replica has the block. */
+    /**
+     * A block may be on a bare majority only, so its damaged copy counts as lost until every replica has the block and a
+     * scrub has repaired the archive.
+     */
     private void recordArchiveLoss(SimulatedOrganization organization, SimulatedReplica damaged) {
         long height = organization.getCertifiedHeight();
+        var scrubbed = new AtomicBoolean();
+        context.schedule(
+                choices.drawDuration(100, 8_000),
+                () -> scrubUntilIntact(damaged, context.getSimulation().getWallMillis(), () -> scrubbed.set(true)));
         budget.recordLoss(
                 damaged,
-                () -> organization.getReplicas().stream()
-                        .map(SimulatedReplica::getStatus)
-                        .allMatch(status -> status.getReady() && status.getCertifiedHeight() >= height));
+                () -> scrubbed.get()
+                        && organization.getReplicas().stream()
+                                .map(SimulatedReplica::getStatus)
+                                .allMatch(status -> status.getReady() && status.getCertifiedHeight() >= height));
+    }
+
+    /** Does what {@code troth replica scrub} does, from {@code startMillis}. */
+    private void scrubUntilIntact(SimulatedReplica replica, long startMillis, Runnable onIntact) {
+        var request = ScrubArchiveRequest.newBuilder()
+                .setMaxAgeMillis(context.getSimulation().getWallMillis() - startMillis)
+                .build();
+        replica.call(service -> service.scrubArchive(Identities.ADMIN, request), reply -> {
+            if (replica.isDecommissioned()
+                    || (reply instanceof Reply.Success<ReplicaStatus>(ReplicaStatus status)
+                            && status.getReady()
+                            && status.getArchive().getScrubComplete())) {
+                context.recordStep("operator.scrub", replica);
+                onIntact.run();
+            } else {
+                context.schedule(Duration.ofMillis(200), () -> scrubUntilIntact(replica, startMillis, onIntact));
+            }
+        });
     }
 
     static void deleteFiles(SimulatedStorage storage, String directoryName) {

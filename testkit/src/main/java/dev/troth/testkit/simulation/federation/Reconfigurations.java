@@ -56,6 +56,12 @@ final class Reconfigurations {
                                 && budget.allowsLoss(organization),
                         this::replaceReplica),
                 createProcedure(
+                        "outgrow_initial_members",
+                        organization -> organization.getReplicas().size() == KeySets.MIN_MEMBER_COUNT
+                                && !organizationsWithReplacement.contains(organization.getId())
+                                && budget.allowsLoss(organization),
+                        this::outgrowInitialMembers),
+                createProcedure(
                         "remove_replica",
                         organization -> organization.getKeySet().getMembersCount() > KeySets.MIN_MEMBER_COUNT
                                 && budget.countLosses(organization) == 0,
@@ -115,24 +121,43 @@ final class Reconfigurations {
         SimulatedReplica retired = choices.drawElement(organization.getReplicas());
         KeySet.Builder next =
                 organization.getKeySet().toBuilder().removeMembers(findMemberIndex(organization, retired));
-        retireReplica(organization, retired, next, onDone);
+        retireReplica(organization, retired, choices.drawChance(0.5), next, onDone);
+    }
+
+    /** Replaces a dead replica and grows to five, which makes the other two a minority that may lose its disks. */
+    private void outgrowInitialMembers(SimulatedOrganization organization, Runnable onDone) {
+        var staleGroup = new StaleGroup(context, organization, budget);
+        replaceReplica(
+                organization,
+                staleGroup.getRetired(),
+                /* dead= */ true,
+                () -> addReplica(
+                        organization, () -> addReplica(organization, () -> staleGroup.startWhenTolerable(onDone))));
     }
 
     private void replaceReplica(SimulatedOrganization organization, Runnable onDone) {
+        replaceReplica(organization, choices.drawElement(organization.getReplicas()), choices.drawChance(0.5), onDone);
+    }
+
+    private void replaceReplica(
+            SimulatedOrganization organization, SimulatedReplica retired, boolean dead, Runnable onDone) {
         organizationsWithReplacement.add(organization.getId());
-        SimulatedReplica retired = choices.drawElement(organization.getReplicas());
         Member member = organization.createNextMember();
         organization.startReplica(member, federation.getFile());
         KeySet.Builder next =
                 organization.getKeySet().toBuilder().setMembers(findMemberIndex(organization, retired), member);
-        retireReplica(organization, retired, next, onDone);
+        retireReplica(organization, retired, dead, next, onDone);
     }
 
     /** The retired replica has either died beforehand, or keeps running until some time after it has left the group. */
     private void retireReplica(
-            SimulatedOrganization organization, SimulatedReplica retired, KeySet.Builder next, Runnable onDone) {
+            SimulatedOrganization organization,
+            SimulatedReplica retired,
+            boolean dead,
+            KeySet.Builder next,
+            Runnable onDone) {
         budget.recordLoss(retired, () -> retired.isDecommissioned() && hasLeftGroup(organization, retired));
-        if (choices.drawChance(0.5)) {
+        if (dead) {
             retired.decommission();
             endRecoveryWaits(organization, retired);
         }

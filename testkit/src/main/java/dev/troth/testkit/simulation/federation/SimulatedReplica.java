@@ -59,6 +59,16 @@ final class SimulatedReplica {
         if (machine.isRunning() || outageCount > 0 || decommissioned) {
             return;
         }
+        startProcess();
+    }
+
+    /** Boots the machine of a decommissioned replica by mistake. It runs until the returned action does. */
+    Runnable bootAfterDecommissioning() {
+        startProcess();
+        return machine::losePower;
+    }
+
+    private void startProcess() {
         resetClientConnections();
         context.recordStep("replica.start", this);
         program = machine.startProgram(environment -> {

@@ -112,6 +112,20 @@ class KeySetChangeTest {
     }
 
     @Test
+    void refusesTheIdOfARemovedReplicaUnlessThatReplicaReturns() {
+        Member removed = next.getMembers(2);
+        next.setMembers(2, organization.createNextMember());
+        assertAccepted();
+        next.setEpoch(next.getEpoch() + 1).setMembers(2, removed);
+        setUnknownKey(2);
+
+        assertRefused(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, "a removed replica had that id");
+
+        next.setMembers(2, removed);
+        assertAccepted();
+    }
+
+    @Test
     void refusesASkippedEpoch() {
         next.setEpoch(next.getEpoch() + 1);
 
