@@ -67,4 +67,18 @@ restarted: a replay might succeed, and erase the only evidence of a nondetermini
 
 A page was verified only on its first use, but the kernel can evict it and read it again. Damage after that use made a read
 report a stored name as absent; a test that zeroes the file shows it. A lookup of one key now verifies its page every time.
-A block's batch still does not: that would read 4 KiB for each pledge in each run, and a wrong result there fails certification.
+A block's batch at first did not: that would read 4 KiB for each pledge in each run, and a wrong result there fails certification.
+But that failure halts the replica, and two replicas with such damage would certify a name as unused.
+
+The unit of the checksum is now the 64-byte line that a lookup loads anyway: 7 slots and a multiplicative checksum. A throwaway loop
+looked up absent names in four runs of 8, 2, 0.5 and 0.12 million entries, old and new alternately, on a machine with a load average of 34.
+
+| Option | ns a name | Verdict |
+| --- | --- | --- |
+| 4 KiB pages, verified on first use | 433, 460, 491 in batches of 500 | Misses later damage |
+| 4 KiB pages, verified on every use | 3,827 (one run, with the single-key path) | Gives back what the index had saved |
+| Rebuild the index and execute again after a divergence | Not built | It would also hide a nondeterministic fold |
+| **64-byte lines, verified on every use** | 399, 395, 405 in batches; 1,662 for a single key (one run) | Chosen |
+
+I expected a loss and measured none, probably because the old code also loaded a flag for each page. Writing a run rose from 22 to 24
+ns a name to 27 to 35, and the files grew by a seventh. They are derived data, so a start rebuilds those in the old layout.

@@ -39,5 +39,6 @@ real processes and then clears a round.
 
 ## Limits
 
-A removed replica's certificate stays valid for its 10 years, unless its organization replaces its CA.
+Clients accept a removed replica's certificate for its 10 years, unless its organization replaces its CA. Replicas refuse it:
+see [stale-groups.md](stale-groups.md).
 A client whose CA file holds every organization's CA trusts all of them for any host name; it should use its own organization's.
