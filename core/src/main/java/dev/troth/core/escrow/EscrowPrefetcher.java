@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.escrow.page.PledgePages;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -23,6 +24,7 @@ public final class EscrowPrefetcher {
 
     /** Prefetches what deciding {@code requests} reads. Each element of {@code rounds} is probably its request's round. */
     public void prefetchSubmissions(List<SubmitPledgeRequest> requests, List<@Nullable Participation> rounds) {
+        prefetchTermsHashes(rounds);
         PledgePages.prefetchLastPages(listUndecidedPledges(rounds), prefetcher);
         String[] resourceIds = new String[requests.size()];
         for (int index = 0; index < requests.size(); index++) {
@@ -46,6 +48,7 @@ public final class EscrowPrefetcher {
 
     /** Prefetches what checking and applying the home's next answer to each of {@code rounds} reads. */
     public void prefetchAnswers(List<@Nullable Participation> rounds) {
+        prefetchTermsHashes(rounds);
         List<RoundPledges> undecided = listUndecidedPledges(rounds);
         for (RoundPledges round : undecided) {
             prefetcher.touch(round.getOfferedCount());
@@ -66,15 +69,28 @@ public final class EscrowPrefetcher {
         }
     }
 
-    /** Prefetches what applying {@code changes}, which end the holds of their pledges, reads. */
-    void prefetchResolutions(List<PledgeChange> changes) {
+    /** Prefetches what ending the holds of the pledges that {@code changes} resolve reads. */
+    void prefetchResolutions(Participation round, List<PledgeChange> changes) {
+        List<ResourceActor> owners = new ArrayList<>(round.getPledges().getAcceptedCount());
         for (PledgeChange change : changes) {
-            resources.getOwner(change.pledge()).prefetchHoldings(prefetcher);
+            if (change.event() instanceof PledgeEvent.Resolved) {
+                owners.add(resources.getOwner(change.pledge()));
+            }
         }
-        for (PledgeChange change : changes) {
-            ResourceActor resource = resources.getOwner(change.pledge());
+        for (ResourceActor resource : owners) {
+            resource.prefetchHoldings(prefetcher);
+        }
+        for (ResourceActor resource : owners) {
             prefetcher.touch(resource.getId());
-            resource.prefetchWindow(change.pledge().getWindow(), prefetcher);
+            resource.prefetchWindow(round.getWindow(), prefetcher);
+        }
+    }
+
+    private void prefetchTermsHashes(List<@Nullable Participation> rounds) {
+        for (Participation round : rounds) {
+            if (round != null) {
+                round.prefetchTermsHash(prefetcher);
+            }
         }
     }
 

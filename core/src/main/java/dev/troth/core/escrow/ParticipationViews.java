@@ -12,8 +12,11 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** What any organization in a round's audience can say about the round. */
 public final class ParticipationViews {
@@ -66,6 +69,37 @@ public final class ParticipationViews {
                 }
             }
             return pledges;
+        };
+    }
+
+    /**
+     * Completes a home's list of pledges with what it knows as the owner of some of them.
+     *
+     * @param listed the pledges from {@code firstNumber} to {@code lastNumber}
+     */
+    public static PledgeRange addOwnEffects(
+            Resources resources, Participation round, PledgeRange listed, int firstNumber, int lastNumber) {
+        int firstIndex = round.getPledges().searchNumber(firstNumber, 0);
+        int endIndex = round.getPledges().searchNumber(lastNumber + 1, firstIndex);
+        if (round.getOutcome() == null || firstIndex == endIndex) {
+            return listed;
+        }
+        PledgeRange own = capturePledges(resources, round, firstIndex, endIndex);
+        return resourceFilter -> {
+            Map<String, Pledge> issuedById = own.listPledges(resourceFilter).stream()
+                    .filter(Pledge::getEffectIssued)
+                    .collect(Collectors.toMap(Pledge::getId, Function.identity()));
+            return listed.listPledges(resourceFilter).stream()
+                    .map(pledge -> {
+                        Pledge issued = issuedById.get(pledge.getId());
+                        return issued == null
+                                ? pledge
+                                : pledge.toBuilder()
+                                        .setEffectIssued(true)
+                                        .setLate(issued.getLate())
+                                        .build();
+                    })
+                    .toList();
         };
     }
 }

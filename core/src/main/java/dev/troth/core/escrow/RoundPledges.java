@@ -114,6 +114,13 @@ final class RoundPledges extends PledgePages {
     /** Returns the pledge at or after {@code firstIndex} to which the home gave {@code number}, or null. */
     @Nullable
     OwnPledge findPledge(int number, int firstIndex) {
+        int index = searchNumber(number, firstIndex);
+        OwnPledge pledge = index < answeredCount ? getPledge(index) : null;
+        return pledge != null && pledge.wasAccepted() && pledge.getNumber() == number ? pledge : null;
+    }
+
+    /** Returns the first index, from {@code firstIndex} on, whose pledge is pending or has at least {@code number}. */
+    int searchNumber(int number, int firstIndex) {
         int low = firstIndex;
         int high = answeredCount;
         // A message usually lists consecutive pledges, so the search starts at firstIndex and not in the middle.
@@ -124,8 +131,7 @@ final class RoundPledges extends PledgePages {
                 high = probe;
             }
         }
-        OwnPledge pledge = low < answeredCount ? getPledge(low) : null;
-        return pledge != null && pledge.wasAccepted() && pledge.getNumber() == number ? pledge : null;
+        return low;
     }
 
     String getResourceId(int resourceNumber) {

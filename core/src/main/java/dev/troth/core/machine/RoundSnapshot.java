@@ -37,7 +37,12 @@ final class RoundSnapshot implements RoundView {
         } else {
             pledges = round == null
                     ? ParticipationViews.capturePledges(actors.resources, participation, firstIndex, endIndex)
-                    : RoundViews.capturePledges(round, firstIndex, endIndex);
+                    : ParticipationViews.addOwnEffects(
+                            actors.resources,
+                            participation,
+                            RoundViews.capturePledges(round, firstIndex, endIndex),
+                            firstIndex + 1,
+                            endIndex);
             summary.setNextCursor(endIndex < count ? Integer.toString(endIndex) : "");
         }
         // Solving for every page would make reading a round quadratic in its size.

@@ -25,6 +25,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.EscrowInterval;
+import dev.troth.proto.Pledge;
 import dev.troth.proto.Precommit;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Votes;
@@ -154,6 +155,21 @@ class EffectNoticeTest extends ScriptedHome {
         sendOutcome(createOutcome(DISPOSITION_COMMITTED));
 
         assertThat(getPledge("east:p")).matches(pledge -> pledge.getEffectIssued() && pledge.getLate());
+    }
+
+    @Test
+    void showsAHomeWhichOfItsOwnEffectsWereIssued() {
+        putResources(100, "home:plant");
+        openRound("home:r", createRoundTerms(30));
+        submitAccepted("home:r", "first", createFirm("home:plant", 10));
+        submitAccepted("home:r", "other", createFirm("east:plant", 10));
+        submitAccepted("home:r", "last", createFirm("home:plant", 10));
+
+        federation.runUntil(DEADLINE + 2 * REPLY_MILLIS);
+
+        assertThat(getRound("home:r").getPledgesList())
+                .extracting(Pledge::getEffectIssued)
+                .containsExactly(true, false, true);
     }
 
     @Test

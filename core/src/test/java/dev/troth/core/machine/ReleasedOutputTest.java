@@ -32,6 +32,17 @@ class ReleasedOutputTest {
                 .isEqualTo(7911053953420663794L);
     }
 
+    @Test
+    void matchesWhenPeersAreFaulty() {
+        assertThat(computeChecksum(seed -> {
+                    RandomWorkload workload = new RandomWorkload(seed);
+                    workload.federation.corruptBatches(new MessageMutator(seed)::mutateBatch);
+                    workload.run();
+                    return workload.federation;
+                }))
+                .isEqualTo(-4342300276290971088L);
+    }
+
     private static long computeChecksum(LongFunction<TestFederation> runSeed) {
         long checksum = 0;
         for (long seed = 0; seed < SEED_COUNT; seed++) {
