@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AcceptedPledges {
     static final int ABSENT = PledgeIndex.ABSENT;
+    private static final int ORDINARY_OFFER_BYTES = 128;
     private static final PledgeChunk[] NO_CHUNKS = {};
 
     private final String roundId;
@@ -76,6 +77,11 @@ final class AcceptedPledges {
     /** Returns the serialized size of all offers. */
     long getOfferBytes() {
         return offerBytes;
+    }
+
+    /** Returns the work of solving the round, in ordinary pledges. A large condition counts as many. */
+    int estimateSolverWork() {
+        return (int) Math.max(size, offerBytes / ORDINARY_OFFER_BYTES);
     }
 
     /** Requires a validated offer whose name is new for its owner. Returns the pledge's index. */

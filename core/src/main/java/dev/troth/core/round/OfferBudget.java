@@ -30,6 +30,10 @@ final class OfferBudget {
     /** An organization may use this multiple of what is free. One alone gets two thirds, and leaves the rest to others. */
     private static final int SHARE_OF_FREE_BYTES = 2;
 
+    // A round may use an eighth of the budget beyond what ordinary pledges need, which bounds the time of its closing.
+    private static final int ROUNDS_PER_BUDGET = 8;
+    private static final long ORDINARY_PLEDGE_BYTES = 512;
+
     private final long maxBytes;
     private final Map<String, long[]> usedBytesByOwner = new HashMap<>();
     private long usedBytes;
@@ -47,10 +51,11 @@ final class OfferBudget {
                         : 0);
     }
 
-    /** A round may use half of the budget, which also bounds the time of its closing. */
     boolean canAdmit(RoundActor round, String ownerId, int charge) {
         return getCounter(ownerId)[0] + charge <= SHARE_OF_FREE_BYTES * (maxBytes - usedBytes - charge)
-                && round.getCharges().getTotalBytes() + charge <= maxBytes / 2;
+                && round.getCharges().getTotalBytes() + charge
+                        <= maxBytes / ROUNDS_PER_BUDGET
+                                + ORDINARY_PLEDGE_BYTES * round.getPledges().size();
     }
 
     void charge(RoundActor round, String ownerId, int charge) {

@@ -12,8 +12,6 @@ import java.util.function.UnaryOperator;
 
 /** What only the home knows about a round. */
 public final class RoundViews {
-    private static final int PLAIN_OFFER_BYTES = 128;
-
     private RoundViews() {}
 
     /** Replaces a participant's view of the round with the home's, without pledges. */
@@ -51,9 +49,9 @@ public final class RoundViews {
         return new AcceptedRange(round, firstIndex, endIndex);
     }
 
-    /** Returns the work of {@link #captureHoldingKw}, in plain pledges. A large condition counts as many. */
+    /** Returns the work of {@link #captureHoldingKw}, in plain pledges. */
     public static int estimateSolverWork(RoundActor round) {
-        return (int) Math.max(round.getPledges().size(), round.getPledges().getOfferBytes() / PLAIN_OFFER_BYTES);
+        return round.getPledges().estimateSolverWork();
     }
 
     /** Returns a function that adds the kW whose conditions hold now. It runs the solver, and any thread may call it. */

@@ -45,22 +45,21 @@ class OfferBudgetTest {
     void chargesAConditionForItsCompiledSize() throws Exception {
         int acceptedCount = fillRound("r", "east");
 
-        assertThat(acceptedCount * 100L * 64).isBetween(MAX_BYTES / 3, MAX_BYTES / 2);
+        assertThat(acceptedCount * 100L * 64).isBetween(MAX_BYTES / 10, MAX_BYTES / 8);
     }
 
     @Test
     void boundsTheSumOverRoundsAndLeavesCapacityToOtherOrganizations() throws Exception {
         int firstCount = fillRound("first", "east");
 
-        assertThat(fillRound("second", "east")).isBetween(1, firstCount / 2);
-        assertThat(fillRound("third", "east")).isZero();
-        assertThat(fillRound("fourth", "west")).isGreaterThan(firstCount / 3);
+        assertThat(fillRounds("east")).isBetween(3 * firstCount, 5 * firstCount);
+        assertThat(fillRound("other", "west")).isEqualTo(firstCount);
     }
 
     @Test
     void keepsTheChargesAcrossARestartUntilTheRoundSettles() throws Exception {
         int firstCount = fillRound("first", "east");
-        fillRound("second", "east");
+        fillRounds("east");
         List<RowSource> sources = new ArrayList<>();
         host.getTable().captureChanges(1, sources);
         List<EncodedRow> rows = new ArrayList<>();
@@ -100,6 +99,15 @@ class OfferBudgetTest {
         log.beginBlock(1, 1, blockRules, ByteString.EMPTY);
         return new RoundHost(
                 "home", store, log, new Streams("home", Rules.VERSION_1, List.of()), Long.MAX_VALUE, MAX_BYTES);
+    }
+
+    /** Fills more rounds than the budget holds, and returns how many pledges were accepted. */
+    private int fillRounds(String ownerId) throws InvalidMessageException {
+        int acceptedCount = 0;
+        for (int index = 0; index < 10; index++) {
+            acceptedCount += fillRound("r" + index, ownerId);
+        }
+        return acceptedCount;
     }
 
     /** Opens a round, offers pledges with 100 leaves each until one is refused, and returns how many were accepted. */
