@@ -2,12 +2,16 @@ package dev.troth.checker;
 
 import static dev.troth.checker.Check.ACKNOWLEDGED_IS_COUNTED;
 import static dev.troth.checker.Check.CORRECT_ANSWERS;
+import static dev.troth.checker.Check.DECLINES;
 import static dev.troth.checker.Check.DEFERRED_EFFECTS;
 import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
 import static dev.troth.checker.Check.LIVENESS;
+import static dev.troth.checker.Check.NOTICES;
 import static dev.troth.checker.Check.NO_AVOIDABLE_ABORT;
 import static dev.troth.checker.Check.NO_LEAKED_HOLD;
 import static dev.troth.checker.Check.ONE_OUTCOME;
+import static dev.troth.checker.Check.RULES_VERSION;
+import static dev.troth.checker.Check.SETTLEMENT;
 
 import dev.troth.proto.Disposition;
 import dev.troth.proto.PledgeStatus;
@@ -48,6 +52,7 @@ final class AgreementChecker {
         for (HomePledge pledge : round.pledges) {
             checkHomePledge(round, pledge);
         }
+        checkNoticesArrived(round);
         if (!isDue(round)) {
             return;
         }
@@ -59,6 +64,21 @@ final class AgreementChecker {
             Participation participation = federation.findParticipation(organizationId, round.id);
             if (!faultyIds.contains(organizationId) && (participation == null || participation.outcome == null)) {
                 violations.add(LIVENESS, "%s has not applied the outcome of %s", organizationId, round.id);
+            }
+        }
+    }
+
+    private void checkNoticesArrived(RoundModel round) {
+        SettlementModel settlement = round.settlement;
+        if (settlement == null
+                || settlement.remainingAmountsKw.isEmpty()
+                || settlement.noticeMillis > settledByMillis) {
+            return;
+        }
+        for (String organizationId : round.audience) {
+            Participation participation = federation.findParticipation(organizationId, round.id);
+            if (participation != null && !participation.remainingAmountsKw.equals(settlement.remainingAmountsKw)) {
+                violations.add(NOTICES, "%s has not received every notice of %s", organizationId, round.id);
             }
         }
     }
@@ -79,8 +99,15 @@ final class AgreementChecker {
                 && local.getFinalDisposition() == Disposition.DISPOSITION_UNSPECIFIED) {
             violations.add(NO_LEAKED_HOLD, "%s is unresolved, but its organization sent Applied", pledge.getId());
         }
-        if (pledge.deferred && isDue(round) && !local.effectIssued) {
+        if (pledge.deferred && isDue(round) && !local.effectIssued && !local.isCancelled() && !pledge.lost) {
             violations.add(DEFERRED_EFFECTS, "the deferred effect of %s was never issued", pledge.getId());
+        }
+        if (pledge.activationApplied && !local.effectIssued && !local.isCancelled()) {
+            violations.add(SETTLEMENT, "%s was acknowledged as activated, but has no effect", pledge.getId());
+        }
+        boolean reportIsDue = round.version.includesVersion2() && local.cancelledAtMillis <= settledByMillis;
+        if (pledge.cancelled ? !local.isCancelled() : local.isCancelled() && reportIsDue) {
+            violations.add(DECLINES, "only one of its home and its owner has %s as declined", pledge.getId());
         }
     }
 
@@ -92,6 +119,9 @@ final class AgreementChecker {
                     "%s knows terms of %s that its home lacks",
                     organizationId,
                     participation.roundId);
+        } else if (!participation.version.equals(round.version)) {
+            violations.add(
+                    RULES_VERSION, "%s executes %s with another version than its home", organizationId, round.id);
         } else if (participation.outcome != null && !participation.outcome.equals(round.outcome)) {
             violations.add(
                     ONE_OUTCOME,
@@ -146,7 +176,7 @@ final class AgreementChecker {
                     pledge.disposition,
                     pledge.committedKw);
         }
-        if (local.disposition == Disposition.DISPOSITION_COMMITTED && !local.deferred && !local.effectIssued) {
+        if (local.isCommitted() && !local.deferred && !local.effectIssued && !local.isCancelled()) {
             violations.add(EFFECTS_MATCH_OUTCOME, "%s is committed, but has no effect", pledge.getId());
         }
     }

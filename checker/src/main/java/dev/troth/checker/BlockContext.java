@@ -11,68 +11,127 @@ import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The block that holds the event under check. It parses the block's inputs only if a check asks for them. */
+/** The block that holds the event under check. It parses the block's messages only if a check asks for them. */
 final class BlockContext {
+    /** {@code peerId} is the sender of a received message, and the receiver of a sent one. */
+    record Message(String peerId, StreamMessage body) {}
+
+    private record Batch(String peerId, List<ByteString> messages) {}
+
     private record Instruction(String roundId, StreamMessage.KindCase kind, int number) {}
 
     private final BlockHeader header;
-    private final ArchivedBlock block;
-    private final Set<Instruction> instructions = new HashSet<>();
-    private boolean parsed;
+    private final List<Batch> receivedBatches = new ArrayList<>();
+    private final List<Batch> sentBatches = new ArrayList<>();
+    private @Nullable List<Message> received;
+    private @Nullable List<Message> sent;
+    private @Nullable Set<Instruction> instructions;
 
-    BlockContext(BlockHeader header, ArchivedBlock block) {
+    /** Advances {@code receivedCounts}, the cursor of each sender's stream, past the messages that the block delivers. */
+    BlockContext(BlockHeader header, ArchivedBlock block, Map<String, Long> receivedCounts)
+            throws InvalidProtocolBufferException {
         this.header = header;
-        this.block = block;
+        List<Slice> slices = Block.parseFrom(block.getBlock()).getSlicesList();
+        for (int index = 0; index < slices.size(); index++) {
+            if (!block.getRejectedSliceIndexesList().contains(index)) {
+                addSlice(slices.get(index), receivedCounts);
+            }
+        }
+        for (OutgoingBatch outgoing : block.getOutgoingList()) {
+            sentBatches.add(new Batch(outgoing.getReceiver(), Batches.getMessages(outgoing.getBatch())));
+            if (outgoing.getReceiver().equals(header.getOrganizationId())) {
+                receivedBatches.add(sentBatches.getLast());
+            }
+        }
     }
 
     long getTimeMillis() {
         return header.getTimeMillis();
     }
 
+    long getHeight() {
+        return header.getHeight();
+    }
+
+    RulesVersion getVersion() {
+        return RulesVersion.decode(header.getRulesVersion());
+    }
+
+    List<String> listSenderIds() {
+        return receivedBatches.stream().map(Batch::peerId).toList();
+    }
+
+    /** Lists the delivered messages, each stream in its order. */
+    List<Message> listReceived() throws InvalidProtocolBufferException {
+        if (received == null) {
+            received = parseBatches(receivedBatches, /* ownMessages= */ false);
+        }
+        return received;
+    }
+
+    List<Message> listSent() throws InvalidProtocolBufferException {
+        if (sent == null) {
+            sent = parseBatches(sentBatches, /* ownMessages= */ true);
+        }
+        return sent;
+    }
+
     /** Returns whether this block delivered a ReleaseLocks, Precommit or Activate message that names {@code pledge}. */
     boolean delivers(StreamMessage.KindCase kind, LocalPledge pledge) throws InvalidProtocolBufferException {
-        if (!parsed) {
-            parsed = true;
-            for (Slice slice : Block.parseFrom(block.getBlock()).getSlicesList()) {
-                for (MessageBatch batch : slice.getBatchesList()) {
-                    addInstructions(slice.getSender(), batch);
-                }
-            }
-            for (OutgoingBatch outgoing : block.getOutgoingList()) {
-                if (outgoing.getReceiver().equals(header.getOrganizationId())) {
-                    addInstructions(header.getOrganizationId(), outgoing.getBatch());
+        if (instructions == null) {
+            instructions = new HashSet<>();
+            for (Message message : listReceived()) {
+                StreamMessage body = message.body();
+                for (int number : listInstructedNumbers(body)) {
+                    instructions.add(new Instruction(
+                            Identifiers.join(message.peerId(), body.getRoundName()), body.getKindCase(), number));
                 }
             }
         }
         return instructions.contains(new Instruction(pledge.roundId, kind, pledge.number));
     }
 
-    private void addInstructions(String sender, MessageBatch batch) throws InvalidProtocolBufferException {
-        for (ByteString bytes : Batches.getMessages(batch)) {
-            StreamMessage message;
-            try {
-                message = StreamMessage.parseFrom(bytes);
-            } catch (InvalidProtocolBufferException exception) {
-                if (sender.equals(header.getOrganizationId())) {
-                    throw exception;
-                }
-                // It instructs nothing. Its InvalidMessage event is a violation unless the sender is a faulty one.
-                continue;
-            }
-            List<Integer> numbers = switch (message.getKindCase()) {
-                case RELEASE_LOCKS -> message.getReleaseLocks().getNumbersList();
-                case PRECOMMIT -> message.getPrecommit().getNumbersList();
-                case ACTIVATE -> message.getActivate().getNumbersList();
-                default -> List.of();
-            };
-            for (int number : numbers) {
-                instructions.add(new Instruction(
-                        Identifiers.join(sender, message.getRoundName()), message.getKindCase(), number));
+    private void addSlice(Slice slice, Map<String, Long> receivedCounts) {
+        long sequence = slice.getFirstSequence();
+        for (MessageBatch batch : slice.getBatchesList()) {
+            sequence += batch.getMessageSizesCount();
+            if (sequence > receivedCounts.getOrDefault(slice.getSender(), 0L)) {
+                receivedCounts.put(slice.getSender(), sequence);
+                receivedBatches.add(new Batch(slice.getSender(), Batches.getMessages(batch)));
             }
         }
+    }
+
+    private List<Message> parseBatches(List<Batch> batches, boolean ownMessages) throws InvalidProtocolBufferException {
+        List<Message> messages = new ArrayList<>();
+        for (Batch batch : batches) {
+            for (ByteString bytes : batch.messages()) {
+                try {
+                    messages.add(new Message(batch.peerId(), StreamMessage.parseFrom(bytes)));
+                } catch (InvalidProtocolBufferException exception) {
+                    // A peer's InvalidMessage event is a violation unless that peer is a faulty one.
+                    if (ownMessages || batch.peerId().equals(header.getOrganizationId())) {
+                        throw exception;
+                    }
+                }
+            }
+        }
+        return messages;
+    }
+
+    private static List<Integer> listInstructedNumbers(StreamMessage message) {
+        return switch (message.getKindCase()) {
+            case RELEASE_LOCKS -> message.getReleaseLocks().getNumbersList();
+            case PRECOMMIT -> message.getPrecommit().getNumbersList();
+            case ACTIVATE -> message.getActivate().getNumbersList();
+            default -> List.of();
+        };
     }
 }

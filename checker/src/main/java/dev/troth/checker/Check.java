@@ -33,5 +33,21 @@ public enum Check {
     /** A receipt verifies offline and proves the answer that it came with. */
     RECEIPTS,
     /** Every round that is due is decided, applied everywhere and settled. */
-    LIVENESS
+    LIVENESS,
+    /** A round finalizes or precommits only on recent answers, and every request for one is answered at once. */
+    FRESH_CONFIRMATION,
+    /** A round is settled only when every effect is known to be issued or cancelled. */
+    SETTLEMENT,
+    /** Nothing is decided or issued for a window that has ended, and nothing expires earlier. */
+    EXPIRY,
+    /** A decline is allowed, final and known to the home, and no declined effect is issued. */
+    DECLINES,
+    /** Each notice states exactly what remains and what is lost, and reaches every participant and its feed. */
+    NOTICES,
+    /** The hashes of a round's terms, events and outcome are the true ones. */
+    CERTIFIED_TERMS,
+    /** A round has one rules version, which each block that executes it includes. */
+    RULES_VERSION,
+    /** No agent is told to act while something that it depends on is known to be silent or declined, without a notice. */
+    MISSION
 }

@@ -2,6 +2,8 @@ package dev.troth.checker;
 
 import dev.troth.proto.Condition;
 import dev.troth.proto.Offer;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -14,13 +16,17 @@ import java.util.function.IntToLongFunction;
  */
 final class ConditionOracle {
     private final String product;
+    private final boolean capped;
+    private final RulesVersion version;
     private final List<Offer> offers;
     private final Map<String, Integer> indexesById;
     private final Map<Integer, Integer> successorIndexes = new HashMap<>();
     private final boolean hasConditions;
 
-    ConditionOracle(String product, List<Offer> offers, Map<String, Integer> indexesById) {
-        this.product = Terms.getProduct(product);
+    ConditionOracle(RoundTerms terms, RulesVersion version, List<Offer> offers, Map<String, Integer> indexesById) {
+        this.product = Terms.getProduct(terms.getProduct());
+        this.capped = terms.getCapKw() != 0;
+        this.version = version;
         this.offers = offers;
         this.indexesById = indexesById;
         for (int index = 0; index < offers.size(); index++) {
@@ -79,6 +85,7 @@ final class ConditionOracle {
         private final IntToLongFunction amountKw;
         private final Map<String, Long> totalKwByZone = new HashMap<>();
         private final Map<String, Integer> pledgeCountsByResource = new HashMap<>();
+        private final Map<String, Long> totalKwByResource = new HashMap<>();
         private long totalKw;
 
         Members(BitSet candidates, IntToLongFunction amountKw) {
@@ -93,8 +100,9 @@ final class ConditionOracle {
             String resource = offer.getTerms().getResource();
             pledgeCountsByResource.merge(resource, sign, Integer::sum);
             pledgeCountsByResource.remove(resource, 0);
+            long kw = sign * amountKw.applyAsLong(index);
+            totalKwByResource.merge(resource, kw, Long::sum);
             if (addsToTotal(index)) {
-                long kw = sign * amountKw.applyAsLong(index);
                 totalKw += kw;
                 totalKwByZone.merge(offer.getZone(), kw, Long::sum);
             }
@@ -108,8 +116,10 @@ final class ConditionOracle {
                     totalKwByZone.getOrDefault(condition.getZoneTotalAtLeast().getZone(), 0L)
                             >= condition.getZoneTotalAtLeast().getKw();
                 case PARTICIPANTS_AT_LEAST -> pledgeCountsByResource.size() >= condition.getParticipantsAtLeast();
-                case REQUIRES_PLEDGE -> containsLatestVersion(condition.getRequiresPledge());
-                case REQUIRES_RESOURCE -> pledgeCountsByResource.containsKey(condition.getRequiresResource());
+                case REQUIRES_PLEDGE -> containsLatestVersion(condition.getRequiresPledge(), condition.getMinKw());
+                case REQUIRES_RESOURCE ->
+                    totalKwByResource.getOrDefault(condition.getRequiresResource(), 0L)
+                            >= Math.max(1, condition.getMinKw());
                 case ALL_OF ->
                     countSatisfied(condition.getAllOf().getConditionsList())
                             == condition.getAllOf().getConditionsCount();
@@ -124,7 +134,7 @@ final class ConditionOracle {
             return conditions.stream().filter(this::satisfies).count();
         }
 
-        private boolean containsLatestVersion(String pledgeId) {
+        private boolean containsLatestVersion(String pledgeId, long minKw) {
             Integer index = indexesById.get(pledgeId);
             if (index == null) {
                 return false;
@@ -133,7 +143,16 @@ final class ConditionOracle {
             while (successorIndexes.containsKey(latestIndex)) {
                 latestIndex = successorIndexes.get(latestIndex);
             }
-            return indexes.get(latestIndex);
+            return indexes.get(latestIndex)
+                    && amountKw.applyAsLong(latestIndex) >= (minKw != 0 ? minKw : getDefaultMinKw(index));
+        }
+
+        private long getDefaultMinKw(int namedIndex) {
+            PledgeTerms named = offers.get(namedIndex).getTerms();
+            if (!version.includesVersion2()) {
+                return 0;
+            }
+            return capped ? Terms.getMinKw(named) : named.getKw();
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.troth.checker;
 
 import static dev.troth.checker.Check.CORRECT_ANSWERS;
-import static dev.troth.checker.Check.DEFERRED_EFFECTS;
+import static dev.troth.checker.Check.DECLINES;
 import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
 import static dev.troth.checker.Check.ENERGY;
 import static dev.troth.checker.Check.EXACTLY_ONCE;
@@ -13,10 +13,6 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.troth.proto.Disposition;
-import dev.troth.proto.Effect;
-import dev.troth.proto.EffectIssued;
-import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockState;
 import dev.troth.proto.PledgeAnswered;
@@ -31,14 +27,19 @@ import java.util.Map;
 /** Follows the logs of one organization's resources, and checks the escrow rules after each event. */
 final class EscrowModel {
     final Map<String, LocalPledge> pledgesByName = new HashMap<>();
-    long effectCount;
 
     private final String organizationId;
     private final Map<String, Participation> participations;
+    private final EffectModel effects;
     private final Violations violations;
     private final Map<String, ResourceModel> resources = new HashMap<>();
 
-    EscrowModel(String organizationId, Map<String, Participation> participations, Violations violations) {
+    EscrowModel(
+            String organizationId,
+            Map<String, Participation> participations,
+            EffectModel effects,
+            Violations violations) {
+        this.effects = effects;
         this.organizationId = organizationId;
         this.participations = participations;
         this.violations = violations;
@@ -64,19 +65,9 @@ final class EscrowModel {
                 pledge.status = PLEDGE_STATUS_REFUSED;
                 pledge.refusalCode = event.getRefused().getRefusal().getCode();
             }
-            case RESOURCE_PUT_REFUSED, WITHDRAW_REQUESTED, KIND_NOT_SET -> {}
+            case RESOURCE_PUT_REFUSED, CONDITION_LOST, NOTICE_ISSUED, RESOURCE_STATE, PLEDGE_STATE, KIND_NOT_SET -> {}
             default -> applyToExistingPledge(resourceId, event, block);
         }
-    }
-
-    /** Returns whether {@code effect} tells the agent exactly what {@code pledge} committed. */
-    static boolean matches(Effect effect, LocalPledge pledge) {
-        return pledge.disposition == Disposition.DISPOSITION_COMMITTED
-                && effect.getId().equals(effect.getPledgeId())
-                && effect.getKw() == pledge.committedKw
-                && effect.getRoundId().equals(pledge.roundId)
-                && effect.getResource().equals(pledge.resource.id)
-                && effect.getWindow().equals(pledge.window);
     }
 
     private void applyToExistingPledge(String resourceId, EscrowEvent event, BlockContext block)
@@ -98,19 +89,18 @@ final class EscrowModel {
         }
         switch (event.getKindCase()) {
             case ANSWERED -> applyAnswered(name, pledge, event.getAnswered());
-            case WITHDRAW_ANSWERED -> {
-                if (!event.getWithdrawAnswered().hasRefusal()) {
-                    applyWithdrawal(name, pledge);
-                }
-            }
+            case WITHDRAW_REQUESTED -> beginChange(name, pledge);
+            case WITHDRAW_ANSWERED ->
+                endChange(name, pledge, event.getWithdrawAnswered().hasRefusal());
             case LOCK_CHANGED ->
                 applyLockChanged(name, pledge, event.getLockChanged().getState(), block);
             case RESOLVED -> applyResolved(name, pledge, event.getResolved());
-            case EFFECT_ISSUED -> applyEffectIssued(name, pledge, event.getEffectIssued(), block);
+            case EFFECT_ISSUED -> effects.applyIssued(getId(name), pledge, event.getEffectIssued(), block);
             case EFFECT_RESPONDED -> {
-                pledge.effectResponse = event.getEffectResponded().getResponse();
-                if (pledge.effectResponse == EffectResponse.EFFECT_RESPONSE_DECLINED) {
-                    pledge.resource.declined.add(pledge);
+                effects.applyResponse(
+                        getId(name), pledge, event.getEffectResponded().getResponse(), block);
+                if (pledge.isCancelled()) {
+                    applyDecline(pledge);
                 }
             }
             default -> throw new IllegalArgumentException("unsupported escrow event " + event.getKindCase());
@@ -145,6 +135,9 @@ final class EscrowModel {
         if (!terms.getReplaces().isEmpty()) {
             pledge.predecessor = pledgesByName.get(Identifiers.getName(terms.getReplaces()));
             pledge.resource.pendingReplacements.add(pledge);
+            if (pledge.predecessor != null) {
+                beginChange(event.getPledgeName(), pledge.predecessor);
+            }
         }
         if (!pledge.shared) {
             long replacedKw = pledge.predecessor == null ? 0 : pledge.predecessor.kw;
@@ -158,6 +151,9 @@ final class EscrowModel {
             return;
         }
         pledge.resource.pendingReplacements.remove(pledge);
+        if (pledge.predecessor != null) {
+            endChange(name, pledge.predecessor, answer.hasRefusal());
+        }
         if (answer.hasRefusal()) {
             pledge.status = PLEDGE_STATUS_REFUSED;
             pledge.refusalCode = answer.getRefusal().getCode();
@@ -167,12 +163,23 @@ final class EscrowModel {
         pledge.status = PLEDGE_STATUS_ACCEPTED;
         pledge.number = answer.getNumber();
         if (pledge.predecessor != null) {
-            applyWithdrawal(name, pledge.predecessor);
             pledge.setClaimedKw(pledge.shared ? 0 : pledge.kw);
         }
     }
 
-    private void applyWithdrawal(String name, LocalPledge pledge) {
+    private void beginChange(String name, LocalPledge pledge) {
+        if (pledge.isCancelled()) {
+            violations.add(DECLINES, "%s withdraws or replaces a declined pledge", getId(name));
+        }
+        pledge.changePending = true;
+    }
+
+    private void endChange(String name, LocalPledge pledge, boolean refused) {
+        pledge.changePending = false;
+        if (refused) {
+            pledge.changeRefused = true;
+            return;
+        }
         if (pledge.status != PLEDGE_STATUS_ACCEPTED) {
             violations.add(EXACTLY_ONCE, "%s withdrew a pledge that is %s", getId(name), pledge.status);
         }
@@ -182,6 +189,12 @@ final class EscrowModel {
 
     private void applyLockChanged(String name, LocalPledge pledge, LockState state, BlockContext block)
             throws InvalidProtocolBufferException {
+        if (pledge.isCancelled()) {
+            if (state != LockState.LOCK_STATE_UNLOCKED) {
+                violations.add(DECLINES, "the lock of declined pledge %s became %s", getId(name), state);
+            }
+            return;
+        }
         if (pledge.precommitted || (state == LockState.LOCK_STATE_PRECOMMITTED && !pledge.locked)) {
             violations.add(CORRECT_ANSWERS, "the lock of %s cannot become %s", getId(name), state);
         }
@@ -236,34 +249,16 @@ final class EscrowModel {
                     pledge.kw);
         }
         pledge.setLocked(false);
-        claim(name, pledge, pledge.committedKw);
+        if (!pledge.isCancelled()) {
+            claim(name, pledge, pledge.committedKw);
+        }
+        effects.applyResolved(pledge);
     }
 
-    private void applyEffectIssued(String name, LocalPledge pledge, EffectIssued effect, BlockContext block)
-            throws InvalidProtocolBufferException {
-        if (pledge.effectIssued) {
-            violations.add(EXACTLY_ONCE, "the effect of %s was issued twice", getId(name));
-        }
-        pledge.effectIssued = true;
-        pledge.effectLate = effect.getLate();
-        effectCount++;
-        boolean late = block.getTimeMillis() > pledge.window.getStartMillis();
-        if (pledge.disposition != Disposition.DISPOSITION_COMMITTED
-                || effect.getKw() != pledge.committedKw
-                || effect.getLate() != late) {
-            violations.add(
-                    EFFECTS_MATCH_OUTCOME,
-                    "%s is %s with %d kW (late=%b), but its effect has %d kW (late=%b)",
-                    getId(name),
-                    pledge.disposition,
-                    pledge.committedKw,
-                    late,
-                    effect.getKw(),
-                    effect.getLate());
-        }
-        if (pledge.deferred && !block.delivers(StreamMessage.KindCase.ACTIVATE, pledge)) {
-            violations.add(DEFERRED_EFFECTS, "the deferred effect of %s was issued without Activate", getId(name));
-        }
+    /** A decline before the outcome turns a hold or a lock into a commitment, which nothing releases. */
+    private void applyDecline(LocalPledge pledge) {
+        pledge.resource.declined.add(pledge);
+        pledge.setLocked(false);
     }
 
     private void claim(String name, LocalPledge pledge, long kw) {

@@ -37,6 +37,7 @@ public final class HistoryChecker {
     private long settledByMillis = Long.MIN_VALUE;
     private Set<String> faultyIds = Set.of();
     private boolean certified = true;
+    private boolean missionInVersion1;
 
     /** {@code federation} lists every organization that took part, with its initial keys. */
     public HistoryChecker(Federation federation) {
@@ -61,6 +62,12 @@ public final class HistoryChecker {
      */
     public HistoryChecker withFaultyOrganization(String organizationId) {
         faultyIds = Set.of(organizationId);
+        return this;
+    }
+
+    /** Applies {@link Check#MISSION} to version 1 rounds too, which are known to fail it. */
+    public HistoryChecker withMissionInVersion1() {
+        missionInVersion1 = true;
         return this;
     }
 
@@ -98,7 +105,11 @@ public final class HistoryChecker {
         FederationModel model = new FederationModel(organizations);
         new AgreementChecker(model, faultyIds, settledByMillis, violations).check();
         ReceiptChecker receipts = new ReceiptChecker(federation, violations);
-        history.visitInParallel(new ObservationChecker(model, receipts, violations)::check);
+        FeedChecker feeds = new FeedChecker(model, violations);
+        history.visitInParallel(new ObservationChecker(model, receipts, feeds, violations)::check);
+        model.getRounds().parallelStream()
+                .filter(round -> missionInVersion1 || round.version.includesVersion2())
+                .forEach(new MissionChecker(model, feeds, settledByMillis, violations)::checkRound);
         return new CheckReport(
                 violations.getCounts(),
                 violations.getExamples(),

@@ -17,12 +17,23 @@ final class HomePledge {
     long committedKw;
     boolean deferred;
     boolean activated;
+    boolean activationApplied;
+    /** The home of a version 2 round knows that the pledge is declined or has expired. */
+    boolean cancelled;
+    /** The decline came in time to exclude the pledge from the outcome. */
+    boolean leftOut;
+    /** A notice has named the pledge. */
+    boolean lost;
 
     HomePledge(String organizationId, String name, int number, long fingerprint) {
         this.organizationId = organizationId;
         this.name = name;
         this.number = number;
         this.fingerprint = fingerprint;
+    }
+
+    boolean isCommitted() {
+        return disposition == Disposition.DISPOSITION_COMMITTED;
     }
 
     String getId() {

@@ -3,9 +3,12 @@ package dev.troth.checker;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.NoticeReason;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Window;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A pledge as the log of its resource's organization shows it. */
@@ -28,6 +31,10 @@ final class LocalPledge {
     /** The pledge's current share of its resource's claims. */
     long claimedKw;
 
+    /** A withdrawal or a replacement awaits the home's answer. */
+    boolean changePending;
+
+    boolean changeRefused;
     boolean locked;
     boolean precommitted;
     boolean votedTaken;
@@ -37,6 +44,16 @@ final class LocalPledge {
     boolean effectIssued;
     boolean effectLate;
     EffectResponse effectResponse = EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
+    long cancelledAtMillis;
+
+    /** Of the block in which the pledge was declined or expired, or 0. */
+    long cancelledHeight;
+
+    /** Of the block that delivered the Notice which named the pledge, or 0. */
+    long lostHeight;
+
+    /** The notices that the feed may hold, each with whether it must. */
+    Map<NoticeReason, Boolean> notices = Map.of();
 
     LocalPledge(String roundId, ResourceModel resource, Window window, PledgeTerms terms, long recordedAtMillis) {
         this.roundId = roundId;
@@ -60,6 +77,28 @@ final class LocalPledge {
             resource.locked.remove(this);
         }
         locked = newLocked;
+    }
+
+    void addNotice(NoticeReason reason, boolean required) {
+        notices = new HashMap<>(notices);
+        notices.merge(reason, required, Boolean::logicalOr);
+    }
+
+    boolean isCommitted() {
+        return disposition == Disposition.DISPOSITION_COMMITTED;
+    }
+
+    /** Returns whether an effect or a notice with these fields tells the agent exactly what the pledge committed. */
+    boolean isCommittedAs(String statedRoundId, String resourceId, long statedKw, Window statedWindow) {
+        return isCommitted()
+                && statedKw == committedKw
+                && statedRoundId.equals(roundId)
+                && resourceId.equals(resource.id)
+                && statedWindow.equals(window);
+    }
+
+    boolean isCancelled() {
+        return Terms.isCancelling(effectResponse);
     }
 
     boolean isResolved() {

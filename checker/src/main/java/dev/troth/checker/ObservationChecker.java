@@ -3,15 +3,15 @@ package dev.troth.checker;
 import static dev.troth.checker.Check.ACKNOWLEDGED_IS_COUNTED;
 import static dev.troth.checker.Check.CORRECT_ANSWERS;
 import static dev.troth.checker.Check.DURABILITY;
-import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
+import static dev.troth.checker.Check.NOTICES;
 import static dev.troth.checker.Check.ONE_OUTCOME;
+import static dev.troth.checker.Check.RULES_VERSION;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import dev.troth.checker.history.Observation;
 import dev.troth.proto.Disposition;
-import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.OutcomeSummary;
@@ -21,16 +21,16 @@ import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.Identifiers;
-import java.util.HashSet;
-import java.util.Set;
 
 /** Compares what clients were told with the logs. Thread-safe. */
 final class ObservationChecker {
     private final FederationModel federation;
     private final ReceiptChecker receipts;
+    private final FeedChecker feeds;
     private final Violations violations;
 
-    ObservationChecker(FederationModel federation, ReceiptChecker receipts, Violations violations) {
+    ObservationChecker(FederationModel federation, ReceiptChecker receipts, FeedChecker feeds, Violations violations) {
+        this.feeds = feeds;
         this.federation = federation;
         this.receipts = receipts;
         this.violations = violations;
@@ -49,7 +49,7 @@ final class ObservationChecker {
             case Observation.RoundRead(var organizationId, var round) -> checkRound(organizationId, round);
             case Observation.OutcomeReport(var organizationId, var outcome) ->
                 checkOutcome(organizationId, outcome.getRoundId(), outcome.getSummary());
-            case Observation.EffectFeedRead feed -> checkFeed(feed);
+            case Observation.EffectFeedRead feed -> feeds.check(feed);
         }
     }
 
@@ -136,6 +136,11 @@ final class ObservationChecker {
                     local.status,
                     local.disposition);
         }
+        if ((pledge.getEffectIssued() && !local.effectIssued)
+                || (pledge.getLate() && !local.effectLate)
+                || (pledge.getConditionLost() && (home == null || !home.lost))) {
+            violations.add(CORRECT_ANSWERS, "a read returned an effect state of %s that is not logged", pledge.getId());
+        }
         if (pledge.hasReceipt()) {
             SubmitPledgeRequest request = SubmitPledgeRequest.newBuilder()
                     .setRoundId(local.roundId)
@@ -150,6 +155,16 @@ final class ObservationChecker {
     private void checkRound(String organizationId, Round round) {
         check(new Observation.RoundOpened(round.getId(), round.getTerms()));
         round.getPledgesList().forEach(this::checkPledge);
+        RoundModel logged = federation.findRound(round.getId());
+        if (logged != null && !RulesVersion.decode(round.getRulesVersion()).equals(logged.version)) {
+            violations.add(RULES_VERSION, "%s reported another version for %s", organizationId, round.getId());
+        }
+        SettlementModel settlement = logged == null ? null : logged.settlement;
+        if (round.hasRemainingKw()
+                && (settlement == null || !settlement.remainingAmountsKw.contains(round.getRemainingKw()))) {
+            violations.add(
+                    NOTICES, "%s reported a remaining_kw that no notice of %s has", organizationId, round.getId());
+        }
         if (round.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED
                 || round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED) {
             OutcomeSummary summary = OutcomeSummary.newBuilder()
@@ -179,31 +194,6 @@ final class ObservationChecker {
                     Terms.describe(reported),
                     roundId,
                     Terms.describe(round.outcome));
-        }
-    }
-
-    private void checkFeed(Observation.EffectFeedRead feed) {
-        Set<String> effectIds = new HashSet<>();
-        for (Effect effect : feed.effects()) {
-            LocalPledge local = federation.findLocalPledge(effect.getPledgeId());
-            if (!effectIds.add(effect.getId())) {
-                violations.add(Check.EXACTLY_ONCE, "the feed delivered effect %s twice", effect.getId());
-            } else if (local == null
-                    || !local.effectIssued
-                    || local.effectLate != effect.getLate()
-                    || !EscrowModel.matches(effect, local)) {
-                violations.add(EFFECTS_MATCH_OUTCOME, "the feed's effect %s differs from the log", effect.getId());
-            }
-        }
-        OrganizationModel organization = federation.organizations().get(feed.organizationId());
-        long loggedCount = organization == null ? 0 : organization.escrow.effectCount;
-        if (feed.complete() && effectIds.size() != loggedCount) {
-            violations.add(
-                    EFFECTS_MATCH_OUTCOME,
-                    "the feed of %s has %d effects, but its log has %d",
-                    feed.organizationId(),
-                    effectIds.size(),
-                    loggedCount);
         }
     }
 }

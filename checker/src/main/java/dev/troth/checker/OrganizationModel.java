@@ -3,6 +3,7 @@ package dev.troth.checker;
 import static dev.troth.checker.Check.CORRECT_ANSWERS;
 import static dev.troth.checker.Check.EXACTLY_ONCE;
 import static dev.troth.checker.Check.ONE_OUTCOME;
+import static dev.troth.checker.Check.RULES_VERSION;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.ledger.event.BlockEvents;
@@ -16,6 +17,8 @@ import dev.troth.proto.RoundEvent;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -28,28 +31,35 @@ final class OrganizationModel {
     final Map<String, RoundModel> homeRounds = new HashMap<>();
     final Map<String, Participation> participations = new HashMap<>();
     final EscrowModel escrow;
+    final EffectModel effects;
 
     private final Set<String> faultyIds;
     private final Violations violations;
     private final Map<Event.KindCase, Map<String, Long>> eventCountsByActor = new EnumMap<>(Event.KindCase.class);
     private final Map<String, Long> sentCountsByReceiver = new HashMap<>();
     private final Map<String, InboundStream> inboundStreams = new HashMap<>();
+    private final Map<String, Long> receivedCountsBySender = new HashMap<>();
+    private final Map<String, Long> lastHeardMillis = new HashMap<>();
+    private final Set<RoundModel> changedRounds = new HashSet<>();
 
     OrganizationModel(String id, Set<String> faultyIds, Violations violations) {
         this.id = id;
         this.faultyIds = faultyIds;
         this.violations = violations;
-        this.escrow = new EscrowModel(id, participations, violations);
+        this.effects = new EffectModel(id, participations, violations);
+        this.escrow = new EscrowModel(id, participations, effects, violations);
     }
 
     void apply(BlockHeader header, ArchivedBlock block) throws InvalidProtocolBufferException {
-        BlockContext context = new BlockContext(header, block);
-        for (Event event : BlockEvents.fromArchive(block).list()) {
+        BlockContext context = new BlockContext(header, block, receivedCountsBySender);
+        context.listSenderIds().forEach(senderId -> lastHeardMillis.put(senderId, header.getTimeMillis()));
+        List<Event> events = BlockEvents.fromArchive(block).list();
+        for (Event event : events) {
             checkEventSequence(event);
             switch (event.getKindCase()) {
-                case ROUND -> applyRoundEvent(event.getActorId(), event.getRound(), header.getTimeMillis());
+                case ROUND -> applyRoundEvent(event.getActorId(), event.getRound(), context);
                 case ESCROW -> escrow.apply(event.getActorId(), event.getEscrow(), context);
-                case PARTICIPATION -> applyParticipationEvent(event.getActorId(), event.getParticipation());
+                case PARTICIPATION -> applyParticipationEvent(event.getActorId(), event.getParticipation(), context);
                 case ORGANIZATION -> {
                     if (event.getOrganization().hasInvalidMessage()) {
                         reportInvalidMessage(event.getOrganization().getInvalidMessage());
@@ -59,6 +69,12 @@ final class OrganizationModel {
             }
         }
         block.getOutgoingList().forEach(this::checkStreamSequence);
+        changedRounds.forEach(RoundModel::endBlock);
+        changedRounds.clear();
+        if (context.getVersion().includesVersion2()) {
+            effects.endBlock(context);
+            new MessageChecker(this, context, violations).check(events);
+        }
     }
 
     private void checkEventSequence(Event event) {
@@ -94,7 +110,7 @@ final class OrganizationModel {
                 outgoing.getFirstSequence() + outgoing.getBatch().getMessageSizesCount());
     }
 
-    private void applyRoundEvent(String roundId, RoundEvent event, long timeMillis) {
+    private void applyRoundEvent(String roundId, RoundEvent event, BlockContext block) {
         InboundStream stream = inboundStreams.computeIfAbsent(
                 event.getCause().getSender(), sender -> new InboundStream(sender, new BitSet()));
         if (recordsMessage(event)) {
@@ -105,10 +121,16 @@ final class OrganizationModel {
             stream.appliedSequences().set(sequence);
         }
         RoundModel round = homeRounds.get(roundId);
-        if (round != null) {
-            round.apply(event, stream.sender(), timeMillis);
+        if (event.hasOpened() && round != null) {
+            violations.add(EXACTLY_ONCE, "round %s was opened twice", roundId);
         } else if (event.hasOpened()) {
-            homeRounds.put(roundId, new RoundModel(roundId, event.getOpened(), violations));
+            round = new RoundModel(roundId, event.getOpened(), lastHeardMillis, violations);
+            homeRounds.put(roundId, round);
+            checkVersion(roundId, round.version, block);
+        }
+        if (round != null) {
+            round.apply(event, stream.sender(), block.getTimeMillis());
+            changedRounds.add(round);
         } else if (!event.getOfferAnswered().hasRefusal()
                 && !event.getWithdrawAnswered().hasRefusal()) {
             violations.add(ONE_OUTCOME, "round %s logged %s before it was opened", roundId, event.getKindCase());
@@ -118,15 +140,24 @@ final class OrganizationModel {
     /** A message can cause several events, but only one of these kinds. */
     private static boolean recordsMessage(RoundEvent event) {
         return switch (event.getKindCase()) {
-            case OFFER_ANSWERED, WITHDRAW_ANSWERED, VOTES_RECEIVED, APPLIED, EFFECT_REPORTED -> true;
+            case OFFER_ANSWERED,
+                    WITHDRAW_ANSWERED,
+                    VOTES_RECEIVED,
+                    APPLIED,
+                    EFFECT_REPORTED,
+                    CONFIRMED,
+                    ACTIVATION_APPLIED -> true;
             default -> false;
         };
     }
 
-    private void applyParticipationEvent(String roundId, ParticipationEvent event) {
+    private void applyParticipationEvent(String roundId, ParticipationEvent event, BlockContext block) {
         Participation participation = participations.get(roundId);
         if (event.hasAnnounced()) {
-            if (participations.putIfAbsent(roundId, new Participation(roundId, event.getAnnounced())) != null) {
+            RulesVersion version = RulesVersion.decode(event.getRulesVersion());
+            checkVersion(roundId, version, block);
+            if (participations.putIfAbsent(roundId, new Participation(roundId, event.getAnnounced(), version))
+                    != null) {
                 violations.add(EXACTLY_ONCE, "%s applied the announcement of %s twice", id, roundId);
             }
         } else if (participation == null) {
@@ -136,6 +167,14 @@ final class OrganizationModel {
                 violations.add(ONE_OUTCOME, "%s applied two outcomes for %s", id, roundId);
             }
             participation.outcome = event.getOutcomeApplied();
+        } else if (event.hasClosingObserved()) {
+            participation.closed = true;
+        }
+    }
+
+    private void checkVersion(String roundId, RulesVersion version, BlockContext block) {
+        if (version.number() > block.getVersion().number()) {
+            violations.add(RULES_VERSION, "%s logged round %s in a block of an older version", id, roundId);
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.troth.checker;
 
 import static dev.troth.checker.Check.CAP;
-import static dev.troth.checker.Check.DEFERRED_EFFECTS;
 import static dev.troth.checker.Check.DISPOSITIONS;
+import static dev.troth.checker.Check.EXPIRY;
 import static dev.troth.checker.Check.NO_AVOIDABLE_ABORT;
 import static dev.troth.checker.Check.ONE_OUTCOME;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
@@ -17,24 +17,23 @@ import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Vote;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
 
 /** Judges one round's decision, given the pledges and votes that its home had logged. */
 final class OutcomeChecker {
     private final RoundModel round;
     private final RoundTerms terms;
+    private final RoundSolver solver;
     private final List<Offer> offers;
     private final ConditionOracle oracle;
     private final Violations violations;
 
-    OutcomeChecker(RoundModel round, List<Offer> offers, ConditionOracle oracle, Violations violations) {
+    OutcomeChecker(RoundModel round, Violations violations) {
         this.round = round;
         this.terms = round.terms;
-        this.offers = offers;
-        this.oracle = oracle;
+        this.solver = round.getSolver();
+        this.offers = solver.offers;
+        this.oracle = solver.conditions;
         this.violations = violations;
     }
 
@@ -45,6 +44,9 @@ final class OutcomeChecker {
             violations.add(ONE_OUTCOME, "round %s was decided before its deadline, at %d", round.id, timeMillis);
         }
         if (summary.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED) {
+            if (round.hasExpired(timeMillis)) {
+                violations.add(EXPIRY, "round %s finalized at %d, after it had expired", round.id, timeMillis);
+            }
             checkFinalized(summary, timeMillis);
         } else if (summary.getStatus() == RoundStatus.ROUND_STATUS_ABORTED) {
             checkAborted(decision, timeMillis);
@@ -53,40 +55,17 @@ final class OutcomeChecker {
         }
     }
 
-    /**
-     * Checks that agents may now be told to act on {@code released}: each condition holds among the committed pledges
-     * that were confirmed, have been applied, or belong to the same organization and so take effect in the same block.
-     */
-    void checkSupport(List<HomePledge> released) {
-        Map<String, BitSet> supportByOrganization = new HashMap<>();
-        for (HomePledge pledge : released) {
-            BitSet support = supportByOrganization.computeIfAbsent(
-                    pledge.organizationId,
-                    organizationId -> solveCalled(other -> isConfirmed(other)
-                            || other.organizationId.equals(organizationId)
-                            || round.appliedBy.contains(other.organizationId)));
-            if (!support.get(pledge.number - 1)) {
-                violations.add(
-                        DEFERRED_EFFECTS,
-                        "round %s released the effect of %s, which rests on an organization that has not answered",
-                        round.id,
-                        pledge.getId());
-            }
-        }
-    }
-
     private void checkAborted(RoundDecided decision, long timeMillis) {
         OutcomeSummary summary = decision.getSummary();
-        long possibleKw =
-                oracle.getTotalKw(oracle.solve(select(pledge -> !pledge.withdrawn && pledge.vote != Vote.VOTE_TAKEN)));
+        long possibleKw = oracle.getTotalKw(solver.solveOffered(pledge -> pledge.vote != Vote.VOTE_TAKEN));
         boolean justified = switch (summary.getAbortReason()) {
             case ABORT_REASON_TARGET_NOT_MET ->
                 possibleKw < terms.getTargetKw() && summary.getShortfallKw() == terms.getTargetKw() - possibleKw;
             case ABORT_REASON_CANCELLED -> decision.hasCancelledBy();
-            case ABORT_REASON_EXPIRED -> terms.getDecideByMillis() != 0 && timeMillis >= terms.getDecideByMillis();
+            case ABORT_REASON_EXPIRED -> round.hasExpired(timeMillis);
             case ABORT_REASON_UNSPECIFIED, UNRECOGNIZED -> false;
         };
-        if (!justified) {
+        if (!justified || round.precommitted) {
             violations.add(
                     NO_AVOIDABLE_ABORT,
                     "round %s aborted with %s and shortfall_kw=%d, but %d kW of target_kw=%d were possible",
@@ -101,6 +80,7 @@ final class OutcomeChecker {
                 case DISPOSITION_WITHDRAWN -> pledge.withdrawn;
                 case DISPOSITION_CAPACITY_TAKEN -> isTaken(pledge);
                 case DISPOSITION_ROUND_ABORTED, DISPOSITION_CONDITION_UNMET -> !pledge.withdrawn;
+                case DISPOSITION_DECLINED -> pledge.leftOut;
                 default -> false;
             };
             checkDisposition(pledge, valid);
@@ -108,27 +88,27 @@ final class OutcomeChecker {
     }
 
     private void checkFinalized(OutcomeSummary summary, long timeMillis) {
-        BitSet holding = oracle.solve(select(pledge -> !pledge.withdrawn
-                && pledge.disposition != Disposition.DISPOSITION_CAPACITY_TAKEN
-                && pledge.disposition != Disposition.DISPOSITION_UNCONFIRMED));
+        BitSet holding = solver.solveOffered(pledge -> pledge.disposition != Disposition.DISPOSITION_CAPACITY_TAKEN
+                && pledge.disposition != Disposition.DISPOSITION_UNCONFIRMED);
         boolean graceElapsed = timeMillis >= terms.getDeadlineMillis() + Terms.getGraceMillis(terms);
         for (HomePledge pledge : round.pledges) {
             boolean holds = holding.get(pledge.number - 1);
             boolean valid = switch (pledge.disposition) {
-                case DISPOSITION_COMMITTED -> holds && (!isShared(pledge) || pledge.vote == Vote.VOTE_READY);
+                case DISPOSITION_COMMITTED -> holds && (!solver.isShared(pledge) || pledge.vote == Vote.VOTE_READY);
                 case DISPOSITION_SURPLUS -> holds && terms.getCapKw() != 0;
                 case DISPOSITION_CONDITION_UNMET -> !holds && !pledge.withdrawn;
                 case DISPOSITION_CAPACITY_TAKEN -> isTaken(pledge);
                 case DISPOSITION_UNCONFIRMED ->
-                    graceElapsed && isShared(pledge) && !pledge.withdrawn && pledge.vote != Vote.VOTE_READY;
+                    graceElapsed && solver.isShared(pledge) && !pledge.withdrawn && pledge.vote != Vote.VOTE_READY;
                 case DISPOSITION_WITHDRAWN -> pledge.withdrawn;
+                case DISPOSITION_DECLINED -> pledge.leftOut;
                 default -> false;
             };
             checkDisposition(pledge, valid);
         }
 
-        BitSet committed = select(pledge -> pledge.disposition == DISPOSITION_COMMITTED);
-        long committedKw = oracle.getTotalKw(committed, this::getCalledKw);
+        BitSet committed = solver.select(pledge -> pledge.disposition == DISPOSITION_COMMITTED);
+        long committedKw = oracle.getTotalKw(committed, solver::getCalledKw);
         if (committedKw != summary.getCommittedKw() || committedKw < terms.getTargetKw()) {
             violations.add(
                     DISPOSITIONS,
@@ -142,28 +122,14 @@ final class OutcomeChecker {
         if (terms.getCapKw() != 0 && offers.size() <= MeritOrderOracle.MAX_PLEDGE_COUNT) {
             checkMeritOrder(holding, committedKw);
         }
-
-        if (committed.stream().anyMatch(index -> !isConfirmed(round.pledges.get(index)))) {
-            long confirmedKw = oracle.getTotalKw(solveCalled(this::isConfirmed), this::getCalledKw);
-            if (confirmedKw < terms.getTargetKw()) {
-                violations.add(
-                        DEFERRED_EFFECTS,
-                        "round %s finalized with %d kW confirmed, below target_kw=%d",
-                        round.id,
-                        confirmedKw,
-                        terms.getTargetKw());
-            }
-            checkSupport(round.pledges.stream()
-                    .filter(pledge -> pledge.disposition == DISPOSITION_COMMITTED && !pledge.deferred)
-                    .toList());
-        }
+        new SupportChecker(round, timeMillis, violations).checkFinalized();
     }
 
     private void checkCalledAmounts(BitSet committed, long committedKw, long holdingKw) {
         boolean capped = terms.getCapKw() != 0;
         committed.stream().forEach(index -> {
             PledgeTerms offered = offers.get(index).getTerms();
-            long calledKw = getCalledKw(index);
+            long calledKw = solver.getCalledKw(index);
             if (calledKw > offered.getKw() || calledKw < (capped ? Terms.getMinKw(offered) : offered.getKw())) {
                 violations.add(CAP, "round %s called %d kW of number %d", round.id, calledKw, index + 1);
             }
@@ -171,7 +137,7 @@ final class OutcomeChecker {
         if (!capped) {
             return;
         }
-        if (!oracle.solve(committed, this::getCalledKw).equals(committed)) {
+        if (!oracle.solve(committed, solver::getCalledKw).equals(committed)) {
             violations.add(CAP, "round %s called amounts at which a committed condition is false", round.id);
         }
         if (holdingKw <= terms.getCapKw() && committedKw < holdingKw) {
@@ -180,7 +146,7 @@ final class OutcomeChecker {
         // In general the selection is a bounded search. Without conditions or missing votes it is locally minimal.
         if (committedKw > terms.getCapKw()
                 && offers.stream().noneMatch(offer -> offer.getTerms().hasCondition())
-                && committed.stream().allMatch(index -> isConfirmed(round.pledges.get(index)))
+                && committed.stream().allMatch(index -> solver.isReady(round.pledges.get(index)))
                 && committed.stream().anyMatch(index -> isReducible(index, committedKw))) {
             violations.add(CAP, "round %s called %d kW, needlessly above its cap_kw", round.id, committedKw);
         }
@@ -188,70 +154,45 @@ final class OutcomeChecker {
 
     /** A later pass may replace the first only if the first misses the cap, and only with a smaller total. */
     private void checkMeritOrder(BitSet holding, long committedKw) {
-        var firstPass = new MeritOrderOracle(terms, offers, oracle, holding, select(this::isConfirmed));
+        var firstPass = new MeritOrderOracle(terms, offers, oracle, holding, solver.select(solver::isReady));
         if (firstPass.getTotalKw() > terms.getCapKw() && committedKw < firstPass.getTotalKw()) {
             return;
         }
         holding.stream()
-                .filter(index -> getCalledKw(index) != firstPass.getCalledKw(index))
+                .filter(index -> solver.getCalledKw(index) != firstPass.getCalledKw(index))
                 .findFirst()
                 .ifPresent(index -> violations.add(
                         CAP,
                         "round %s called %d kW of number %d, but the merit order calls %d kW",
                         round.id,
-                        getCalledKw(index),
+                        solver.getCalledKw(index),
                         index + 1,
                         firstPass.getCalledKw(index)));
     }
 
     private boolean isReducible(int index, long committedKw) {
-        long calledKw = getCalledKw(index);
+        long calledKw = solver.getCalledKw(index);
         return oracle.addsToTotal(index)
                 && (calledKw > Terms.getMinKw(offers.get(index).getTerms())
                         || committedKw - calledKw >= terms.getTargetKw());
     }
 
     private void checkDisposition(HomePledge pledge, boolean valid) {
-        if (!valid) {
+        if (!valid || (pledge.leftOut && pledge.disposition != Disposition.DISPOSITION_DECLINED)) {
             violations.add(
                     DISPOSITIONS,
-                    "round %s gave %s the wrong disposition %s (shared=%b, withdrawn=%b, vote=%s)",
+                    "round %s gave %s the wrong disposition %s (shared=%b, withdrawn=%b, declined=%b, vote=%s)",
                     round.id,
                     pledge.getId(),
                     pledge.disposition,
-                    isShared(pledge),
+                    solver.isShared(pledge),
                     pledge.withdrawn,
+                    pledge.leftOut,
                     pledge.vote);
         }
     }
 
-    private BitSet solveCalled(Predicate<HomePledge> filter) {
-        return oracle.solve(
-                select(pledge -> pledge.disposition == DISPOSITION_COMMITTED && filter.test(pledge)),
-                this::getCalledKw);
-    }
-
-    private BitSet select(Predicate<HomePledge> filter) {
-        BitSet selected = new BitSet();
-        for (int index = 0; index < round.pledges.size(); index++) {
-            selected.set(index, filter.test(round.pledges.get(index)));
-        }
-        return selected;
-    }
-
-    private long getCalledKw(int index) {
-        return round.pledges.get(index).committedKw;
-    }
-
-    private boolean isShared(HomePledge pledge) {
-        return Terms.isShared(offers.get(pledge.number - 1).getTerms());
-    }
-
     private boolean isTaken(HomePledge pledge) {
-        return isShared(pledge) && pledge.vote == Vote.VOTE_TAKEN;
-    }
-
-    private boolean isConfirmed(HomePledge pledge) {
-        return pledge.vote == Vote.VOTE_READY || (!isShared(pledge) && !Terms.confirmsFirmPledges(terms));
+        return solver.isShared(pledge) && pledge.vote == Vote.VOTE_TAKEN;
     }
 }

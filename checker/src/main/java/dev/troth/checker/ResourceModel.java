@@ -57,18 +57,24 @@ final class ResourceModel {
         return false;
     }
 
-    /** Tests the budgets whose period overlaps {@code window}. */
+    /** Tests each budget whose period has a claim within {@code window}. A budget may be set below what is already spent. */
     boolean exceedsEnergy(Window window) {
         for (EnergyBudget budget : terms.getEnergyBudgetsList()) {
             Window period = budget.getPeriod();
             BigInteger limit = BigInteger.valueOf(budget.getEnergyKwh()).multiply(MILLIS_PER_HOUR);
-            if (period.getStartMillis() < window.getEndMillis()
-                    && window.getStartMillis() < period.getEndMillis()
-                    && claimedKw.integrate(period).compareTo(limit) > 0) {
+            if (isClaimed(period, window) && claimedKw.integrate(period).compareTo(limit) > 0) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean isClaimed(Window period, Window window) {
+        Window overlap = Window.newBuilder()
+                .setStartMillis(Math.max(period.getStartMillis(), window.getStartMillis()))
+                .setEndMillis(Math.min(period.getEndMillis(), window.getEndMillis()))
+                .build();
+        return claimedKw.integrate(overlap).signum() > 0;
     }
 
     /** Returns whether {@code pledge} would fit if every other round released its locks. */

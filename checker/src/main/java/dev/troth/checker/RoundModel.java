@@ -3,8 +3,12 @@ package dev.troth.checker;
 import static dev.troth.checker.Check.ACKNOWLEDGED_IS_COUNTED;
 import static dev.troth.checker.Check.DISPOSITIONS;
 import static dev.troth.checker.Check.EXACTLY_ONCE;
+import static dev.troth.checker.Check.EXPIRY;
 import static dev.troth.checker.Check.ONE_OUTCOME;
+import static dev.troth.checker.Check.RULES_VERSION;
 
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.Protobufs;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Dispositions;
@@ -26,12 +30,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one round's log at its home, and checks each event against those before it. */
 final class RoundModel {
     final String id;
+    final String homeId;
     final RoundTerms terms;
+    final RulesVersion version;
     final List<String> audience;
     /** In number order. */
     final List<HomePledge> pledges = new ArrayList<>();
@@ -43,23 +50,43 @@ final class RoundModel {
 
     boolean settled;
 
-    private final Violations violations;
-    // The next three fields are most of a round's memory, so they are dropped once no check needs them.
-    private List<Offer> offers = new ArrayList<>();
-    private Map<String, Integer> indexesById = new HashMap<>();
-    private @Nullable OutcomeChecker outcomeChecker;
+    boolean precommitted;
 
-    RoundModel(String id, RoundOpened opened, Violations violations) {
+    // The next three fields are null in version 1.
+    final @Nullable ConfirmationModel confirmations;
+    final @Nullable SettlementModel settlement;
+    final @Nullable RoundHashChain hashes;
+
+    final List<MissionChecker.Release> releasesDuringSilence = new ArrayList<>(0);
+
+    private final Violations violations;
+
+    /** When the home last received anything from each organization. */
+    private final Map<String, Long> lastHeardMillis;
+
+    /** Serialized, because offers are most of a round's memory and a decline may need them at any later time. */
+    private final List<ByteString> offers = new ArrayList<>();
+
+    private Map<String, Integer> indexesById = new HashMap<>();
+    private @Nullable RoundSolver solver;
+
+    RoundModel(String id, RoundOpened opened, Map<String, Long> lastHeardMillis, Violations violations) {
         this.id = id;
+        this.homeId = Identifiers.getOrganizationId(id);
         this.terms = opened.getTerms();
         this.audience = opened.getAudienceList();
+        this.version = RulesVersion.decode(opened.getRulesVersion());
+        this.lastHeardMillis = lastHeardMillis;
         this.violations = violations;
+        boolean version2 = version.includesVersion2();
+        this.confirmations = version2 ? new ConfirmationModel(this, violations) : null;
+        this.settlement = version2 ? new SettlementModel(this, violations) : null;
+        this.hashes = version2 ? new RoundHashChain(id, terms, violations) : null;
     }
 
-    /** {@code sender} is the organization whose message caused the event, if one did. */
+    /** Takes every event, {@code opened} included. {@code sender} is the organization whose message caused it, if any. */
     void apply(RoundEvent event, String sender, long timeMillis) {
         switch (event.getKindCase()) {
-            case OPENED -> violations.add(EXACTLY_ONCE, "round %s was opened twice", id);
             case OFFER_ANSWERED -> applyOfferAnswered(event.getOfferAnswered(), sender, timeMillis);
             case WITHDRAW_ANSWERED -> {
                 if (!event.getWithdrawAnswered().hasRefusal()) {
@@ -73,27 +100,63 @@ final class RoundModel {
                 pledges.stream()
                         .filter(pledge -> pledge.vote == Vote.VOTE_READY)
                         .forEach(pledge -> pledge.vote = Vote.VOTE_IDLE);
+            case PRECOMMITTED -> applyPrecommit(timeMillis);
             case DECIDED -> applyDecision(event.getDecided(), timeMillis);
             case APPLIED -> {
                 if (!appliedBy.add(sender)) {
                     violations.add(EXACTLY_ONCE, "round %s logged Applied from %s twice", id, sender);
                 }
             }
-            case ACTIVATED -> applyActivation(event.getActivated().getNumbersList());
+            case ACTIVATED -> applyActivation(event.getActivated().getNumbersList(), timeMillis);
             case SETTLED -> settled = true;
-            case ATTEMPT_STARTED,
+            case CONFIRMATION_REQUESTED, CONFIRMED, CONFIRMATION_TIMED_OUT, ACTIVATION_APPLIED, NOTICE_SENT -> {
+                if (!version.includesVersion2()) {
+                    violations.add(RULES_VERSION, "version 1 round %s logged %s", id, event.getKindCase());
+                }
+            }
+            case OPENED,
+                    ATTEMPT_STARTED,
                     RECALL_RECEIVED,
-                    PRECOMMITTED,
                     GRACE_RESTARTED,
                     GRACE_ELAPSED,
                     EFFECT_REPORTED,
-                    CONFIRMATION_REQUESTED,
-                    CONFIRMED,
-                    CONFIRMATION_TIMED_OUT,
-                    ACTIVATION_APPLIED,
-                    NOTICE_SENT,
                     KIND_NOT_SET -> {}
         }
+        if (confirmations != null && settlement != null && hashes != null) {
+            confirmations.apply(event, sender, timeMillis);
+            settlement.apply(event, sender, timeMillis);
+            hashes.apply(event, timeMillis);
+        }
+    }
+
+    /** Call it after each block in which the round logged an event. */
+    void endBlock() {
+        if (settlement != null) {
+            settlement.checkNoticeIsSent("ended a block");
+        }
+        releaseSolver();
+    }
+
+    void releaseSolver() {
+        solver = null;
+    }
+
+    RoundSolver getSolver() {
+        if (solver == null || solver.offers.size() != offers.size()) {
+            solver = new RoundSolver(
+                    this,
+                    offers.stream()
+                            .map(bytes -> Protobufs.parseTrusted(Offer.parser(), bytes, "offer"))
+                            .toList());
+        }
+        return solver;
+    }
+
+    boolean hasExpired(long timeMillis) {
+        return (terms.getDecideByMillis() != 0 && timeMillis >= terms.getDecideByMillis())
+                || (version.includesVersion2()
+                        && !precommitted
+                        && timeMillis >= terms.getWindow().getEndMillis());
     }
 
     @Nullable
@@ -132,7 +195,7 @@ final class RoundModel {
                     answer.getNumber(),
                     pledges.size() + 1);
         }
-        offers.add(offer);
+        offers.add(offer.toByteString());
         pledges.add(
                 new HomePledge(sender, offer.getName(), pledges.size() + 1, Terms.getFingerprint(offer.getTerms())));
         if (!offer.getTerms().getReplaces().isEmpty()) {
@@ -163,7 +226,7 @@ final class RoundModel {
             HomePledge pledge = findPledge(number);
             if (pledge == null) {
                 violations.add(DISPOSITIONS, "round %s logged a vote for unknown number %d", id, number);
-            } else if (outcome == null) {
+            } else if (outcome == null && !pledge.cancelled) {
                 pledge.vote = vote;
             }
         }
@@ -175,14 +238,26 @@ final class RoundModel {
             return;
         }
         outcome = decision.getSummary();
-        if (readDispositions(decision.getDispositions())) {
-            OutcomeChecker checker = new OutcomeChecker(
-                    this, offers, new ConditionOracle(terms.getProduct(), offers, indexesById), violations);
-            checker.checkDecision(decision, timeMillis);
-            outcomeChecker = pledges.stream().anyMatch(pledge -> pledge.deferred) ? checker : null;
-        }
-        offers = List.of();
         indexesById = Map.of();
+        if (readDispositions(decision.getDispositions())) {
+            new OutcomeChecker(this, violations).checkDecision(decision, timeMillis);
+            recordRelease(
+                    pledges.stream()
+                            .filter(pledge -> pledge.isCommitted() && !pledge.deferred)
+                            .toList(),
+                    /* restsOnTarget= */ !precommitted,
+                    timeMillis);
+        }
+    }
+
+    private void applyPrecommit(long timeMillis) {
+        if (hasExpired(timeMillis)) {
+            violations.add(EXPIRY, "round %s precommitted at %d, after it had expired", id, timeMillis);
+        }
+        if (!precommitted) {
+            new SupportChecker(this, timeMillis, violations).checkCarryingIsConfirmed("precommitted");
+        }
+        precommitted = true;
     }
 
     /** Returns whether {@code dispositions} lists exactly the accepted pledges. */
@@ -194,7 +269,7 @@ final class RoundModel {
             complete = dispositions.getNumbers(index) == pledge.number;
             pledge.disposition = dispositions.getDispositions(index);
             if (pledge.disposition == Disposition.DISPOSITION_COMMITTED) {
-                pledge.committedKw = offers.get(index).getTerms().getKw();
+                pledge.committedKw = getSolver().offers.get(index).getTerms().getKw();
             }
         }
         if (!complete) {
@@ -216,7 +291,7 @@ final class RoundModel {
         return true;
     }
 
-    private void applyActivation(List<Integer> numbers) {
+    private void applyActivation(List<Integer> numbers, long timeMillis) {
         List<HomePledge> activated = new ArrayList<>();
         for (int number : numbers) {
             HomePledge pledge = findPledge(number);
@@ -227,8 +302,19 @@ final class RoundModel {
                 activated.add(pledge);
             }
         }
-        if (outcomeChecker != null) {
-            outcomeChecker.checkSupport(activated);
+        new SupportChecker(this, timeMillis, violations).checkActivated(activated);
+        recordRelease(activated, /* restsOnTarget= */ false, timeMillis);
+    }
+
+    private void recordRelease(List<HomePledge> released, boolean restsOnTarget, long timeMillis) {
+        Set<String> silentIds = pledges.stream()
+                .filter(HomePledge::isCommitted)
+                .map(pledge -> pledge.organizationId)
+                .filter(ownerId -> !ownerId.equals(homeId)
+                        && timeMillis - lastHeardMillis.getOrDefault(ownerId, 0L) >= MissionChecker.SILENCE_MILLIS)
+                .collect(Collectors.toSet());
+        if (!silentIds.isEmpty()) {
+            releasesDuringSilence.add(new MissionChecker.Release(released, silentIds, restsOnTarget));
         }
     }
 }

@@ -1,5 +1,9 @@
 package dev.troth.checker;
 
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
+
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeTerms;
@@ -16,6 +20,10 @@ final class Terms {
 
     static boolean isShared(PledgeTerms terms) {
         return terms.getEscrow() == Escrow.ESCROW_SHARED;
+    }
+
+    static boolean isCancelling(EffectResponse response) {
+        return response == EFFECT_RESPONSE_DECLINED || response == EFFECT_RESPONSE_EXPIRED;
     }
 
     static long getMinKw(PledgeTerms terms) {

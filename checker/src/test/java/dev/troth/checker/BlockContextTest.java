@@ -17,6 +17,7 @@ import dev.troth.proto.ReleaseLocks;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Window;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +40,8 @@ class BlockContextTest {
                 HEADER,
                 ArchivedBlock.newBuilder()
                         .setBlock(block.build().toByteString())
-                        .build());
+                        .build(),
+                new HashMap<>());
 
         assertThat(context.delivers(StreamMessage.KindCase.RELEASE_LOCKS, createPledge(1)))
                 .isTrue();
@@ -48,10 +50,10 @@ class BlockContextTest {
     }
 
     @Test
-    void rejectsAMalformedMessageOfTheOrganizationToItself() {
+    void rejectsAMalformedMessageOfTheOrganizationToItself() throws Exception {
         var outgoing = OutgoingBatch.newBuilder().setReceiver("own").setBatch(MALFORMED);
         var context = new BlockContext(
-                HEADER, ArchivedBlock.newBuilder().addOutgoing(outgoing).build());
+                HEADER, ArchivedBlock.newBuilder().addOutgoing(outgoing).build(), new HashMap<>());
 
         assertThatThrownBy(() -> context.delivers(StreamMessage.KindCase.RELEASE_LOCKS, createPledge(1)))
                 .isInstanceOf(InvalidProtocolBufferException.class);

@@ -1,8 +1,8 @@
 package dev.troth.checker.history;
 
 import dev.troth.proto.ApiError;
-import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.Receipt;
@@ -57,7 +57,8 @@ public sealed interface Observation {
     /**
      * Consecutive pages of the effect feed.
      *
-     * @param complete the client read the unfiltered feed from its start to its end, after the last effect was issued
+     * @param complete the client read the unfiltered feed from its start to its end, after the last effect or notice
      */
-    record EffectFeedRead(String organizationId, List<Effect> effects, boolean complete) implements Observation {}
+    record EffectFeedRead(String organizationId, List<ListEffectsResponse> pages, boolean complete)
+            implements Observation {}
 }

@@ -1,5 +1,7 @@
 package dev.troth.core.clearing;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Condition;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ZoneTotal;
@@ -10,9 +12,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Evaluates conditions directly from their definition, and solves by trying every subset. */
-public record BruteForce(List<Candidate> pledges, IntToLongFunction calledKw) {
-    BruteForce(List<Candidate> pledges) {
-        this(pledges, index -> pledges.get(index).terms().getKw());
+public record BruteForce(List<Candidate> pledges, Rules rules, boolean capped, IntToLongFunction calledKw) {
+    BruteForce(List<Candidate> pledges, Rules rules, boolean capped) {
+        this(pledges, rules, capped, index -> pledges.get(index).terms().getKw());
     }
 
     /** Returns the union of the consistent subsets of {@code candidates}. */
@@ -63,9 +65,19 @@ public record BruteForce(List<Candidate> pledges, IntToLongFunction calledKw) {
                 listResources(members).distinct().count() >= condition.getParticipantsAtLeast();
             case REQUIRES_PLEDGE -> {
                 String id = followReplacements(condition.getRequiresPledge());
-                yield members.stream().anyMatch(index -> pledges.get(index).id().equals(id));
+                yield members.stream()
+                        .anyMatch(index -> pledges.get(index).id().equals(id)
+                                && calledKw.applyAsLong(index) >= getRequiredKw(condition));
             }
-            case REQUIRES_RESOURCE -> listResources(members).anyMatch(condition.getRequiresResource()::equals);
+            case REQUIRES_RESOURCE ->
+                members.stream()
+                                .filter(index -> pledges.get(index)
+                                        .terms()
+                                        .getResource()
+                                        .equals(condition.getRequiresResource()))
+                                .mapToLong(calledKw)
+                                .sum()
+                        >= Math.max(1, condition.getMinKw());
             case ALL_OF -> condition.getAllOf().getConditionsList().stream().allMatch(child -> isTrue(child, members));
             case ANY_OF -> condition.getAnyOf().getConditionsList().stream().anyMatch(child -> isTrue(child, members));
             case AT_LEAST ->
@@ -75,6 +87,17 @@ public record BruteForce(List<Candidate> pledges, IntToLongFunction calledKw) {
                         >= condition.getAtLeast().getCount();
             case KIND_NOT_SET -> throw new IllegalArgumentException("the condition has no kind");
         };
+    }
+
+    private long getRequiredKw(Condition condition) {
+        if (condition.getMinKw() != 0 || !rules.has(Feature.CONDITION_AMOUNTS)) {
+            return condition.getMinKw();
+        }
+        return pledges.stream()
+                .filter(pledge -> pledge.id().equals(condition.getRequiresPledge()))
+                .map(Candidate::terms)
+                .mapToLong(named -> capped && named.getMinKw() != 0 ? named.getMinKw() : named.getKw())
+                .sum();
     }
 
     private String followReplacements(String id) {

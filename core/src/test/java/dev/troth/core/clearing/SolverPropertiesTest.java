@@ -15,6 +15,8 @@ import dev.troth.proto.ZoneTotal;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -31,9 +33,20 @@ class SolverPropertiesTest {
     @Property(tries = 3_000, seed = "1")
     void solvesAsBruteForceDoes(
             @ForAll("generateRounds") List<Candidate> pledges, @ForAll("generateAbsentees") List<Integer> absentees) {
+        checkSolution(Rules.VERSION_1, pledges, absentees);
+    }
+
+    @Property(tries = 3_000, seed = "4")
+    void solvesAmountsAsBruteForceDoes(
+            @ForAll("generateRoundsWithAmounts") List<Candidate> pledges,
+            @ForAll("generateAbsentees") List<Integer> absentees) {
+        checkSolution(Rules.VERSION_2, pledges, absentees);
+    }
+
+    private static void checkSolution(Rules rules, List<Candidate> pledges, List<Integer> absentees) {
         BitSet candidates = selectAllExcept(pledges, absentees);
-        Solver solver = Solver.compile(RoundTerms.getDefaultInstance(), Rules.VERSION_1, pledges);
-        var oracle = new BruteForce(pledges);
+        Solver solver = Solver.compile(RoundTerms.getDefaultInstance(), rules, pledges);
+        var oracle = new BruteForce(pledges, rules, /* capped= */ false);
 
         BitSet members = solver.solve(candidates);
 
@@ -52,7 +65,21 @@ class SolverPropertiesTest {
             @ForAll("generateAbsentees") List<Integer> unconfirmed,
             @ForAll @IntRange(min = 1, max = 100) int targetPercent,
             @ForAll @IntRange(max = 5) int capMarginKw) {
-        var oracle = new BruteForce(pledges);
+        checkSelection(Rules.VERSION_1, pledges, unconfirmed, targetPercent, capMarginKw);
+    }
+
+    @Property(tries = 3_000, seed = "5")
+    void keepsEveryRequiredAmountUnderACap(
+            @ForAll("generateRoundsWithAmounts") List<Candidate> pledges,
+            @ForAll("generateAbsentees") List<Integer> unconfirmed,
+            @ForAll @IntRange(min = 1, max = 100) int targetPercent,
+            @ForAll @IntRange(max = 5) int capMarginKw) {
+        checkSelection(Rules.VERSION_2, pledges, unconfirmed, targetPercent, capMarginKw);
+    }
+
+    private static void checkSelection(
+            Rules rules, List<Candidate> pledges, List<Integer> unconfirmed, int targetPercent, int capMarginKw) {
+        var oracle = new BruteForce(pledges, rules, /* capped= */ true);
         BitSet confirmed = selectAllExcept(pledges, unconfirmed);
         BitSet finalSet = oracle.solve(selectAll(pledges.size()));
         long targetKw = oracle.getTotalKw(oracle.solve(confirmed)) * targetPercent / 100;
@@ -60,10 +87,13 @@ class SolverPropertiesTest {
             return;
         }
 
-        Selection selection =
-                compileCapped(pledges, targetKw, targetKw + capMarginKw).select(finalSet, confirmed);
+        RoundTerms round = RoundTerms.newBuilder()
+                .setTargetKw(targetKw)
+                .setCapKw(targetKw + capMarginKw)
+                .build();
+        Selection selection = Solver.compile(round, rules, pledges).select(finalSet, confirmed);
 
-        var atCalledAmounts = new BruteForce(pledges, selection::getCalledKw);
+        var atCalledAmounts = new BruteForce(pledges, rules, /* capped= */ true, selection::getCalledKw);
         BitSet members = selection.getMembers();
         assertThat(atCalledAmounts.isConsistent(members)).isTrue();
         assertThat(selection.getTotalKw()).isEqualTo(atCalledAmounts.getTotalKw(members));
@@ -130,6 +160,37 @@ class SolverPropertiesTest {
                             return new Candidate(formatId(index), terms, draft.product(), draft.zone());
                         })
                         .toList());
+    }
+
+    @Provide
+    Arbitrary<List<Candidate>> generateRoundsWithAmounts() {
+        return Combinators.combine(generateRounds(), Arbitraries.longs()).as((pledges, seed) -> {
+            SplittableRandom random = new SplittableRandom(seed);
+            return pledges.stream()
+                    .map(pledge -> {
+                        PledgeTerms.Builder terms = pledge.terms().toBuilder();
+                        if (terms.hasCondition()) {
+                            addAmounts(terms.getConditionBuilder(), random);
+                        }
+                        return new Candidate(pledge.id(), terms.build(), pledge.product(), pledge.zone());
+                    })
+                    .toList();
+        });
+    }
+
+    private static void addAmounts(Condition.Builder condition, SplittableRandom random) {
+        Consumer<Condition.Builder> visitChild = child -> addAmounts(child, random);
+        switch (condition.getKindCase()) {
+            case REQUIRES_PLEDGE, REQUIRES_RESOURCE ->
+                condition.setMinKw(random.nextBoolean() ? 0 : random.nextInt(1, 10));
+            case ALL_OF ->
+                condition.getAllOfBuilder().getConditionsBuilderList().forEach(visitChild);
+            case ANY_OF ->
+                condition.getAnyOfBuilder().getConditionsBuilderList().forEach(visitChild);
+            case AT_LEAST ->
+                condition.getAtLeastBuilder().getConditionsBuilderList().forEach(visitChild);
+            default -> {}
+        }
     }
 
     private static Arbitrary<PledgeTerms> generateTerms() {

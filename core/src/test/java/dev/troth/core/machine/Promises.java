@@ -4,10 +4,19 @@ import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.troth.checker.CheckReport;
+import dev.troth.checker.HistoryChecker;
+import dev.troth.checker.history.History;
+import dev.troth.checker.history.Observation;
+import dev.troth.checker.history.ReplicaLog;
 import dev.troth.core.round.RoundReplay;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.CapacityStep;
 import dev.troth.proto.Effect;
@@ -15,6 +24,7 @@ import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.Event;
+import dev.troth.proto.Federation;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
@@ -28,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Checks the promises against the event logs of a federation, with a brute-force oracle for conditions and capacity. */
 final class Promises {
@@ -38,6 +49,8 @@ final class Promises {
     /** Requires a federation of correct organizations in which every partition has healed. */
     static void checkAll(TestFederation federation) throws VerificationException {
         assertThat(federation.isQuiescent()).as("quiescent").isTrue();
+        assertThat(checkHistory(federation, UnaryOperator.identity()).violations())
+                .isEmpty();
         for (TestOrganization organization : federation.getOrganizations()) {
             assertThat(organization.listInvalidMessageReasons()).isEmpty();
             EscrowOracle.checkResources(organization);
@@ -49,6 +62,29 @@ final class Promises {
                 }
             }
         }
+    }
+
+    /** Runs the history checker over the logs, the feeds, and each organization's final view of each round. */
+    static CheckReport checkHistory(TestFederation federation, UnaryOperator<HistoryChecker> configure) {
+        Federation.Builder file = Federation.newBuilder();
+        History history = new History();
+        List<ReplicaLog> logs = new ArrayList<>();
+        for (TestOrganization organization : federation.getOrganizations()) {
+            file.addOrganizationsBuilder().setId(organization.id);
+            logs.add(organization.blocks.getLog());
+            history.record(organization.blocks.getFeed());
+            for (Event event : filter(
+                    organization.events, logged -> logged.getParticipation().hasAnnounced())) {
+                Round round = organization.query(queries ->
+                        queries.getRound(event.getActorId(), "", 1_000).toProto());
+                history.record(new Observation.RoundRead(organization.id, round));
+            }
+        }
+        HistoryChecker checker = new HistoryChecker(file.build())
+                .withoutCertificates()
+                .withFaultyOrganization(TestFederation.SCRIPTED)
+                .withSettledBy(federation.getTimeMillis());
+        return configure.apply(checker).check(history, logs);
     }
 
     /**
@@ -68,7 +104,7 @@ final class Promises {
             if (escrow.hasResourcePut()) {
                 termsByResource.put(event.getActorId(), escrow.getResourcePut().getTerms());
                 commitments.removeIf(commitment -> declinedNames.contains(commitment.pledgeName()));
-            } else if (escrow.getResolved().getCommittedKw() > 0) {
+            } else if (escrow.getResolved().getCommittedKw() > 0 && !declinedNames.contains(escrow.getPledgeName())) {
                 commitments.add(new Commitment(
                         escrow.getPledgeName(),
                         windowByPledge.get(escrow.getPledgeName()),
@@ -120,6 +156,7 @@ final class Promises {
 
     private static void checkRound(TestFederation federation, TestOrganization home, String roundId) {
         Round round = home.query(queries -> queries.getRound(roundId, "", 1_000).toProto());
+        boolean reportsExpiry = Rules.decode(round.getRulesVersion()).has(Feature.ANNOUNCED_DECLINES);
         assertThat(round.getSettled()).as("%s is settled", roundId).isTrue();
         assertThat(home.listRoundEvents(roundId))
                 .filteredOn(event -> event.getRound().hasDecided())
@@ -133,21 +170,39 @@ final class Promises {
             List<Pledge> own =
                     filter(round.getPledgesList(), pledge -> pledge.getId().startsWith(organization.id + ":"));
             assertThat(view.getStatus()).isEqualTo(round.getStatus());
-            assertThat(filter(view.getPledgesList(), pledge -> pledge.getId().startsWith(organization.id + ":")))
-                    .extracting(Promises::omitOwnersFields)
-                    .isEqualTo(own.stream().map(Promises::omitOwnersFields).toList());
+            assertThat(view.getRemainingKw())
+                    .as("remaining_kw of %s at %s", roundId, organization.id)
+                    .isEqualTo(round.getRemainingKw());
+            List<Pledge> ownView =
+                    filter(view.getPledgesList(), pledge -> pledge.getId().startsWith(organization.id + ":"));
+            assertThat(ownView)
+                    .extracting(pledge -> omitOwnersFields(pledge, reportsExpiry))
+                    .isEqualTo(own.stream()
+                            .map(pledge -> omitOwnersFields(pledge, reportsExpiry))
+                            .toList());
             assertThat(organization.listEffects())
                     .filteredOn(effect -> effect.getRoundId().equals(roundId))
                     .extracting(Effect::getId, Effect::getKw)
-                    .containsExactlyInAnyOrderElementsOf(filter(own, Promises::isCommitted).stream()
+                    .containsExactlyInAnyOrderElementsOf(filter(own, pledge -> isIssued(organization, pledge)).stream()
                             .map(pledge -> tuple(pledge.getId(), pledge.getCommittedKw()))
                             .toList());
         }
         new DecisionOracle(federation, round).checkDecision();
     }
 
-    private static Pledge omitOwnersFields(Pledge pledge) {
+    /** The history checker tests that only a cancelled effect is not issued. */
+    private static boolean isIssued(TestOrganization owner, Pledge pledge) {
+        return isCommitted(pledge)
+                && owner.query(queries -> queries.getPledge(Identifiers.getName(pledge.getId()))
+                                .toProto())
+                        .getEffectIssued();
+    }
+
+    private static Pledge omitOwnersFields(Pledge pledge, boolean reportsExpiry) {
+        // The home of a version 1 round is not told of an expiry.
+        boolean expired = pledge.getEffectResponse() == EFFECT_RESPONSE_EXPIRED;
         return pledge.toBuilder()
+                .setEffectResponse(expired && !reportsExpiry ? EFFECT_RESPONSE_UNSPECIFIED : pledge.getEffectResponse())
                 .clearWithdrawalRefusal()
                 .clearEffectIssued()
                 .clearLate()

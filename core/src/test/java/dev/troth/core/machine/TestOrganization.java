@@ -47,6 +47,7 @@ final class TestOrganization {
     final List<Event> events = new ArrayList<>();
     private final List<Effect> effects = new ArrayList<>();
     final Map<String, List<StreamMessage>> sent = new TreeMap<>();
+    final RecordedBlocks blocks;
     final MemoryStateStore store = new MemoryStateStore();
     final List<EffectNotice> notices = new ArrayList<>();
     /** Covers what block headers and state digests certify: the events, the messages and the rows. */
@@ -72,6 +73,7 @@ final class TestOrganization {
 
     TestOrganization(String id, Federation federation) {
         this.id = id;
+        blocks = new RecordedBlocks(id);
         rules = Rules.decode(federation.getRulesVersion());
         genesis = Genesis.newBuilder()
                 .setFederation(federation)
@@ -127,6 +129,7 @@ final class TestOrganization {
         }
         outputChecksum.update(output.events().getBytes().asReadOnlyByteBuffer());
         events.addAll(output.events().list());
+        blocks.addBlock(rules, deliveries, output);
         notices.addAll(output.notices());
         output.effects().forEach(effect -> effects.add(effect.toProto()));
         assertThat(output.events().list(Event.KindCase.ESCROW))

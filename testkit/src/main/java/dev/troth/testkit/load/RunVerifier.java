@@ -9,7 +9,6 @@ import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.proto.ArchivedBlock;
-import dev.troth.proto.Effect;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListEffectsRequest;
@@ -151,20 +150,22 @@ final class RunVerifier {
 
     /** Reads consecutive pages from different replicas, because a cursor must be valid at all of them. */
     private void readEffects(int organizationIndex) {
-        List<Effect> effects = new ArrayList<>();
+        List<ListEffectsResponse> pages = new ArrayList<>();
+        int effectCount = 0;
         String cursor = "";
         boolean complete = false;
-        for (int pageIndex = 0; !complete && effects.size() < MAX_READ_EFFECT_COUNT; pageIndex++) {
+        for (int pageIndex = 0; !complete && effectCount < MAX_READ_EFFECT_COUNT; pageIndex++) {
             ListEffectsResponse page = TrothClient.await(clients.getClient(organizationIndex, pageIndex)
                     .listEffects(ListEffectsRequest.newBuilder()
                             .setAfter(cursor)
                             .setLimit(1_000)
                             .build()));
-            effects.addAll(page.getEffectsList());
-            complete = page.getEffectsCount() == 0;
+            pages.add(page);
+            effectCount += page.getEffectsCount();
+            complete = page.getEffectsCount() + page.getNoticesCount() == 0;
             cursor = page.getNextCursor();
         }
-        history.record(new Observation.EffectFeedRead(clients.getOrganizationId(organizationIndex), effects, complete));
+        history.record(new Observation.EffectFeedRead(clients.getOrganizationId(organizationIndex), pages, complete));
     }
 
     private List<ReplicaLog> readLastBlocks() {

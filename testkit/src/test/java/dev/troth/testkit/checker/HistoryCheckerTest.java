@@ -20,6 +20,7 @@ import dev.troth.proto.Disposition;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
+import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.LockState;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.Receipt;
@@ -110,7 +111,10 @@ class HistoryCheckerTest {
                         RecordedRun.WINDOW,
                         false)
                 .toProto();
-        run.history.record(new Observation.EffectFeedRead("west", List.of(effect), true));
+        run.history.record(new Observation.EffectFeedRead(
+                "west",
+                List.of(ListEffectsResponse.newBuilder().addEffects(effect).build()),
+                true));
         assertViolation(Check.EFFECTS_MATCH_OUTCOME, "has 1 effects, but its log has 3");
     }
 

@@ -60,6 +60,21 @@ final class FaultSchedule {
         }
     }
 
+    /** Makes some organizations stop just after they have voted, so that their votes grow stale. */
+    void injectFaultsAfterVotes(BlockMonitor monitor) {
+        double probability = choices.drawElement(List.of(0.0, 0.03, 0.15));
+        monitor.setVoteListener(voterId -> {
+            if (choices.drawChance(probability)) {
+                context.schedule(Duration.ZERO, () -> {
+                    if (!stopped) {
+                        context.incrementCounter("fault_after_vote");
+                        injectFault(choices.drawElement(closingFaults), federation.getOrganization(voterId));
+                    }
+                });
+            }
+        });
+    }
+
     /** Ends every active fault, and injects no more. */
     void stop() {
         stopped = true;
@@ -68,7 +83,10 @@ final class FaultSchedule {
 
     private void injectFault(Fault fault) {
         List<SimulatedOrganization> organizations = federation.getOrganizations();
-        SimulatedOrganization target = focused ? organizations.getFirst() : choices.drawElement(organizations);
+        injectFault(fault, focused ? organizations.getFirst() : choices.drawElement(organizations));
+    }
+
+    private void injectFault(Fault fault, SimulatedOrganization target) {
         Runnable end = fault.injector().apply(target);
         if (end != null) {
             int faultId = faultCount++;

@@ -1,6 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.rules.Feature;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.key.SigningKey;
@@ -120,7 +121,11 @@ final class FaultyOrganization {
             return createLink(fork, receiver, announcement, keys).slice();
         }
         if (cursor == chain.size()) {
-            chain.add(createLink(outbox, receiver, NonsenseMessages.drawMessage(choices, roundIds.get()), keys));
+            chain.add(createLink(
+                    outbox,
+                    receiver,
+                    NonsenseMessages.drawMessage(choices, roundIds.get(), context.reaches(Feature.ANNOUNCED_DECLINES)),
+                    keys));
         }
         return chain.get(cursor).slice();
     }

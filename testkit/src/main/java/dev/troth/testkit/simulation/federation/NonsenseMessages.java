@@ -3,12 +3,17 @@ package dev.troth.testkit.simulation.federation;
 import com.google.protobuf.ByteString;
 import dev.troth.core.validation.Defaults;
 import dev.troth.proto.Activate;
+import dev.troth.proto.Activated;
 import dev.troth.proto.Announce;
 import dev.troth.proto.Applied;
+import dev.troth.proto.Confirm;
+import dev.troth.proto.Confirmed;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.Dispositions;
 import dev.troth.proto.EffectReport;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Escrow;
+import dev.troth.proto.Notice;
 import dev.troth.proto.Offer;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
@@ -30,13 +35,13 @@ import java.util.List;
 final class NonsenseMessages {
     private NonsenseMessages() {}
 
-    static ByteString drawMessage(Choices choices, List<String> roundIds) {
+    static ByteString drawMessage(Choices choices, List<String> roundIds, boolean includesVersion2) {
         String roundId = roundIds.isEmpty()
                 ? "org-1:unknown"
                 : roundIds.get(Math.max(0, roundIds.size() - choices.drawInt(1, 6)));
         int number = choices.drawElement(List.of(1, 1, 2, 0, -1, Integer.MAX_VALUE));
         StreamMessage.Builder message = StreamMessage.newBuilder().setRoundName(Identifiers.getName(roundId));
-        switch (choices.drawInt(0, 13)) {
+        switch (choices.drawInt(0, includesVersion2 ? 18 : 13)) {
             case 0 -> message.setVotes(Votes.newBuilder().addReady(number));
             case 1 ->
                 message.setVotes(
@@ -68,6 +73,14 @@ final class NonsenseMessages {
                 message.setAnnounce(
                         Announce.newBuilder().setTerms(RoundTerms.newBuilder().setTargetKw(-1)));
             case 12 -> message.setEffectReport(EffectReport.newBuilder().setNumber(number));
+            case 14 -> message.setConfirm(Confirm.newBuilder().setTimeMillis(number));
+            case 15 -> message.setConfirmed(Confirmed.newBuilder().setRequestTimeMillis(number));
+            case 16 -> message.setActivated(Activated.newBuilder().addNumbers(number));
+            case 17 -> message.setNotice(Notice.newBuilder().addLostNumbers(number));
+            case 18 ->
+                message.setEffectReport(EffectReport.newBuilder()
+                        .setNumber(number)
+                        .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED));
             default -> {
                 return choices.drawBytes(choices.drawInt(0, 32));
             }

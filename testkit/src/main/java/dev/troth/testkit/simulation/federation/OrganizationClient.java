@@ -16,6 +16,7 @@ import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Pledge;
@@ -53,7 +54,7 @@ final class OrganizationClient {
     private final SimulatedOrganization organization;
     private final History history;
     private final ReadOrderChecker readOrder;
-    private final List<Effect> effects = new ArrayList<>();
+    private final List<ListEffectsResponse> feedPages = new ArrayList<>();
     private String effectCursor = "";
 
     OrganizationClient(RunContext context, SimulatedOrganization organization, History history) {
@@ -197,10 +198,10 @@ final class OrganizationClient {
             // Another read may have advanced the cursor meanwhile.
             if (request.getAfter().equals(effectCursor)) {
                 effectCursor = page.getNextCursor();
-                effects.addAll(page.getEffectsList());
+                feedPages.add(page);
                 choices.drawSubset(page.getEffectsList(), responds ? 0.3 : 0).forEach(this::respondToEffect);
             }
-            if (page.getEffectsCount() == 0) {
+            if (page.getEffectsCount() + page.getNoticesCount() == 0) {
                 onEnd.run();
             } else {
                 readEffects(responds, onEnd);
@@ -210,7 +211,17 @@ final class OrganizationClient {
 
     /** Call it after {@link #readEffects} has passed the last effect. */
     void recordCompleteFeed() {
-        history.record(new Observation.EffectFeedRead(getOrganizationId(), List.copyOf(effects), true));
+        history.record(new Observation.EffectFeedRead(getOrganizationId(), List.copyOf(feedPages), true));
+    }
+
+    /** Declines whether or not the pledge has an effect yet. */
+    void declinePledge(String pledgeId) {
+        var request = RespondToEffectRequest.newBuilder()
+                .setEffectId(pledgeId)
+                .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
+                .build();
+        Caller caller = choices.drawElement(List.of(AGENT, OPERATOR));
+        send(service -> service.respondToEffect(caller, request), reply -> reply.ifSuccess(this::recordPledge));
     }
 
     private void respondToEffect(Effect effect) {

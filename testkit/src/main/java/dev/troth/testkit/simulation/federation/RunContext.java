@@ -1,5 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.Simulation;
@@ -38,6 +39,11 @@ final class RunContext {
     /** Returns the version in the federation file. */
     Rules getInitialRules() {
         return initialRules;
+    }
+
+    /** Returns whether the run reaches rules with {@code feature}. Otherwise its workload must draw nothing for it. */
+    boolean reaches(Feature feature) {
+        return initialRules.has(feature);
     }
 
     Choices createChoices() {

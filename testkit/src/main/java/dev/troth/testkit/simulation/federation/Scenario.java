@@ -3,6 +3,7 @@ package dev.troth.testkit.simulation.federation;
 import dev.troth.checker.CheckReport;
 import dev.troth.checker.HistoryChecker;
 import dev.troth.checker.history.History;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Event;
 import dev.troth.protocol.Identifiers;
@@ -106,6 +107,9 @@ public final class Scenario {
         workload.start(schedule::onDeadlinePlanned);
         if (choices.drawChance(0.02)) {
             workload.floodBlocks();
+        }
+        if (context.reaches(Feature.FRESH_CONFIRMATION)) {
+            schedule.injectFaultsAfterVotes(monitor);
         }
         schedule.start();
         context.getSimulation().runFor(Duration.ofSeconds(isLong ? 50 : 10));

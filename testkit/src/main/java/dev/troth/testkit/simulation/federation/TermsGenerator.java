@@ -1,5 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.CapacityStep;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
@@ -34,8 +35,12 @@ final class TermsGenerator {
     private final Choices choices;
     private final double sharedProbability;
     private final double conditionProbability;
+    private final boolean drawsAmounts;
+    private final boolean drawsShortWindows;
 
-    TermsGenerator(Choices choices) {
+    TermsGenerator(RunContext context, Choices choices) {
+        this.drawsAmounts = context.reaches(Feature.CONDITION_AMOUNTS);
+        this.drawsShortWindows = context.reaches(Feature.WINDOW_EXPIRY);
         this.choices = choices;
         this.sharedProbability = choices.drawElement(List.of(0.1, 0.5, 0.9, 1.0));
         this.conditionProbability = choices.drawElement(List.of(0.1, 0.3, 0.6));
@@ -74,6 +79,13 @@ final class TermsGenerator {
         if (choices.drawChance(0.1)) {
             // The window begins at once, so that effects are late.
             terms.setWindow(Window.newBuilder().setStartMillis(deadlineMillis).setEndMillis(deadlineMillis + 2_000));
+        }
+        if (drawsShortWindows && choices.drawChance(0.1)) {
+            // The window ends while the round closes, or while its outcome is on the way.
+            terms.getWindowBuilder()
+                    .setStartMillis(deadlineMillis)
+                    .setEndMillis(
+                            deadlineMillis + choices.drawDuration(20, 3_000).toMillis());
         }
         if (choices.drawChance(0.85)) {
             terms.setGraceMillis(choices.drawDuration(100, 1_000).toMillis());
@@ -129,6 +141,11 @@ final class TermsGenerator {
                 condition.setAtLeast(ConditionThreshold.newBuilder()
                         .setCount(2)
                         .addAllConditions(drawConditions(pledges, depth, 3)));
+        }
+        if (drawsAmounts
+                && (condition.hasRequiresPledge() || condition.hasRequiresResource())
+                && choices.drawChance(0.3)) {
+            condition.setMinKw(5L * choices.drawInt(1, 10));
         }
         return condition.build();
     }

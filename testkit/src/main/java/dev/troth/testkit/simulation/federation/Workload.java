@@ -1,6 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
 import dev.troth.checker.history.History;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RoundTerms;
@@ -28,6 +29,7 @@ final class Workload {
     private final History history;
     private final int resourcesPerOrganization;
     private final int maxCohortSize;
+    private final double declineProbability;
     private final List<OrganizationClient> clients = new ArrayList<>();
     private final List<String> roundIds = new ArrayList<>();
     private int nameCount;
@@ -36,10 +38,12 @@ final class Workload {
     Workload(RunContext context, History history) {
         this.context = context;
         this.choices = context.createChoices();
-        this.generator = new TermsGenerator(choices);
+        this.generator = new TermsGenerator(context, choices);
         this.history = history;
         this.resourcesPerOrganization = choices.drawElement(List.of(1, 1, 2, 3));
         this.maxCohortSize = choices.drawElement(List.of(2, 3, 8));
+        this.declineProbability =
+                context.reaches(Feature.ANNOUNCED_DECLINES) ? choices.drawElement(List.of(0.03, 0.15, 0.4)) : 0;
     }
 
     /** Creates the organization's resources, and includes it in later cohorts. */
@@ -121,6 +125,11 @@ final class Workload {
         for (PlannedPledge pledge : pledges) {
             scheduleOperation(
                     burst ? burstDelay : drawDelayNear(openDuration), () -> submitPledge(roundId, pledge, pledges));
+            if (declineProbability > 0 && choices.drawChance(declineProbability)) {
+                // Some are too early, most race with the closing, and the last follow the settlement.
+                Duration delay = openDuration.minusMillis(30).plus(choices.drawDuration(10, 6_000));
+                scheduleOperation(delay, () -> pledge.client().declinePledge(pledge.getId()));
+            }
         }
         if (choices.drawChance(STAMPEDE_PROBABILITY)) {
             scheduleNear(openDuration, () -> submitStampede(roundId));

@@ -1,0 +1,197 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.CERTIFIED_TERMS;
+import static dev.troth.checker.Check.EXPIRY;
+import static dev.troth.checker.Check.FRESH_CONFIRMATION;
+import static dev.troth.checker.Check.NOTICES;
+import static dev.troth.checker.Check.SETTLEMENT;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.checker.BlockContext.Message;
+import dev.troth.proto.Confirm;
+import dev.troth.proto.Event;
+import dev.troth.proto.Notice;
+import dev.troth.proto.StreamMessage;
+import dev.troth.proto.Votes;
+import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.json.Json;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks the messages that one version 2 block sends, against its events and the messages that it delivered. */
+final class MessageChecker {
+    /** A message that the block must send to {@code peerId}, reduced to its round and the fields under check. */
+    private record Expected(String peerId, StreamMessage body) {}
+
+    private final OrganizationModel organization;
+    private final BlockContext block;
+    private final Violations violations;
+    private final Map<Expected, Integer> expectedCounts = new HashMap<>();
+
+    MessageChecker(OrganizationModel organization, BlockContext block, Violations violations) {
+        this.organization = organization;
+        this.block = block;
+        this.violations = violations;
+    }
+
+    void check(List<Event> events) throws InvalidProtocolBufferException {
+        events.forEach(this::expectMessages);
+        block.listReceived().forEach(this::expectReply);
+        Set<String> unansweredExpiries = new HashSet<>();
+        for (Message message : block.listSent()) {
+            StreamMessage body = message.body();
+            String roundId = Identifiers.join(isToHome(body) ? message.peerId() : organization.id, body.getRoundName());
+            checkSent(roundId, message);
+            if (body.getEffectReport().getResponse() == EFFECT_RESPONSE_EXPIRED) {
+                unansweredExpiries.add(roundId);
+            } else if (body.hasApplied() || body.hasActivated()) {
+                unansweredExpiries.remove(roundId);
+            }
+        }
+        unansweredExpiries.forEach(roundId -> violations.add(
+                EXPIRY, "%s reported an expiry in %s only after Applied or Activated", organization.id, roundId));
+        expectedCounts.keySet().forEach(missing -> report("did not send", missing));
+    }
+
+    private void expectMessages(Event event) {
+        RoundModel round = event.hasRound() ? organization.homeRounds.get(event.getActorId()) : null;
+        if (round == null) {
+            return;
+        }
+        if (event.getRound().hasNoticeSent()) {
+            Notice notice = event.getRound().getNoticeSent();
+            for (String memberId : round.audience) {
+                Notice.Builder own = notice.toBuilder().clearLostNumbers();
+                for (int number : notice.getLostNumbersList()) {
+                    HomePledge pledge = round.findPledge(number);
+                    if (pledge != null && pledge.organizationId.equals(memberId)) {
+                        own.addLostNumbers(number);
+                    }
+                }
+                expect(memberId, round.id, StreamMessage.newBuilder().setNotice(own));
+            }
+        }
+        for (String memberId : event.getRound().getConfirmationRequested().getOrganizationIdsList()) {
+            Confirm.Builder confirm = Confirm.newBuilder().setTimeMillis(block.getTimeMillis());
+            expect(memberId, round.id, StreamMessage.newBuilder().setConfirm(confirm));
+        }
+    }
+
+    private void expectReply(Message message) {
+        StreamMessage body = message.body();
+        if (!body.hasPrepare() && !body.hasConfirm() && !body.hasActivate()) {
+            return;
+        }
+        Participation participation =
+                organization.participations.get(Identifiers.join(message.peerId(), body.getRoundName()));
+        if (participation == null || !participation.version.includesVersion2()) {
+            return;
+        }
+        StreamMessage.Builder reply = StreamMessage.newBuilder();
+        switch (body.getKindCase()) {
+            case PREPARE ->
+                reply.getVotesBuilder().setRequestTimeMillis(body.getPrepare().getTimeMillis());
+            case CONFIRM ->
+                reply.getConfirmedBuilder()
+                        .setRequestTimeMillis(body.getConfirm().getTimeMillis());
+            default ->
+                reply.getActivatedBuilder().addAllNumbers(body.getActivate().getNumbersList());
+        }
+        expect(message.peerId(), participation.roundId, reply);
+    }
+
+    private void expect(String peerId, String roundId, StreamMessage.Builder body) {
+        expectedCounts.merge(
+                new Expected(
+                        peerId, body.setRoundName(Identifiers.getName(roundId)).build()),
+                1,
+                Integer::sum);
+    }
+
+    private void checkSent(String roundId, Message message) {
+        StreamMessage body = message.body();
+        switch (body.getKindCase()) {
+            case CONFIRM, CONFIRMED, ACTIVATED, NOTICE -> takeExpected(message.peerId(), body);
+            case VOTES -> {
+                long echoedMillis = body.getVotes().getRequestTimeMillis();
+                if (echoedMillis != 0) {
+                    Votes.Builder echo = Votes.newBuilder().setRequestTimeMillis(echoedMillis);
+                    takeExpected(
+                            message.peerId(), body.toBuilder().setVotes(echo).build());
+                }
+            }
+            case OFFER -> {
+                Participation participation = organization.participations.get(roundId);
+                checkHash(
+                        roundId,
+                        "an Offer",
+                        body.getTermsHash(),
+                        participation == null ? ByteString.EMPTY : participation.termsHash);
+            }
+            case PLEDGE_ANSWER, OUTCOME -> checkHashOfHome(roundId, body);
+            default -> {}
+        }
+    }
+
+    private void checkHashOfHome(String roundId, StreamMessage body) {
+        RoundModel round = organization.homeRounds.get(roundId);
+        RoundHashChain hashes = round == null ? null : round.hashes;
+        if (body.getPledgeAnswer().hasNumber()) {
+            checkHash(
+                    roundId,
+                    "an acceptance",
+                    body.getTermsHash(),
+                    hashes == null ? ByteString.EMPTY : hashes.termsHash);
+        } else if (body.hasOutcome()) {
+            boolean hasPledges = body.getOutcome().getDispositions().getNumbersCount() > 0;
+            checkHash(
+                    roundId,
+                    "an Outcome",
+                    body.getOutcome().getLogHash(),
+                    hashes != null && hasPledges ? hashes.decisionHash : ByteString.EMPTY);
+        }
+    }
+
+    private void checkHash(String roundId, String subject, ByteString actual, ByteString expected) {
+        if (!actual.equals(expected)) {
+            violations.add(CERTIFIED_TERMS, "%s sent %s with a wrong hash in %s", organization.id, subject, roundId);
+        }
+    }
+
+    private void takeExpected(String peerId, StreamMessage body) {
+        Expected key = new Expected(peerId, body);
+        if (expectedCounts.containsKey(key)) {
+            expectedCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+        } else {
+            report("had no cause to send", key);
+        }
+    }
+
+    private void report(String problem, Expected message) {
+        Check check = switch (message.body().getKindCase()) {
+            case NOTICE -> NOTICES;
+            case ACTIVATED -> SETTLEMENT;
+            default -> FRESH_CONFIRMATION;
+        };
+        violations.add(
+                check,
+                "block %d of %s %s %s to %s",
+                block.getHeight(),
+                organization.id,
+                problem,
+                Json.print(message.body()),
+                message.peerId());
+    }
+
+    private static boolean isToHome(StreamMessage message) {
+        return switch (message.getKindCase()) {
+            case OFFER, WITHDRAW, VOTES, RECALL, APPLIED, EFFECT_REPORT, CONFIRMED, ACTIVATED -> true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,59 @@
+package dev.troth.checker;
+
+import dev.troth.proto.Offer;
+import dev.troth.proto.Vote;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Selects and solves sets of one round's pledges. A pledge's index is its number minus 1. */
+final class RoundSolver {
+    final List<Offer> offers;
+    final ConditionOracle conditions;
+
+    private final RoundModel round;
+
+    RoundSolver(RoundModel round, List<Offer> offers) {
+        this.round = round;
+        this.offers = offers;
+        Map<String, Integer> indexesById = new HashMap<>();
+        round.pledges.forEach(pledge -> indexesById.putIfAbsent(pledge.getId(), pledge.number - 1));
+        this.conditions = new ConditionOracle(round.terms, round.version, offers, indexesById);
+    }
+
+    BitSet select(Predicate<HomePledge> filter) {
+        BitSet selected = new BitSet();
+        for (int index = 0; index < round.pledges.size(); index++) {
+            selected.set(index, filter.test(round.pledges.get(index)));
+        }
+        return selected;
+    }
+
+    /** Solves the pledges that are neither withdrawn nor left out after a decline, at their offered amounts. */
+    BitSet solveOffered(Predicate<HomePledge> filter) {
+        return conditions.solve(select(pledge -> !pledge.withdrawn && !pledge.leftOut && filter.test(pledge)));
+    }
+
+    /** Solves the committed pledges, at their called amounts. */
+    BitSet solveCalled(Predicate<HomePledge> filter) {
+        return conditions.solve(select(pledge -> pledge.isCommitted() && filter.test(pledge)), this::getCalledKw);
+    }
+
+    long getCalledKw(int index) {
+        return round.pledges.get(index).committedKw;
+    }
+
+    long sumCalledKw(BitSet members) {
+        return conditions.getTotalKw(members, this::getCalledKw);
+    }
+
+    boolean isShared(HomePledge pledge) {
+        return Terms.isShared(offers.get(pledge.number - 1).getTerms());
+    }
+
+    boolean isReady(HomePledge pledge) {
+        return pledge.vote == Vote.VOTE_READY || (!isShared(pledge) && !Terms.confirmsFirmPledges(round.terms));
+    }
+}

@@ -1,0 +1,126 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.DEFERRED_EFFECTS;
+import static dev.troth.checker.Check.FRESH_CONFIRMATION;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a precommit, a decision or an activation rests on organizations that have answered. */
+final class SupportChecker {
+    private final RoundModel round;
+    private final RoundSolver solver;
+    private final @Nullable ConfirmationModel confirmations;
+    private final Predicate<String> isFresh;
+    private final Violations violations;
+
+    SupportChecker(RoundModel round, long timeMillis, Violations violations) {
+        this.round = round;
+        this.solver = round.getSolver();
+        this.confirmations = round.confirmations;
+        this.isFresh = confirmations == null ? _ -> true : confirmations.matchFresh(timeMillis);
+        this.violations = violations;
+    }
+
+    /** Checks the step after which the round can only finalize: its first precommit, or else its decision. */
+    void checkCarryingIsConfirmed(String step) {
+        ConfirmationModel model = confirmations;
+        if (model == null) {
+            return;
+        }
+        BitSet carrying =
+                solver.solveOffered(pledge -> solver.isReady(pledge) && !model.isSilent(pledge.organizationId));
+        BitSet confirmed = solver.solveOffered(pledge -> solver.isReady(pledge) && isFresh(pledge));
+        long confirmedKw = solver.conditions.getTotalKw(confirmed);
+        if (confirmedKw < round.terms.getTargetKw()) {
+            violations.add(
+                    FRESH_CONFIRMATION,
+                    "round %s %s with %d kW of fresh votes, below target_kw=%d",
+                    round.id,
+                    step,
+                    confirmedKw,
+                    round.terms.getTargetKw());
+        }
+        carrying.andNot(confirmed);
+        carrying.stream()
+                .mapToObj(round.pledges::get)
+                .filter(pledge -> isFresh(pledge) || round.terms.getCapKw() != 0)
+                .findFirst()
+                .ifPresent(pledge -> violations.add(
+                        FRESH_CONFIRMATION,
+                        "round %s %s without asking a stale organization that %s rests on",
+                        round.id,
+                        step,
+                        pledge.getId()));
+    }
+
+    void checkFinalized() {
+        if (!round.precommitted) {
+            checkCarryingIsConfirmed("finalized");
+        }
+        long readyKw = solver.sumCalledKw(solver.solveCalled(solver::isReady));
+        if (readyKw < round.terms.getTargetKw()) {
+            violations.add(
+                    DEFERRED_EFFECTS,
+                    "round %s finalized with %d kW confirmed, below target_kw=%d",
+                    round.id,
+                    readyKw,
+                    round.terms.getTargetKw());
+        }
+        Predicate<HomePledge> isSupported = matchSupported();
+        for (HomePledge pledge : round.pledges) {
+            if (!pledge.isCommitted() || pledge.cancelled) {
+                continue;
+            }
+            if (!pledge.deferred && !isSupported.test(pledge)) {
+                reportUnsupported(pledge);
+            } else if (pledge.deferred && confirmations != null && isSupported.test(pledge)) {
+                violations.add(DEFERRED_EFFECTS, "round %s needlessly deferred %s", round.id, pledge.getId());
+            }
+        }
+    }
+
+    /** Version 2 activates an effect only if its own organization has answered recently as well. */
+    void checkActivated(List<HomePledge> activated) {
+        Predicate<HomePledge> isSupported = confirmations == null ? matchSupported() : matchConfirmed();
+        activated.stream().filter(isSupported.negate()).forEach(this::reportUnsupported);
+    }
+
+    /** A pledge may also rest on those of its own organization, which take effect in the same block. */
+    private Predicate<HomePledge> matchSupported() {
+        Predicate<HomePledge> isConfirmed = matchConfirmed();
+        Map<String, Predicate<HomePledge>> supportByOwner = new HashMap<>();
+        return isConfirmed.or(pledge -> supportByOwner
+                .computeIfAbsent(
+                        pledge.organizationId,
+                        ownerId -> matchHolding(isConfirmed.or(other -> other.organizationId.equals(ownerId))))
+                .test(pledge));
+    }
+
+    private Predicate<HomePledge> matchConfirmed() {
+        return matchHolding(pledge ->
+                isFresh(pledge) && (solver.isReady(pledge) || round.appliedBy.contains(pledge.organizationId)));
+    }
+
+    private Predicate<HomePledge> matchHolding(Predicate<HomePledge> filter) {
+        BitSet holding = solver.solveCalled(pledge -> !pledge.cancelled && filter.test(pledge));
+        return pledge -> holding.get(pledge.number - 1);
+    }
+
+    private boolean isFresh(HomePledge pledge) {
+        return isFresh.test(pledge.organizationId);
+    }
+
+    private void reportUnsupported(HomePledge pledge) {
+        violations.add(
+                DEFERRED_EFFECTS,
+                "round %s released the effect of %s, which rests on a declined pledge or on an organization that has"
+                        + " not answered",
+                round.id,
+                pledge.getId());
+    }
+}
