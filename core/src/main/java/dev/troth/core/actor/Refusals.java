@@ -22,7 +22,11 @@ public final class Refusals {
     }
 
     public static CommandResult denyPermission(Caller caller, String action) {
-        return refuse(
+        return new CommandResult.Refused(createPermissionError(caller, action));
+    }
+
+    public static ApiError createPermissionError(Caller caller, String action) {
+        return ApiErrors.create(
                 ERROR_CODE_PERMISSION_DENIED,
                 "subject=" + caller.getSubject() + " with role="
                         + caller.getRole().name().substring("ROLE_".length()) + " may not " + action);

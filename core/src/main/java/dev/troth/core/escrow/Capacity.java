@@ -1,108 +1,75 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.state.Prefetcher;
-import dev.troth.core.validation.Limits;
 import dev.troth.proto.EnergyBalance;
-import dev.troth.proto.EnergyBudget;
-import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.PeriodEnergy;
 import dev.troth.proto.Window;
-import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * A resource's power and energy limits, less what is reserved (committed or held firm) and locked. Every answer is the
  * constant kW that still fits throughout a window, so the escrow rules treat both limits as one. An answer is negative
- * where the limits were lowered below a declined commitment.
+ * where the limits were lowered below a declined or a past commitment.
  */
 final class Capacity {
-    private static final BigInteger MILLIS_PER_HOUR = BigInteger.valueOf(3_600_000);
-    private static final BigInteger MAX_KW = BigInteger.valueOf(Limits.MAX_CAPACITY_KW);
-
-    /** Amounts are in kW ms. Commitments made before the budget existed are not bounded by it, hence BigInteger. */
-    private static final class EnergyPeriod {
-        final Window period;
-        final long budgetKwh;
-        BigInteger unreserved;
-        BigInteger locked = BigInteger.ZERO;
-        /** A part of {@link #locked}. */
-        BigInteger precommitted = BigInteger.ZERO;
-
-        EnergyPeriod(EnergyBudget budget) {
-            period = budget.getPeriod();
-            budgetKwh = budget.getEnergyKwh();
-            unreserved = BigInteger.valueOf(budgetKwh).multiply(MILLIS_PER_HOUR);
-        }
-
-        BigInteger getEnergy(Window window, long kw) {
-            return BigInteger.valueOf(kw).multiply(BigInteger.valueOf(Windows.getOverlapMillis(period, window)));
-        }
-
-        /** Returns the kW that {@code window} can draw if {@code spent} is also used. */
-        long getFreeKw(Window window, BigInteger spent) {
-            BigInteger remaining = unreserved.subtract(spent);
-            return remaining.signum() < 0
-                    ? -1
-                    : remaining.divide(getEnergy(window, 1)).min(MAX_KW).longValueExact();
-        }
-
-        /** Returns the energy of the locks that {@code level} includes. */
-        BigInteger getLockedEnergy(UsageLevel level) {
-            return switch (level) {
-                case RESERVED -> BigInteger.ZERO;
-                case PRECOMMITTED -> precommitted;
-                case LOCKED -> locked;
-            };
-        }
-
-        EnergyBalance toBalance() {
-            BigInteger remaining = unreserved.subtract(locked).max(BigInteger.ZERO);
-            return EnergyBalance.newBuilder()
-                    .setPeriod(period)
-                    .setEnergyKwh(budgetKwh)
-                    .setRemainingKwh(remaining.divide(MILLIS_PER_HOUR).longValueExact())
-                    .build();
-        }
-    }
+    private static final EnergyBudgets[] NO_BUDGETS = {};
 
     private final long defaultKw;
     /** A schedule step is entered as a reservation of its difference from {@link #defaultKw}. */
     private final UsageCache usage;
+    /** One for each of {@link ResourceLimits#listBudgetLayers}. */
+    private final EnergyBudgets[] layers;
 
-    private final boolean hasEnergyBudget;
-    private final NavigableMap<Long, EnergyPeriod> periodsByEnd = new TreeMap<>();
-
-    Capacity(ResourceTerms terms) {
+    /** @param prunedEnergy what pruned commitments have consumed of the budgets */
+    Capacity(ResourceLimits limits, List<PeriodEnergy> prunedEnergy) {
         UsageTree schedule = new UsageTree();
-        defaultKw = terms.getCapacityKw();
-        terms.getScheduleList().forEach(step -> schedule.add(step.getWindow(), defaultKw - step.getCapacityKw(), 0, 0));
+        defaultKw = limits.terms().getCapacityKw();
+        limits.terms()
+                .getScheduleList()
+                .forEach(step -> schedule.add(step.getWindow(), defaultKw - step.getCapacityKw(), 0, 0));
         usage = new UsageCache(schedule);
-        hasEnergyBudget = terms.getEnergyBudgetsCount() > 0;
-        terms.getEnergyBudgetsList()
-                .forEach(budget -> periodsByEnd.put(budget.getPeriod().getEndMillis(), new EnergyPeriod(budget)));
+        Map<Window, Long> kwMillisByPeriod = new TreeMap<>(Windows.BY_END);
+        prunedEnergy.forEach(energy -> kwMillisByPeriod.put(energy.getPeriod(), energy.getKwMillis()));
+        layers = limits.listBudgetLayers().stream()
+                .map(budgets -> new EnergyBudgets(budgets, kwMillisByPeriod))
+                .toList()
+                .toArray(NO_BUDGETS);
     }
 
-    void add(Window window, long reservedKw, long lockedKw) {
-        if (reservedKw == 0 && lockedKw == 0) {
+    /** {@code precommittedKw} marks that much of the locks in {@code window} as precommitted. */
+    void add(Window window, long reservedKw, long precommittedKw, long lockedKw) {
+        if (reservedKw == 0 && precommittedKw == 0 && lockedKw == 0) {
             return;
         }
-        usage.add(window, reservedKw, 0, lockedKw);
-        for (EnergyPeriod period : listPeriods(window)) {
-            period.unreserved = period.unreserved.subtract(period.getEnergy(window, reservedKw));
-            period.locked = period.locked.add(period.getEnergy(window, lockedKw));
+        usage.add(window, reservedKw, precommittedKw, lockedKw);
+        for (EnergyBudgets budgets : layers) {
+            budgets.add(window, reservedKw, precommittedKw, lockedKw);
         }
     }
 
-    /** Marks {@code kw} of the locks in {@code window} as precommitted. */
-    void addPrecommitted(Window window, long kw) {
-        if (kw == 0) {
-            return;
+    /** Removes the power of a commitment. Its energy stays consumed. */
+    void pruneCommitment(Window window, long kw) {
+        usage.add(window, -kw, 0, 0);
+        for (EnergyBudgets budgets : layers) {
+            budgets.markPruned(window, kw);
         }
-        usage.add(window, 0, kw, 0);
-        for (EnergyPeriod period : listPeriods(window)) {
-            period.precommitted = period.precommitted.add(period.getEnergy(window, kw));
+    }
+
+    /** Returns what pruned commitments have consumed of each budget, where that is not 0. */
+    List<PeriodEnergy> listPrunedEnergy() {
+        Map<Window, Long> kwMillisByPeriod = new TreeMap<>(Windows.BY_END);
+        for (EnergyBudgets budgets : layers) {
+            budgets.collectPrunedEnergy(kwMillisByPeriod);
         }
+        return kwMillisByPeriod.entrySet().stream()
+                .map(entry -> PeriodEnergy.newBuilder()
+                        .setPeriod(entry.getKey())
+                        .setKwMillis(entry.getValue())
+                        .build())
+                .toList();
     }
 
     void prefetchWindow(Window window, Prefetcher prefetcher) {
@@ -110,13 +77,22 @@ final class Capacity {
     }
 
     boolean hasEnergyBudget() {
-        return hasEnergyBudget;
+        return layers.length > 0;
     }
 
-    /** Omits the periods that have ended, because their commitments may have been pruned. */
+    /** Returns the number of budgets that {@code window} overlaps. */
+    int countPeriods(Window window) {
+        int count = 0;
+        for (EnergyBudgets budgets : layers) {
+            count += budgets.countPeriods(window);
+        }
+        return count;
+    }
+
+    /** Omits the periods that have ended. */
     List<EnergyBalance> listEnergyBalances(long nowMillis) {
-        return periodsByEnd.tailMap(nowMillis, false).values().stream()
-                .map(EnergyPeriod::toBalance)
+        return Arrays.stream(layers)
+                .flatMap(budgets -> budgets.listBalances(nowMillis).stream())
                 .toList();
     }
 
@@ -139,43 +115,28 @@ final class Capacity {
     long getUnreservedKwBeside(Window window, Window other, long otherKw) {
         long freeKw = Long.MAX_VALUE;
         if (Windows.overlap(window, other)) {
-            long startMillis = Math.max(window.getStartMillis(), other.getStartMillis());
-            long endMillis = Math.min(window.getEndMillis(), other.getEndMillis());
-            freeKw = defaultKw - usage.getPeakKw(Windows.create(startMillis, endMillis), UsageLevel.RESERVED) - otherKw;
+            freeKw = defaultKw - usage.getPeakKw(Windows.intersect(window, other), UsageLevel.RESERVED) - otherKw;
         }
-        for (EnergyPeriod period : listPeriods(window)) {
-            if (Windows.overlap(period.period, other)) {
-                freeKw = Math.min(freeKw, period.getFreeKw(window, period.getEnergy(other, otherKw)));
-            }
+        for (EnergyBudgets budgets : layers) {
+            freeKw = Math.min(freeKw, budgets.getUnreservedKwBeside(window, other, otherKw));
         }
         return freeKw;
     }
 
     /** Returns {@code window} extended to whole energy periods. It overlaps exactly the windows that compete with it. */
     Window getConflictSpan(Window window) {
-        List<EnergyPeriod> periods = listPeriods(window);
-        if (periods.isEmpty()) {
-            return window;
+        Window span = window;
+        for (EnergyBudgets budgets : layers) {
+            span = budgets.extendSpan(span, window);
         }
-        return Windows.create(
-                Math.min(window.getStartMillis(), periods.getFirst().period.getStartMillis()),
-                Math.max(window.getEndMillis(), periods.getLast().period.getEndMillis()));
+        return span;
     }
 
     private long getFreeKw(Window window, UsageLevel level) {
         long freeKw = defaultKw - usage.getPeakKw(window, level);
-        for (EnergyPeriod period : listPeriods(window)) {
-            freeKw = Math.min(freeKw, period.getFreeKw(window, period.getLockedEnergy(level)));
+        for (EnergyBudgets budgets : layers) {
+            freeKw = Math.min(freeKw, budgets.getFreeKw(window, level));
         }
         return freeKw;
-    }
-
-    private List<EnergyPeriod> listPeriods(Window window) {
-        if (!hasEnergyBudget) {
-            return List.of();
-        }
-        return periodsByEnd.tailMap(window.getStartMillis(), false).values().stream()
-                .takeWhile(period -> period.period.getStartMillis() < window.getEndMillis())
-                .toList();
     }
 }

@@ -1,20 +1,25 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.actor.Holders;
+import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.CommitmentRow;
+import dev.troth.proto.CommitmentsPruned;
+import dev.troth.proto.PeriodEnergy;
+import dev.troth.proto.ResourceHeadRow;
+import dev.troth.proto.ResourcePut;
+import dev.troth.proto.ResourceRow;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What rounds have of one resource, by window and by round. Apart from commitments, it derives from the live pledges. */
@@ -23,36 +28,45 @@ final class Holdings {
     private final List<Reservation> changedCommitments = new ArrayList<>();
     private final SharedClaims claims;
     private int sharedPledgeCount;
-    private Capacity capacity = new Capacity(ResourceTerms.getDefaultInstance());
-    private long prunedUntilMillis;
+    private final PruningState pruning;
+    private ResourceLimits limits;
+    private Capacity capacity;
 
-    Holdings(long prunedUntilMillis, PledgeLinks links) {
+    Holdings(ResourceRow row, ResourceHeadRow head, PledgeLinks links) {
         reservations = new WindowMap<>(window -> new Reservation(window, links));
         claims = new SharedClaims(links);
-        this.prunedUntilMillis = prunedUntilMillis;
+        pruning = new PruningState(head);
+        limits = new ResourceLimits(row.getTerms(), row.hasCeiling() ? row.getCeiling() : row.getTerms());
+        capacity = new Capacity(limits, row.getPrunedEnergyList());
     }
 
-    void setTerms(ResourceTerms terms) {
-        capacity = createCapacity(terms, /* withDeclined= */ true);
+    void applyPut(ResourcePut event) {
+        ResourceTerms ceiling = switch (event.getCeilingChangeCase()) {
+            case KEEPS_CEILING -> limits.ceiling();
+            case CEILING -> event.getCeiling();
+            case CEILINGCHANGE_NOT_SET -> event.getTerms();
+        };
+        limits = new ResourceLimits(event.getTerms(), ceiling);
+        capacity = createCapacity(limits, event.getPrunedEnergyList(), /* withDeclined= */ true);
     }
 
-    /** Returns what {@code terms} would leave beside the current holdings. */
-    Capacity createCapacity(ResourceTerms terms, boolean withDeclined) {
-        Capacity result = new Capacity(terms);
-        for (Reservation reservation : reservations.getValues()) {
+    /** Returns what {@code newLimits} would leave beside the current holdings. */
+    Capacity createCapacity(ResourceLimits newLimits, List<PeriodEnergy> prunedEnergy, boolean withDeclined) {
+        Capacity result = new Capacity(newLimits, prunedEnergy);
+        for (Reservation reservation : reservations) {
             long committedKw = reservation.committedKw - (withDeclined ? 0 : reservation.declinedKw);
-            result.add(reservation.window, committedKw + reservation.firmKw, 0);
+            result.add(reservation.window, committedKw + reservation.firmKw, 0, 0);
         }
         for (WindowClaims claimed : claims.getWindows()) {
-            result.add(claimed.getWindow(), 0, claimed.lockedKw);
-            result.addPrecommitted(claimed.getWindow(), claimed.precommittedKw);
+            result.add(claimed.getWindow(), 0, claimed.precommittedKw, claimed.lockedKw);
         }
         return result;
     }
 
     void restoreCommitment(CommitmentRow row) {
         reservations.getOrCreate(row.getWindow()).restoreCommitment(row);
-        capacity.add(row.getWindow(), row.getCommittedKw(), 0);
+        capacity.add(row.getWindow(), row.getCommittedKw(), 0, 0);
+        pruning.restoreCommitment(row.getWindow());
     }
 
     /** Accounts for a change to {@code pledge}. */
@@ -72,15 +86,17 @@ final class Holdings {
             int liveCount = (after.live() ? 1 : 0) - (before.live() ? 1 : 0);
             sharedPledgeCount += liveCount;
             claims.updatePledge(pledge, liveCount, heldKw, lockedKw, precommittedKw);
-            capacity.addPrecommitted(pledge.getWindow(), precommittedKw);
-            capacity.add(pledge.getWindow(), committedKw, lockedKw);
+            capacity.add(pledge.getWindow(), committedKw, precommittedKw, lockedKw);
         } else {
             Reservation reservation = reservations.getOrCreate(pledge.getWindow());
             if (committedKw != 0) {
                 addCommitment(reservation, pledge, committedKw);
             }
             updateFirmHold(reservation, pledge, after.live(), heldKw);
-            capacity.add(pledge.getWindow(), committedKw + heldKw, 0);
+            capacity.add(pledge.getWindow(), committedKw + heldKw, 0, 0);
+        }
+        if (!after.live()) {
+            pruning.endLivePledge(pledge.getWindow());
         }
     }
 
@@ -93,43 +109,35 @@ final class Holdings {
         }
     }
 
-    /**
-     * Forgets the commitments that ended by {@code horizonMillis} and that no live pledge competes with. Returns whether
-     * any was forgotten.
-     */
-    boolean pruneCommitments(long horizonMillis) {
-        if (reservations.getValues().isEmpty()
-                || reservations.getValues().getFirst().window.getEndMillis() > horizonMillis) {
-            return false;
+    /** Returns the kW of each pruned window. */
+    Map<Window, Long> applyPruned(CommitmentsPruned event) {
+        Map<Window, Long> kwByWindow = new TreeMap<>(Windows.BY_END);
+        for (Window window : event.getWindowsList()) {
+            Reservation reservation = Objects.requireNonNull(reservations.find(window));
+            kwByWindow.put(window, reservation.committedKw);
+            capacity.pruneCommitment(window, reservation.committedKw);
+            removeCommitment(reservation);
         }
-        long cutoffMillis = capacity.getConflictSpan(Windows.create(horizonMillis, horizonMillis + 1))
-                .getStartMillis();
-        // A pledge whose home is cut off stays live after its window, and must not retain every later commitment.
-        Queue<Window> liveSpans = listLiveSpans();
-        long liveUntilMillis = Long.MIN_VALUE;
-        List<Reservation> pruned = new ArrayList<>();
-        for (Reservation reservation : reservations.getValues()) {
-            long endMillis = reservation.window.getEndMillis();
-            if (endMillis > cutoffMillis) {
-                break;
-            }
-            while (!liveSpans.isEmpty() && liveSpans.element().getStartMillis() < endMillis) {
-                liveUntilMillis = Math.max(liveUntilMillis, liveSpans.remove().getEndMillis());
-            }
-            if (liveUntilMillis <= reservation.window.getStartMillis()) {
-                pruned.add(reservation);
-            }
+        pruning.applyEvent(event);
+        return kwByWindow;
+    }
+
+    /** Removes commitments and their energy, without an event, as a checkpoint of rules version 1 does. */
+    void discardCommitments(List<Reservation> discarded) {
+        long untilMillis = 0;
+        for (Reservation reservation : discarded) {
+            capacity.add(reservation.window, -reservation.committedKw, 0, 0);
+            removeCommitment(reservation);
+            untilMillis = Math.max(
+                    untilMillis, capacity.getConflictSpan(reservation.window).getEndMillis());
         }
-        for (Reservation reservation : pruned) {
-            reservations.remove(reservation.window);
-            capacity.add(reservation.window, -reservation.committedKw, 0);
-            reservation.committedKw = 0;
-            markChanged(reservation);
-            prunedUntilMillis = Math.max(
-                    prunedUntilMillis,
-                    capacity.getConflictSpan(reservation.window).getEndMillis());
-        }
-        return !pruned.isEmpty();
+        pruning.discardUntil(
+                untilMillis,
+                reservations.stream()
+                        .filter(reservation -> reservation.committedKw > 0)
+                        .mapToLong(reservation -> reservation.window.getEndMillis())
+                        .findFirst()
+                        .orElse(TimerQueue.NEVER));
     }
 
     void captureCommitments(String resourceId, List<RowSource> sources) {
@@ -140,21 +148,32 @@ final class Holdings {
         changedCommitments.clear();
     }
 
-    /** Returns the time before which commitments may have been forgotten, and a new pledge could be counted twice. */
-    long getPrunedUntilMillis() {
-        return prunedUntilMillis;
+    PruningState getPruning() {
+        return pruning;
+    }
+
+    ResourceLimits getLimits() {
+        return limits;
     }
 
     Capacity getCapacity() {
         return capacity;
     }
 
-    Collection<Reservation> getReservations() {
-        return reservations.getValues();
+    /** The caller must not change the map. */
+    WindowMap<Reservation> getReservations() {
+        return reservations;
     }
 
-    Stream<Reservation> streamReservations(Window span) {
-        return reservations.streamOverlapping(span);
+    /** Counts a window twice if it has both a reservation and a claim. */
+    int getWindowCount() {
+        return reservations.size() + claims.getWindows().size();
+    }
+
+    /** Returns whether a live pledge, or a commitment that is not pruned, overlaps {@code span}. */
+    boolean overlaps(Window span) {
+        return reservations.streamOverlapping(span).findAny().isPresent()
+                || claims.streamOverlapping(span).findAny().isPresent();
     }
 
     /** Prefetches what a change to a firm pledge in {@code window} reads. */
@@ -188,20 +207,15 @@ final class Holdings {
         return found.subList(0, Math.min(found.size(), Holders.MAX_NAMED_ROUNDS));
     }
 
-    /** Returns the conflict span of each window that has a live pledge, earliest start first. */
-    private Queue<Window> listLiveSpans() {
-        Queue<Window> spans = new PriorityQueue<>(Comparator.comparingLong(Window::getStartMillis));
-        for (Reservation reservation : reservations.getValues()) {
-            if (reservation.hasPledges()) {
-                spans.add(capacity.getConflictSpan(reservation.window));
-            }
-        }
-        claims.getWindows().forEach(claimed -> spans.add(capacity.getConflictSpan(claimed.getWindow())));
-        return spans;
+    private void removeCommitment(Reservation reservation) {
+        reservations.remove(reservation.window);
+        reservation.committedKw = 0;
+        markChanged(reservation);
     }
 
     private void addCommitment(Reservation reservation, OwnPledge pledge, long kw) {
         reservation.addCommitment(pledge.getRound().getId(), kw);
+        pruning.addCommitment(reservation.window);
         markChanged(reservation);
     }
 

@@ -4,7 +4,6 @@ import static dev.troth.core.escrow.CommandDecision.changePledge;
 import static dev.troth.core.escrow.CommandDecision.denyPermission;
 import static dev.troth.core.escrow.CommandDecision.refuse;
 import static dev.troth.core.escrow.CommandDecision.reply;
-import static dev.troth.proto.ErrorCode.ERROR_CODE_DEADLINE_PASSED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
@@ -21,6 +20,7 @@ import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.rules.Feature;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.Escrow;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeNameRow;
@@ -60,7 +60,8 @@ final class PledgeCommands {
             SubmitPledgeRequest request,
             Map<String, PledgeNameRow> storedNames,
             List<String> memberIds,
-            BlockContext block) {
+            BlockContext block,
+            WorkBudget work) {
         PledgeTerms terms = request.getTerms();
         ResourceActor resource = resources.find(terms.getResource());
         if (resource == null) {
@@ -94,10 +95,16 @@ final class PledgeCommands {
                     "pledges that await an answer from " + round.getHomeId() + " have reached the limit of "
                             + MAX_PENDING_BYTES_PER_HOME + " bytes");
         }
+        ApiError overload = block.rules().has(Feature.ESCROW_LIMITS) && !round.isClosed()
+                ? checkCost(caller, request, resource, round.getPledges(), work)
+                : null;
+        if (overload != null) {
+            return refuse(overload);
+        }
         OwnPledge replaced = terms.getReplaces().isEmpty()
                 ? null
                 : findPledge(Identifiers.getName(terms.getReplaces()), storedNames);
-        ApiError refusal = checkNewPledge(resource, round, terms, replaced, block.timeMillis());
+        ApiError refusal = checkNewPledge(resource, round, terms, replaced, block);
         if (refusal != null) {
             PledgeRefused refused = PledgeRefused.newBuilder()
                     .setTerms(terms)
@@ -194,22 +201,31 @@ final class PledgeCommands {
                 "name=" + request.getName() + " is bound to a pledge with another round, caller or body");
     }
 
+    private @Nullable ApiError checkCost(
+            Caller caller, SubmitPledgeRequest request, ResourceActor resource, RoundPledges round, WorkBudget work) {
+        boolean isShared = request.getTerms().getEscrow() == Escrow.ESCROW_SHARED;
+        ApiError refusal =
+                resources.getMemory().checkPledge(resource, caller.getSubject(), round.getWindow(), isShared);
+        return refusal != null || !resource.getHoldings().hasClaims()
+                ? refusal
+                : work.chargeCommand(
+                        resource,
+                        limit -> Admission.estimatePledgeWork(resource.getHoldings(), round, isShared, limit));
+    }
+
     private static @Nullable ApiError checkNewPledge(
             ResourceActor resource,
             Participation round,
             PledgeTerms terms,
             @Nullable OwnPledge replaced,
-            long nowMillis) {
+            BlockContext block) {
         if (round.isClosed()) {
-            return createClosedError(round, nowMillis);
+            return createClosedError(round, block.timeMillis());
         }
-        if (round.getWindow().getStartMillis() < resource.getHoldings().getPrunedUntilMillis()) {
-            return ApiErrors.create(
-                    nowMillis >= round.getDeadlineMillis() ? ERROR_CODE_DEADLINE_PASSED : ERROR_CODE_INVALID_STATE,
-                    "window " + Windows.format(round.getWindow())
-                            + " starts before the end of a past commitment of resource " + resource.getId());
+        ApiError refusal = Admission.checkPrunedCommitments(resource, round.getPledges(), block);
+        if (refusal == null && !terms.getReplaces().isEmpty()) {
+            refusal = checkReplacement(round, terms, replaced);
         }
-        ApiError refusal = terms.getReplaces().isEmpty() ? null : checkReplacement(round, terms, replaced);
         return refusal != null ? refusal : Admission.checkPledge(resource, round.getPledges(), terms, replaced);
     }
 

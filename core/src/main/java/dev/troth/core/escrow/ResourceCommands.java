@@ -1,91 +1,131 @@
 package dev.troth.core.escrow;
 
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.Role.ROLE_ADMIN;
 
 import dev.troth.core.actor.Refusals;
-import dev.troth.core.view.CommandResult;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
-import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.PutResourceRequest;
-import dev.troth.proto.Resource;
 import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourcePutRefused;
 import dev.troth.proto.ResourceTerms;
-import dev.troth.protocol.Identifiers;
-import java.util.Set;
+import dev.troth.protocol.ApiErrors;
+import org.jspecify.annotations.Nullable;
 
-/** Decides the creation of a resource and changes to its terms. */
-public final class ResourceCommands {
-    private final String organizationId;
-    private final EscrowHost escrow;
+/** Decides the creation of a resource and changes to its terms, and changes no actor. */
+final class ResourceCommands {
+    /** A put that repeats the current terms has neither. A conflict with the resource's holdings has both. */
+    record Decision(@Nullable EscrowEvent event, @Nullable ApiError refusal) {}
 
-    public ResourceCommands(String organizationId, EscrowHost escrow) {
-        this.organizationId = organizationId;
-        this.escrow = escrow;
+    private final Resources resources;
+
+    ResourceCommands(Resources resources) {
+        this.resources = resources;
     }
 
-    public CommandResult putResource(Caller caller, PutResourceRequest request) {
-        String resourceId = Identifiers.join(organizationId, request.getName());
+    Decision decidePut(
+            Caller caller, String resourceId, PutResourceRequest request, BlockContext block, WorkBudget work) {
         ResourceTerms terms = request.getTerms();
-        ResourceActor resource = escrow.getResources().find(resourceId);
-        if (caller.getRole() != ROLE_ADMIN) {
-            if (resource == null || !resource.isOperatedBy(caller)) {
-                return Refusals.denyPermission(caller, "put resource " + resourceId);
-            }
-            if (!clearLimits(terms).equals(clearLimits(resource.getTerms()))) {
-                return Refusals.denyPermission(caller, "change the product, zone or agents of resource " + resourceId);
-            }
+        ResourceActor resource = resources.find(resourceId);
+        ApiError denial = checkPermission(caller, resourceId, resource, terms);
+        if (denial != null) {
+            return new Decision(null, denial);
         }
+        ResourceLimits current =
+                resource == null ? ResourceLimits.NONE : resource.getHoldings().getLimits();
+        boolean keepsCeiling = caller.getRole() != ROLE_ADMIN && block.rules().has(Feature.RESOURCE_CEILING);
+        ResourceLimits limits =
+                keepsCeiling ? new ResourceLimits(terms, current.ceiling()) : setCeiling(current, terms);
+        boolean isUnchanged = limits.equals(current);
         long version = resource == null ? 0 : resource.getVersion();
-        boolean isUnchanged = resource != null && terms.equals(resource.getTerms());
         // A put at the current version takes that version even if it changes nothing, so a delayed put cannot.
-        boolean isRepeat = isUnchanged && !(request.hasIfVersion() && request.getIfVersion() == version);
-        if (request.hasIfVersion() && request.getIfVersion() != version && !isRepeat) {
-            return Refusals.refuse(
-                    ErrorCode.ERROR_CODE_INVALID_STATE,
-                    "if_version=" + Long.toUnsignedString(request.getIfVersion()) + ", but resource " + resourceId
-                            + " has version " + version);
+        boolean isStale = request.hasIfVersion() && request.getIfVersion() != version;
+        if (isStale) {
+            boolean isRepeat = terms.equals(keepsCeiling ? current.terms() : current.ceiling());
+            return new Decision(null, isRepeat ? null : createVersionError(request, resourceId, version));
         }
-        if (resource == null) {
-            resource = escrow.getResources().create(resourceId);
+        if (isUnchanged && !request.hasIfVersion()) {
+            return new Decision(null, null);
         }
-        Set<String> previousAgents = Set.copyOf(resource.getTerms().getAgentsList());
-        if (!isRepeat) {
-            ApiError refusal = isUnchanged ? null : Admission.checkTerms(resource, terms, escrow.getTimeMillis());
-            if (refusal != null) {
-                escrow.recordEvent(
-                        resource,
-                        EscrowEvent.newBuilder()
-                                .setResourcePutRefused(ResourcePutRefused.newBuilder()
-                                        .setTerms(terms)
-                                        .setCaller(caller)
-                                        .setRefusal(refusal)));
-                return new CommandResult.Refused(refusal);
-            }
-            escrow.recordEvent(
-                    resource,
-                    EscrowEvent.newBuilder()
-                            .setResourcePut(
-                                    ResourcePut.newBuilder().setTerms(terms).setCaller(caller)));
+        ApiError refusal = checkCost(resourceId, resource, limits, block, work);
+        String excess = refusal == null && keepsCeiling ? limits.describeExcess(block.timeMillis()) : null;
+        if (excess != null) {
+            refusal = Refusals.createPermissionError(
+                    caller, "exceed the ceiling that an admin set for resource " + resourceId + ": " + excess);
         }
-        return new CommandResult.OfResource(
-                Resource.newBuilder()
-                        .setId(resourceId)
-                        .setTerms(terms)
-                        .setVersion(resource.getVersion())
-                        .build(),
-                terms.getAgentsList().stream()
-                        .filter(agent -> !previousAgents.contains(agent))
-                        .toList());
+        if (refusal != null) {
+            return new Decision(null, refusal);
+        }
+        ResourcePut.Builder put =
+                ResourcePut.newBuilder().setTerms(limits.terms()).setCaller(caller);
+        if (keepsCeiling) {
+            put.setKeepsCeiling(true);
+        } else if (limits.isLowered()) {
+            put.setCeiling(limits.ceiling());
+        }
+        if (resource != null) {
+            PrunedEnergy pruned = block.rules().has(Feature.LOGGED_PRUNING)
+                    ? PrunedEnergy.compute(resource, limits, resources.getHistory())
+                    : PrunedEnergy.NONE;
+            refusal = isUnchanged ? null : Admission.checkTerms(resource, limits, pruned, block.timeMillis());
+            put.addAllPrunedEnergy(pruned.periods());
+        }
+        EscrowEvent.Builder event = EscrowEvent.newBuilder();
+        if (refusal == null) {
+            event.setResourcePut(put);
+        } else {
+            event.setResourcePutRefused(ResourcePutRefused.newBuilder()
+                    .setTerms(terms)
+                    .setCaller(caller)
+                    .setRefusal(refusal));
+        }
+        return new Decision(event.build(), refusal);
     }
 
-    private static ResourceTerms clearLimits(ResourceTerms terms) {
-        return terms.toBuilder()
-                .clearCapacityKw()
-                .clearSchedule()
-                .clearEnergyBudgets()
-                .build();
+    /** An admin's terms replace the agent's, unless they change only the product, the zone or the agents. */
+    private static ResourceLimits setCeiling(ResourceLimits current, ResourceTerms terms) {
+        boolean keepsAgentLimits = current.isLowered()
+                && ResourceLimits.hasSameLimits(terms, current.ceiling())
+                && !terms.equals(current.ceiling());
+        return new ResourceLimits(keepsAgentLimits ? ResourceLimits.copyLimits(terms, current.terms()) : terms, terms);
+    }
+
+    private static @Nullable ApiError checkPermission(
+            Caller caller, String resourceId, @Nullable ResourceActor resource, ResourceTerms terms) {
+        if (caller.getRole() == ROLE_ADMIN) {
+            return null;
+        }
+        if (resource == null || !resource.isOperatedBy(caller)) {
+            return Refusals.createPermissionError(caller, "put resource " + resourceId);
+        }
+        return ResourceLimits.copyLimits(resource.getTerms(), terms).equals(terms)
+                ? null
+                : Refusals.createPermissionError(
+                        caller, "change the product, zone or agents of resource " + resourceId);
+    }
+
+    private @Nullable ApiError checkCost(
+            String resourceId,
+            @Nullable ResourceActor resource,
+            ResourceLimits limits,
+            BlockContext block,
+            WorkBudget work) {
+        if (!block.rules().has(Feature.ESCROW_LIMITS)) {
+            return null;
+        }
+        ApiError refusal = resources.getMemory().checkTerms(resourceId, resource, limits);
+        return refusal != null || resource == null
+                ? refusal
+                : work.chargeCommand(resource, _ -> Admission.estimateTermsWork(resource.getHoldings(), limits));
+    }
+
+    private static ApiError createVersionError(PutResourceRequest request, String resourceId, long version) {
+        return ApiErrors.create(
+                ERROR_CODE_INVALID_STATE,
+                "if_version=" + Long.toUnsignedString(request.getIfVersion()) + ", but resource " + resourceId
+                        + " has version " + version);
     }
 }

@@ -28,9 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The resources of one organization, by id and by number. A resource is never removed. */
 public final class Resources {
-    /** How long a commitment stays in memory after its window has ended. */
-    private static final long HISTORY_MILLIS = 60_000;
-
+    private final EscrowLimits limits;
+    private final EnergyHistory history;
+    private final EscrowMemory memory;
+    private final PruningScheduler pruning = new PruningScheduler();
     private final PledgeLinks links = new PledgeLinks();
     private final ActorTable<ResourceActor> table = new ActorTable<>(_ -> null);
     private final NavigableMap<String, ResourceActor> sorted = new TreeMap<>();
@@ -42,8 +43,15 @@ public final class Resources {
     /** Append-only, so a capture shares it. */
     private String[] idsByNumber = {};
 
-    /** Loads the resources with their commitments. Their holds and locks are restored from the pledges. */
     public Resources(StateReader store) {
+        this(store, EscrowLimits.DEFAULT);
+    }
+
+    /** Loads the resources with their commitments. Their holds and locks are restored from the pledges. */
+    public Resources(StateReader store, EscrowLimits limits) {
+        this.limits = limits;
+        history = new EnergyHistory(store);
+        memory = new EscrowMemory(limits);
         List<ResourceRow> rows = new ArrayList<>();
         Table.RESOURCE.scanRows(store, ResourceRow.parser(), rows::add);
         rows.sort(Comparator.comparingInt(ResourceRow::getNumber));
@@ -56,6 +64,7 @@ public final class Resources {
                 row -> Objects.requireNonNull(find(row.getResourceId()))
                         .getHoldings()
                         .restoreCommitment(row));
+        byNumber.forEach(this::updateIndexes);
     }
 
     /** Adds a resource without terms. */
@@ -109,6 +118,11 @@ public final class Resources {
     void applyEvent(ResourceActor resource, EscrowEvent event) {
         switch (event.getKindCase()) {
             case RESOURCE_PUT -> applyPut(resource, event.getResourcePut());
+            case COMMITMENTS_PRUNED ->
+                history.addCommitments(
+                        resource.getId(),
+                        resource.applyPruned(event.getCommitmentsPruned()),
+                        resource.getHoldings().getPruning().getPrunedUntilMillis());
             case RESOURCE_PUT_REFUSED, REFUSED -> {}
             case RESOURCE_STATE, PLEDGE_STATE -> {} // An actor that does not start from them has this state already.
             default ->
@@ -117,7 +131,33 @@ public final class Resources {
         }
     }
 
+    /** Updates the memory charge and the pruning timer. Call it after each change to {@code resource}. */
+    void updateIndexes(ResourceActor resource) {
+        memory.updateCharge(resource);
+        pruning.scheduleTimer(resource);
+    }
+
+    WorkBudget createWorkBudget() {
+        return new WorkBudget(limits.maxBlockWork());
+    }
+
+    EnergyHistory getHistory() {
+        return history;
+    }
+
+    EscrowMemory getMemory() {
+        return memory;
+    }
+
+    PruningScheduler getPruning() {
+        return pruning;
+    }
+
     private void applyPut(ResourceActor resource, ResourcePut event) {
+        if (event.getTerms().getAgentsList().equals(resource.getTerms().getAgentsList())) {
+            resource.applyPut(event);
+            return;
+        }
         for (String subject : resource.getTerms().getAgentsList()) {
             capturedIdsByAgent.remove(subject);
             idsByAgent.computeIfPresent(
@@ -131,14 +171,21 @@ public final class Resources {
         table.markChanged(resource);
     }
 
-    /** Prunes past commitments first. Checkpoints are marked in the log, so every replica prunes at the same blocks. */
-    void captureChanges(long height, long nowMillis, List<RowSource> sources) {
+    /** Prunes as rules version 1 does at a checkpoint. Those are marked in the log, so every replica prunes alike. */
+    void discardPastCommitments(long nowMillis) {
         for (ResourceActor resource : byNumber) {
-            if (resource.getHoldings().pruneCommitments(nowMillis - HISTORY_MILLIS)) {
+            List<Reservation> discarded = Pruning.listDiscardable(resource.getHoldings(), nowMillis);
+            if (!discarded.isEmpty()) {
+                resource.getHoldings().discardCommitments(discarded);
                 table.markChanged(resource);
+                updateIndexes(resource);
             }
         }
+    }
+
+    void captureChanges(long height, List<RowSource> sources) {
         table.captureChanges(height, sources);
+        history.captureChanges(height, sources);
     }
 
     private ResourceActor add(ResourceRow row, ResourceHeadRow head) {

@@ -34,6 +34,11 @@ final class RoundPledges extends PledgePages {
     private int answeredCount;
     private int unfinishedCount;
 
+    private long byteCount;
+
+    // Maintained by EscrowMemory.
+    long chargedBytes;
+
     // Maintained by PledgeLinks.
     int linkSlot;
     int linkCount;
@@ -56,6 +61,7 @@ final class RoundPledges extends PledgePages {
     void indexPledges() {
         for (OwnPledge pledge : listPledges()) {
             unfinishedCount += pledge.isFinished() ? 0 : 1;
+            countBytes(pledge);
             if (pledge.isPending()) {
                 answeredCount--;
             } else {
@@ -84,6 +90,17 @@ final class RoundPledges extends PledgePages {
                 pledge.page.set(pledge.slot, PledgeField.NUMBER, lastNumber);
             }
         }
+    }
+
+    /** Call it once for each pledge, when its fields are set. */
+    void countBytes(OwnPledge pledge) {
+        byteCount += EscrowMemory.estimatePledgeBytes(
+                pledge.isShared(), pledge.get(PledgeField.NAME_LENGTH) + pledge.get(PledgeField.OPTIONS_LENGTH));
+    }
+
+    /** Returns the estimated memory of the pledges. */
+    long getByteCount() {
+        return byteCount;
     }
 
     OwnPledge getPledge(int index) {

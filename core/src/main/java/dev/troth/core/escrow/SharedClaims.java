@@ -1,7 +1,6 @@
 package dev.troth.core.escrow;
 
 import dev.troth.proto.Window;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +26,9 @@ final class SharedClaims {
         return byRound.get(round);
     }
 
-    Collection<WindowClaims> getWindows() {
-        return byWindow.getValues();
+    /** The caller must not change the map. */
+    WindowMap<WindowClaims> getWindows() {
+        return byWindow;
     }
 
     Stream<WindowClaims> streamOverlapping(Window span) {

@@ -22,7 +22,7 @@ final class StateEvents {
                 .setTerms(resource.getTerms())
                 .setVersion(resource.getVersion())
                 .addAllSubjects(resource.getSubjects())
-                .setPrunedUntilMillis(resource.getHoldings().getPrunedUntilMillis());
+                .setPrunedUntilMillis(resource.getHoldings().getPruning().getPrunedUntilMillis());
         for (Reservation reservation : resource.getHoldings().getReservations()) {
             if (reservation.committedKw > 0) {
                 Commitment.Builder commitment = state.addCommitmentsBuilder()

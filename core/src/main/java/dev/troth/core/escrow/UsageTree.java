@@ -35,11 +35,8 @@ final class UsageTree {
             this.timeMillis = timeMillis;
         }
 
-        /** The SplitMix64 finalizer, which balances the tree without a source of randomness. */
         long getPriority() {
-            long hash = (timeMillis ^ (timeMillis >>> 30)) * 0xbf58476d1ce4e5b9L;
-            hash = (hash ^ (hash >>> 27)) * 0x94d049bb133111ebL;
-            return hash ^ (hash >>> 31);
+            return mixBits(timeMillis);
         }
 
         Node summarize() {
@@ -63,26 +60,39 @@ final class UsageTree {
 
     private @Nullable Node root;
 
-    /** A {@code precommittedKw} marks locked capacity as precommitted, and so does not change the level LOCKED. */
-    void add(Window window, long reservedKw, long precommittedKw, long lockedKw) {
-        root = addIncrement(
-                root, window.getStartMillis(), reservedKw, reservedKw + precommittedKw, reservedKw + lockedKw);
-        root = addIncrement(
-                root, window.getEndMillis(), -reservedKw, -reservedKw - precommittedKw, -reservedKw - lockedKw);
+    /** The SplitMix64 finalizer, which balances a treap without a source of randomness. */
+    static long mixBits(long value) {
+        long hash = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+        hash = (hash ^ (hash >>> 27)) * 0x94d049bb133111ebL;
+        return hash ^ (hash >>> 31);
     }
 
-    /** Returns the maximum in [{@code startMillis}, {@code endMillis}), which must not be empty. */
-    long getPeakKw(long startMillis, long endMillis, UsageLevel level) {
-        long valueAtStart = 0;
+    /** A {@code precommittedKw} marks locked capacity as precommitted, and so does not change the level LOCKED. */
+    void add(Window window, long reservedKw, long precommittedKw, long lockedKw) {
+        add(window.getStartMillis(), window.getEndMillis(), reservedKw, precommittedKw, lockedKw);
+    }
+
+    void add(long startMillis, long endMillis, long reservedKw, long precommittedKw, long lockedKw) {
+        root = addIncrement(root, startMillis, reservedKw, reservedKw + precommittedKw, reservedKw + lockedKw);
+        root = addIncrement(root, endMillis, -reservedKw, -reservedKw - precommittedKw, -reservedKw - lockedKw);
+    }
+
+    long getValueKw(long timeMillis, UsageLevel level) {
+        long value = 0;
         for (Node node = root; node != null; ) {
-            if (node.timeMillis <= startMillis) {
-                valueAtStart += getSumThrough(node, level);
+            if (node.timeMillis <= timeMillis) {
+                value += getSumThrough(node, level);
                 node = node.right;
             } else {
                 node = node.left;
             }
         }
-        return Math.max(valueAtStart, getPeakBetween(root, 0, startMillis, endMillis, level));
+        return value;
+    }
+
+    /** Returns the maximum in [{@code startMillis}, {@code endMillis}), which must not be empty. */
+    long getPeakKw(long startMillis, long endMillis, UsageLevel level) {
+        return Math.max(getValueKw(startMillis, level), getPeakBetween(root, 0, startMillis, endMillis, level));
     }
 
     /**

@@ -100,6 +100,25 @@ final class WindowClaims implements WindowMap.Value {
         return largestKw;
     }
 
+    /** Returns the most pledges that {@link #getLargestFittingKw} visits, or any count above {@code limit}. */
+    long countVisitedPledges(long unreservedKw, long limit) {
+        sort();
+        long count = 0;
+        for (SharedClaim claim : divisible.values()) {
+            if (claim.sharedKw <= unreservedKw || count > limit) {
+                break;
+            }
+            count += claim.pledgeCount;
+        }
+        return count;
+    }
+
+    /** Returns whether some claim has several pledges. */
+    boolean hasDivisibleClaim() {
+        sort();
+        return !divisible.isEmpty();
+    }
+
     private void sort() {
         if (unsorted.isEmpty()) {
             return;

@@ -22,7 +22,7 @@ final class Windows {
 
     /** Returns an index below {@code slotCount}, a power of 2, that differs for consecutive windows of one length. */
     static int getCacheSlot(Window window, int slotCount) {
-        return (int) (window.getStartMillis() / (window.getEndMillis() - window.getStartMillis())) & (slotCount - 1);
+        return (int) (window.getStartMillis() / getLengthMillis(window)) & (slotCount - 1);
     }
 
     /** Faster than {@link Window#equals}, which also compares unknown fields. */
@@ -35,6 +35,28 @@ final class Windows {
                 0,
                 Math.min(first.getEndMillis(), second.getEndMillis())
                         - Math.max(first.getStartMillis(), second.getStartMillis()));
+    }
+
+    static long getLengthMillis(Window window) {
+        return window.getEndMillis() - window.getStartMillis();
+    }
+
+    /** Requires windows that overlap. */
+    static Window intersect(Window first, Window second) {
+        return create(
+                Math.max(first.getStartMillis(), second.getStartMillis()),
+                Math.min(first.getEndMillis(), second.getEndMillis()));
+    }
+
+    /** Returns the smallest window that contains both. */
+    static Window enclose(Window first, Window second) {
+        return create(
+                Math.min(first.getStartMillis(), second.getStartMillis()),
+                Math.max(first.getEndMillis(), second.getEndMillis()));
+    }
+
+    static boolean contains(Window outer, Window inner) {
+        return outer.getStartMillis() <= inner.getStartMillis() && inner.getEndMillis() <= outer.getEndMillis();
     }
 
     static boolean overlap(Window first, Window second) {

@@ -3,6 +3,7 @@ package dev.troth.core.machine;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.escrow.EscrowHost;
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.Resources;
@@ -28,7 +29,7 @@ final class Actors {
     final Resources resources;
     final EscrowHost escrow;
 
-    Actors(OrganizationRow organizationRow, MachineRow machineRow, StateReader store) {
+    Actors(OrganizationRow organizationRow, MachineRow machineRow, StateReader store, EscrowLimits limits) {
         organizationId = organizationRow.getId().intern();
         streams = new Streams(
                 organizationId, Rules.decode(machineRow.getInitialRulesVersion()), machineRow.getStreamsList());
@@ -36,7 +37,7 @@ final class Actors {
         rounds = new RoundHost(
                 organizationId, store, log, streams, Limits.MAX_ROUND_BYTES_PER_HOME, Limits.MAX_OFFER_BYTES_PER_HOME);
         List<Participation> liveRounds = new ArrayList<>();
-        resources = new Resources(store);
+        resources = new Resources(store, limits);
         participations = new ParticipationHost(
                 store,
                 log,

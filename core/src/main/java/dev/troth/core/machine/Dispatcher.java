@@ -9,7 +9,6 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAUTHENTICATED;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Refusals;
-import dev.troth.core.escrow.ResourceCommands;
 import dev.troth.core.organization.OrganizationHost;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.view.CommandResult;
@@ -95,6 +94,7 @@ final class Dispatcher {
             remainingWork -= actors.rounds.fireTimers(remainingWork, discontinuityMillis);
             exchangeLocalMessages();
         }
+        actors.escrow.pruneCommitments();
     }
 
     /** Returns whether there was a message. */
@@ -163,8 +163,11 @@ final class Dispatcher {
             case RESPOND_TO_EFFECT ->
                 actors.escrow.respondToEffect(caller, command.getRespondToEffect(), input.storedNames);
             case PUT_RESOURCE ->
-                new ResourceCommands(actors.organizationId, actors.escrow)
-                        .putResource(caller, command.getPutResource());
+                actors.escrow.putResource(
+                        caller,
+                        Identifiers.join(
+                                actors.organizationId, command.getPutResource().getName()),
+                        command.getPutResource());
             case OPEN_ROUND ->
                 describeRound(
                         actors.rounds.openRound(

@@ -6,11 +6,14 @@ import dev.troth.core.escrow.Participation;
 import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.ResourceViews;
 import dev.troth.core.view.PledgeView;
+import dev.troth.core.view.ResourceView;
 import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
-import dev.troth.proto.Resource;
+import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Round;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -28,10 +31,21 @@ final class Queries implements StateQueries {
     }
 
     @Override
-    public @Nullable Resource getResource(String name) {
+    public @Nullable ResourceView getResource(String name) {
         Actors actors = machine.getActors();
-        return ResourceViews.describeResource(
+        return ResourceViews.captureResource(
                 actors.resources, Identifiers.join(actors.organizationId, name), machine.getTimeMillis());
+    }
+
+    @Override
+    public @Nullable ApiError checkPutResource(Caller caller, PutResourceRequest request) {
+        Actors actors = machine.getActors();
+        return actors.escrow.checkPutResource(
+                caller,
+                Identifiers.join(actors.organizationId, request.getName()),
+                request,
+                machine.getTimeMillis(),
+                machine.getRules());
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.troth.core.machine;
 
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.escrow.EscrowHost;
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
@@ -35,6 +36,7 @@ public final class StateMachine {
     private static final long MAX_CONTINUOUS_GAP_MILLIS = 1_000;
 
     private final StateReader store;
+    private final EscrowLimits limits;
 
     // The prepare stage's state.
     private String organizationId;
@@ -47,10 +49,12 @@ public final class StateMachine {
     private long discontinuityMillis;
     private long evictedHeight;
 
-    private StateMachine(StateReader store, OrganizationRow organizationRow, MachineRow machineRow) {
+    private StateMachine(
+            StateReader store, EscrowLimits limits, OrganizationRow organizationRow, MachineRow machineRow) {
+        this.limits = limits;
         this.store = store;
         organizationId = organizationRow.getId();
-        actors = new Actors(organizationRow, machineRow, store);
+        actors = new Actors(organizationRow, machineRow, store, limits);
         timeMillis = machineRow.getTimeMillis();
         leaderTerm = machineRow.getLeaderTerm();
         rules = Rules.decode(machineRow.getRulesVersion());
@@ -59,10 +63,15 @@ public final class StateMachine {
 
     /** Loads the last stored checkpoint. An empty store is the state before genesis. */
     public static StateMachine load(StateReader store) {
+        return load(store, EscrowLimits.DEFAULT);
+    }
+
+    static StateMachine load(StateReader store, EscrowLimits limits) {
         MachineRow machineRow = Table.MACHINE.findRow(store, MachineRow.parser(), "");
         return machineRow == null
-                ? new StateMachine(store, OrganizationRow.getDefaultInstance(), MachineRow.getDefaultInstance())
-                : new StateMachine(store, Table.ORGANIZATION.getRow(store, OrganizationRow.parser(), ""), machineRow);
+                ? new StateMachine(store, limits, OrganizationRow.getDefaultInstance(), MachineRow.getDefaultInstance())
+                : new StateMachine(
+                        store, limits, Table.ORGANIZATION.getRow(store, OrganizationRow.parser(), ""), machineRow);
     }
 
     /**
@@ -106,6 +115,11 @@ public final class StateMachine {
 
     /** Returns the block time at which the next block is needed even without input, or {@link Long#MAX_VALUE}. */
     public long getNextTimerMillis() {
+        return Math.min(getNextProtocolTimerMillis(), actors.escrow.getNextPruningMillis(rules));
+    }
+
+    /** Returns the first of the timers that can send a message. */
+    long getNextProtocolTimerMillis() {
         long heartbeatMillis = actors.rounds.isAnyGraceRunning() ? timeMillis + HEARTBEAT_MILLIS : TimerQueue.NEVER;
         return Math.min(heartbeatMillis, Math.min(actors.getNextTimerMillis(), actors.streams.getNextTimerMillis()));
     }
@@ -145,7 +159,8 @@ public final class StateMachine {
                             .setInitialRulesVersion(
                                     block.getGenesis().getFederation().getRulesVersion())
                             .build(),
-                    store);
+                    store,
+                    limits);
         }
         Rules previousRules = rules;
         rules = Rules.decode(block.getRulesVersion());

@@ -48,6 +48,9 @@ public enum Feature {
     /** A timer prunes commitments and logs that. Version 1 prunes while it captures a checkpoint. */
     LOGGED_PRUNING(2),
 
+    /** An organization's resources and pledges are charged for their memory, and a block's commands for their work. */
+    ESCROW_LIMITS(2),
+
     /** The terms that an admin sets bound those that an agent sets. */
     RESOURCE_CEILING(2);
 

@@ -1,8 +1,10 @@
 package dev.troth.core.view;
 
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
-import dev.troth.proto.Resource;
+import dev.troth.proto.PutResourceRequest;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 public interface StateQueries {
     @Nullable
-    Resource getResource(String name);
+    ResourceView getResource(String name);
+
+    /** Returns why the put would be refused now, or null. The request must be valid, and its terms canonical. */
+    @Nullable
+    ApiError checkPutResource(Caller caller, PutResourceRequest request);
 
     boolean hasResource(String resourceId);
 

@@ -145,7 +145,8 @@ final class Promises {
     private static void checkNothingIsHeld(TestOrganization organization) {
         for (Resource listed :
                 organization.query(queries -> queries.listResources("", 100)).getResourcesList()) {
-            Resource resource = organization.query(queries -> queries.getResource(Identifiers.getName(listed.getId())));
+            Resource resource = organization.query(queries ->
+                    queries.getResource(Identifiers.getName(listed.getId())).toProto());
             assertThat(resource.getHoldersList())
                     .as("holders of %s", resource.getId())
                     .allMatch(EscrowHolder::getCommitted);

@@ -90,7 +90,10 @@ abstract class Scenario {
     }
 
     Resource getResource(String resourceId) {
-        return federation.getOwner(resourceId).query(queries -> queries.getResource(Identifiers.getName(resourceId)));
+        return federation
+                .getOwner(resourceId)
+                .query(queries ->
+                        queries.getResource(Identifiers.getName(resourceId)).toProto());
     }
 
     long getHeldKw(String resourceId) {

@@ -155,7 +155,7 @@ final class TestFederation {
     }
 
     boolean isQuiescent() {
-        return getNextMillis() == Long.MAX_VALUE;
+        return inFlight.isEmpty() && organizations.values().stream().allMatch(TestOrganization::isIdle);
     }
 
     private long getNextMillis() {

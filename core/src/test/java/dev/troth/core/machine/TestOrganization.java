@@ -157,6 +157,11 @@ final class TestOrganization {
         return machine.getNextTimerMillis();
     }
 
+    /** Returns whether no timer but that of pruning is set. */
+    boolean isIdle() {
+        return machine.getNextProtocolTimerMillis() == Long.MAX_VALUE;
+    }
+
     boolean isInMemory(String roundId) {
         return machine.getActors().participations.getTable().isResident(roundId)
                 || machine.getActors().rounds.getTable().isResident(roundId);

@@ -84,7 +84,8 @@ final class StateReads {
                                 ErrorCode.ERROR_CODE_NOT_FOUND, "resource " + id + " does not exist");
                     }
                     scope.require(id, "resource " + id);
-                    return CompletableFuture.completedFuture(resource);
+                    return CompletableFuture.supplyAsync(
+                            resource::toProto, resource.isLarge() ? bulkExecutor : smallRoundExecutor);
                 });
     }
 

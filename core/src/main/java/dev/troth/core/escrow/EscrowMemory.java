@@ -1,0 +1,131 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_TOO_LARGE;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.Window;
+import dev.troth.protocol.ApiErrors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges one organization's resources and pledges for the heap that they take at their peak. The charges derive from
+ * the actors' state, so they are not stored. Input that would raise a sum above its limit is refused.
+ */
+final class EscrowMemory {
+    static final long RESOURCE_BYTES = 2_560;
+    /** Also for each subject that has pledged a resource, if it has more of those than agents. */
+    static final long AGENT_BYTES = 512;
+
+    static final long STEP_BYTES = 320;
+    static final long BUDGET_BYTES = 384;
+
+    static final long WINDOW_BYTES = 1_024;
+    /** For the first page of a round that has a pledge. */
+    static final long ROUND_BYTES = 768;
+
+    static final long PLEDGE_BYTES = 384;
+    static final long SHARED_PLEDGE_BYTES = 896;
+
+    private final EscrowLimits limits;
+    private long resourceBytes;
+    private long pledgeBytes;
+
+    EscrowMemory(EscrowLimits limits) {
+        this.limits = limits;
+    }
+
+    /** @param recordLength of the name and the options, whose array grows by doubling */
+    static long estimatePledgeBytes(boolean isShared, long recordLength) {
+        return (isShared ? SHARED_PLEDGE_BYTES : PLEDGE_BYTES) + 2 * recordLength;
+    }
+
+    /** Call it after each event of {@code resource}. */
+    void updateCharge(ResourceActor resource) {
+        int windowCount = resource.getHoldings().getWindowCount();
+        pledgeBytes += WINDOW_BYTES * (windowCount - resource.chargedWindowCount);
+        resource.chargedWindowCount = windowCount;
+        if (resource.chargedVersion != resource.getVersion()
+                || resource.chargedSubjectCount != resource.getSubjectCount()) {
+            long bytes = estimateResourceBytes(resource.getHoldings().getLimits(), resource.getSubjectCount());
+            resourceBytes += bytes - resource.chargedBytes;
+            resource.chargedBytes = bytes;
+            resource.chargedVersion = resource.getVersion();
+            resource.chargedSubjectCount = resource.getSubjectCount();
+        }
+    }
+
+    /** Call it after {@code round} has gained a pledge or may have retired. */
+    void updateCharge(Participation round) {
+        RoundPledges pledges = round.getPledges();
+        long bytes = round.isRetired() || pledges.getOfferedCount() == 0 ? 0 : ROUND_BYTES + pledges.getByteCount();
+        pledgeBytes += bytes - pledges.chargedBytes;
+        pledges.chargedBytes = bytes;
+    }
+
+    /** Returns why {@code resource}, which is null if it is new, cannot have {@code newLimits}; or null. */
+    @Nullable
+    ApiError checkTerms(String resourceId, @Nullable ResourceActor resource, ResourceLimits newLimits) {
+        long addedBytes = resource == null
+                ? estimateResourceBytes(newLimits, 0)
+                : estimateResourceBytes(newLimits, resource.getSubjectCount()) - resource.chargedBytes;
+        return checkResourceBytes("terms of resource " + resourceId + " need ", addedBytes);
+    }
+
+    /** Returns why {@code subject} cannot add a pledge in {@code window}, or null. */
+    @Nullable
+    ApiError checkPledge(ResourceActor resource, String subject, Window window, boolean isShared) {
+        if (pledgeBytes >= limits.maxPledgeBytes()) {
+            return ApiErrors.create(
+                    ERROR_CODE_OVERLOADED,
+                    "this organization's commitments and its pledges in unfinished rounds have reached the limit of "
+                            + limits.maxPledgeBytes() + " bytes of memory");
+        }
+        Holdings holdings = resource.getHoldings();
+        WindowMap<?> windows = isShared ? holdings.getClaims().getWindows() : holdings.getReservations();
+        if (holdings.getWindowCount() >= limits.maxWindowCount() && windows.find(window) == null) {
+            return createWindowError(resource, "pledges or commitments", limits.maxWindowCount());
+        }
+        if (isShared && windows.size() >= limits.maxSharedWindowCount() && windows.find(window) == null) {
+            return createWindowError(resource, "shared pledges", limits.maxSharedWindowCount());
+        }
+        return resource.hasSubject(subject)
+                ? null
+                : checkResourceBytes(
+                        "the first pledge of subject=" + subject + " on resource " + resource.getId() + " needs ",
+                        estimateResourceBytes(holdings.getLimits(), resource.getSubjectCount() + 1)
+                                - resource.chargedBytes);
+    }
+
+    private @Nullable ApiError checkResourceBytes(String prefix, long addedBytes) {
+        if (addedBytes <= 0 || resourceBytes + addedBytes <= limits.maxResourceBytes()) {
+            return null;
+        }
+        return ApiErrors.create(
+                ERROR_CODE_TOO_LARGE,
+                prefix + addedBytes + " more bytes of memory, but this organization's resources take " + resourceBytes
+                        + " of at most " + limits.maxResourceBytes() + ", at " + RESOURCE_BYTES + " a resource, "
+                        + AGENT_BYTES + " an agent, " + STEP_BYTES + " a schedule step and " + BUDGET_BYTES
+                        + " an energy budget; remove past steps and budgets");
+    }
+
+    private static ApiError createWindowError(ResourceActor resource, String holdings, int limit) {
+        return ApiErrors.create(
+                ERROR_CODE_OVERLOADED,
+                "resource " + resource.getId() + " has " + holdings + " in " + limit
+                        + " different windows, which is the limit");
+    }
+
+    private static long estimateResourceBytes(ResourceLimits limits, int subjectCount) {
+        int agentCount = Math.max(1, Math.max(limits.terms().getAgentsCount(), subjectCount));
+        return RESOURCE_BYTES
+                + AGENT_BYTES * agentCount
+                + estimateLimitBytes(limits.terms())
+                + (limits.isLowered() ? estimateLimitBytes(limits.ceiling()) : 0);
+    }
+
+    private static long estimateLimitBytes(ResourceTerms terms) {
+        return STEP_BYTES * terms.getScheduleCount() + BUDGET_BYTES * terms.getEnergyBudgetsCount();
+    }
+}

@@ -1,0 +1,198 @@
+package dev.troth.core.escrow;
+
+import dev.troth.core.validation.Limits;
+import dev.troth.core.view.ResourceView;
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.EscrowHolder;
+import dev.troth.proto.EscrowInterval;
+import dev.troth.proto.PeriodEnergy;
+import dev.troth.proto.Resource;
+import dev.troth.proto.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * A copy of a resource's amounts by window. The fold only copies them; the intervals, each of which applies the admission
+ * rule to every shared claim, are computed by the reader's thread.
+ */
+final class ResourceSnapshot implements ResourceView {
+    /** Bounds the intervals and the holders of one view. */
+    private static final int MAX_ENTRY_COUNT = 1_000;
+    /** An interval visits every window that has a shared pledge, so with many of those a view has fewer intervals. */
+    private static final int MAX_VISIT_COUNT = 500_000;
+
+    private static final int MAX_SMALL_ENTRY_COUNT = 200;
+
+    /** Amounts in a window, their increments at an instant, or the running sums of those. */
+    private record Amounts(long capacityKw, long committedKw, long firmKw, long lockedKw) {
+        static final Amounts ZERO = new Amounts(0, 0, 0, 0);
+
+        Amounts add(Amounts other, int sign) {
+            return new Amounts(
+                    capacityKw + sign * other.capacityKw,
+                    committedKw + sign * other.committedKw,
+                    firmKw + sign * other.firmKw,
+                    lockedKw + sign * other.lockedKw);
+        }
+    }
+
+    private record Reserved(Window window, long committedKw, long firmKw) {}
+
+    /** @param fittingKw the largest claim, without the pledges that can no longer fit */
+    private record Claimed(Window window, long lockedKw, long fittingKw) {}
+
+    private final Resource summary;
+    private final ResourceLimits limits;
+    private final List<PeriodEnergy> prunedEnergy;
+    private final List<Reserved> reservations;
+    private final List<Claimed> claims;
+    private final List<EscrowHolder> holders;
+    private final long nowMillis;
+
+    ResourceSnapshot(ResourceActor resource, long nowMillis) {
+        Holdings holdings = resource.getHoldings();
+        summary = ResourceViews.summarize(resource);
+        limits = holdings.getLimits();
+        prunedEnergy = holdings.getCapacity().listPrunedEnergy();
+        reservations = holdings.getReservations().stream()
+                .map(reservation -> new Reserved(reservation.window, reservation.committedKw, reservation.firmKw))
+                .toList();
+        claims = holdings.getClaims().getWindows().stream()
+                .map(claimed -> new Claimed(
+                        claimed.getWindow(), claimed.lockedKw, Admission.getFittingKw(holdings.getCapacity(), claimed)))
+                .toList();
+        holders = listHolders(holdings, nowMillis);
+        this.nowMillis = nowMillis;
+    }
+
+    @Override
+    public boolean isLarge() {
+        return reservations.size() + claims.size() + limits.countEntries() > MAX_SMALL_ENTRY_COUNT;
+    }
+
+    @Override
+    public Resource toProto() {
+        Capacity capacity = new Capacity(limits, prunedEnergy);
+        reservations.forEach(reserved -> capacity.add(reserved.window, reserved.committedKw + reserved.firmKw, 0, 0));
+        claims.forEach(claimed -> capacity.add(claimed.window, 0, 0, claimed.lockedKw));
+        return summary.toBuilder()
+                .addAllEscrow(listIntervals(capacity))
+                .addAllHolders(holders)
+                .addAllEnergyBalances(capacity.listEnergyBalances(nowMillis))
+                .build();
+    }
+
+    /** Returns consecutive intervals, from the first to the last step or holding, without those that have ended. */
+    private List<EscrowInterval> listIntervals(Capacity capacity) {
+        int maxIntervalCount = Math.clamp(MAX_VISIT_COUNT / Math.max(1, claims.size()), 1, MAX_ENTRY_COUNT);
+        NavigableMap<Long, Amounts> increments = collectIncrements();
+        List<EscrowInterval> intervals = new ArrayList<>();
+        Amounts amounts = new Amounts(limits.terms().getCapacityKw(), 0, 0, 0);
+        for (Map.Entry<Long, Amounts> step : increments.entrySet()) {
+            amounts = amounts.add(step.getValue(), 1);
+            Long endMillis = increments.higherKey(step.getKey());
+            if (endMillis == null || intervals.size() == maxIntervalCount) {
+                break;
+            }
+            if (endMillis > nowMillis) {
+                intervals.add(describeInterval(capacity, Windows.create(step.getKey(), endMillis), amounts));
+            }
+        }
+        return intervals;
+    }
+
+    private EscrowInterval describeInterval(Capacity capacity, Window window, Amounts amounts) {
+        Window span = capacity.getConflictSpan(window);
+        long freeKw = Math.min(Limits.MAX_CAPACITY_KW, capacity.getUnlockedKw(window));
+        long sharedKw = 0;
+        for (Claimed claimed : claims) {
+            if (Windows.overlap(claimed.window, span)) {
+                freeKw = Math.min(
+                        freeKw, Admission.getFirmLimitKwBeside(capacity, window, claimed.window, claimed.fittingKw));
+            }
+            if (Windows.overlap(claimed.window, window)) {
+                sharedKw = Math.max(sharedKw, claimed.fittingKw);
+            }
+        }
+        return EscrowInterval.newBuilder()
+                .setWindow(window)
+                .setCapacityKw(amounts.capacityKw)
+                .setCommittedKw(amounts.committedKw)
+                .setFirmKw(amounts.firmKw)
+                .setLockedKw(amounts.lockedKw)
+                .setSharedKw(sharedKw)
+                .setFreeKw(Math.max(0, freeKw))
+                .build();
+    }
+
+    private NavigableMap<Long, Amounts> collectIncrements() {
+        NavigableMap<Long, Amounts> increments = new TreeMap<>();
+        for (CapacityStep step : limits.terms().getScheduleList()) {
+            long differenceKw = step.getCapacityKw() - limits.terms().getCapacityKw();
+            addAtBounds(increments, step.getWindow(), new Amounts(differenceKw, 0, 0, 0));
+        }
+        for (Reserved reserved : reservations) {
+            addAtBounds(increments, reserved.window, new Amounts(0, reserved.committedKw, reserved.firmKw, 0));
+        }
+        for (Claimed claimed : claims) {
+            addAtBounds(increments, claimed.window, new Amounts(0, 0, 0, claimed.lockedKw));
+        }
+        return increments;
+    }
+
+    private static void addAtBounds(Map<Long, Amounts> increments, Window window, Amounts amounts) {
+        increments.merge(window.getStartMillis(), amounts, (sum, added) -> sum.add(added, 1));
+        increments.merge(window.getEndMillis(), Amounts.ZERO.add(amounts, -1), (sum, added) -> sum.add(added, 1));
+    }
+
+    private static List<EscrowHolder> listHolders(Holdings holdings, long nowMillis) {
+        // Stream.concat buffers a whole inner stream of a flatMap, so each operand needs its own limit.
+        Stream<EscrowHolder> live = Stream.concat(
+                        holdings.getReservations().stream()
+                                .filter(Reservation::hasPledges)
+                                .flatMap(Reservation::streamPledges)
+                                .limit(MAX_ENTRY_COUNT),
+                        holdings.getClaims().getWindows().stream()
+                                .flatMap(claimed -> claimed.listLargestFirst().stream())
+                                .flatMap(SharedClaim::streamPledges)
+                                .limit(MAX_ENTRY_COUNT))
+                .map(ResourceSnapshot::describeHolder);
+        Stream<EscrowHolder> committed = holdings.getReservations()
+                .streamEndingAfter(nowMillis)
+                .filter(reservation -> reservation.committedKw > 0)
+                .flatMap(reservation -> describeCommitments(reservation).stream());
+        return Stream.concat(live, committed).limit(MAX_ENTRY_COUNT).toList();
+    }
+
+    private static EscrowHolder describeHolder(OwnPledge pledge) {
+
+        return EscrowHolder.newBuilder()
+                .setRoundId(pledge.getRound().getId())
+                .setPledgeId(pledge.getId())
+                .setKw(pledge.getHeldKw())
+                .setWindow(pledge.getWindow())
+                .setEscrow(pledge.getEscrow())
+                .setLocked(pledge.isLocked())
+                .build();
+    }
+
+    /** Returns one holder per named round, and one without a round id for all the others. */
+    private static List<EscrowHolder> describeCommitments(Reservation reservation) {
+        List<EscrowHolder> holders = new ArrayList<>();
+        EscrowHolder.Builder holder =
+                EscrowHolder.newBuilder().setWindow(reservation.window).setCommitted(true);
+        long unnamedKw = reservation.committedKw;
+        for (Reservation.NamedRound round : reservation.getNamedRounds()) {
+            holders.add(holder.setRoundId(round.roundId()).setKw(round.kw()).build());
+            unnamedKw -= round.kw();
+        }
+        if (unnamedKw > 0) {
+            holders.add(holder.clearRoundId().setKw(unnamedKw).build());
+        }
+        return holders;
+    }
+}

@@ -1,0 +1,12 @@
+package dev.troth.core.view;
+
+import dev.troth.proto.Resource;
+
+/** A resource as it was when it was read. Any thread may use it. */
+public interface ResourceView {
+    /** Returns whether {@link #toProto} may take more than about a millisecond. */
+    boolean isLarge();
+
+    /** Computes the escrow intervals. Do not call it on the fold thread. */
+    Resource toProto();
+}
