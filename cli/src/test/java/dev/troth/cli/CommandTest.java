@@ -1,7 +1,9 @@
 package dev.troth.cli;
 
+import static dev.troth.cli.CommandRunner.runExactly;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.cli.CommandRunner.Result;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
@@ -27,14 +29,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs commands in this JVM against one federation of real processes. Each test uses its own names. */
 @Timeout(value = 3, unit = TimeUnit.MINUTES)
 class CommandTest {
     private static TemporaryCluster temporary;
     private static Cluster cluster;
-
-    private record Result(int exitStatus, String out, String err) {}
 
     @BeforeAll
     static void startCluster() throws IOException {
@@ -192,6 +193,18 @@ class CommandTest {
         assertThat(succeed("resource list --organization org-01"))
                 .containsPattern("org-01:f1 +1.5 MW")
                 .containsPattern("org-01:f2 +2 MW +shed +north");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --dry-run"})
+    void importsNothingIfTheServerWouldRefuseARow(String option, @TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("fleet.csv"), "name,capacity_mw\nvalid-row,5\npump,0\n");
+
+        Result result = run("resource import " + file + " --organization org-01" + option);
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(result.err()).contains("nothing was imported", "pump: INVALID_ARGUMENT: capacity_kw");
+        assertThat(succeed("resource list --organization org-01")).doesNotContain("valid-row");
     }
 
     @Test
@@ -368,22 +381,10 @@ class CommandTest {
     }
 
     private static String succeed(String command) {
-        Result result = run(command);
-        assertThat(result.exitStatus()).as("%s printed %s", command, result).isZero();
-        return result.out();
+        return new CommandRunner(cluster.getDirectory()).succeed(command);
     }
 
     private static Result run(String command) {
-        return runExactly(command + " --dir " + cluster.getDirectory());
-    }
-
-    private static Result runExactly(String command) {
-        var out = new StringWriter();
-        var err = new StringWriter();
-        int exitStatus = Main.createCommandLine()
-                .setOut(new PrintWriter(out))
-                .setErr(new PrintWriter(err))
-                .execute(command.split(" ", -1));
-        return new Result(exitStatus, out.toString(), err.toString());
+        return new CommandRunner(cluster.getDirectory()).run(command);
     }
 }

@@ -6,11 +6,12 @@ import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Text;
 import dev.troth.client.TrothClient;
-import dev.troth.core.validation.Defaults;
+import dev.troth.client.UnknownResultException;
+import dev.troth.core.validation.Validation;
+import dev.troth.proto.ApiError;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
-import dev.troth.proto.ResourceTerms;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,7 +42,13 @@ final class ImportCommand extends ClientCommand {
     @Nullable
     Character decimalMark;
 
-    @Option(names = "--dry-run", description = "Print the resulting resources, and change nothing.")
+    @Option(
+            names = "--empty-cells",
+            paramLabel = "keep|clear",
+            description = "Needed if a cell is empty where the resource has a zone, a product or agents.")
+    ResourceRow.@Nullable EmptyCells emptyCells;
+
+    @Option(names = "--dry-run", description = "Check every row, print the resulting resources, and change nothing.")
     boolean dryRun;
 
     @Override
@@ -51,20 +59,35 @@ final class ImportCommand extends ClientCommand {
                 .collect(Collectors.toMap(resource -> Identifiers.getName(resource.getId()), resource -> resource));
         List<Resource> results = new ArrayList<>();
         List<PutResourceRequest> changes = new ArrayList<>();
+        List<String> errors = new ArrayList<>();
         for (ResourceRow row : sheet.rows()) {
             Resource before = existing.getOrDefault(row.name(), Resource.getDefaultInstance());
-            ResourceTerms after = Defaults.apply(row.applyTo(before.getTerms()));
-            results.add(Resource.newBuilder()
-                    .setId(Identifiers.join(getOrganizationId(), row.name()))
-                    .setTerms(after)
-                    .build());
-            if (!after.equals(before.getTerms())) {
-                changes.add(PutResourceRequest.newBuilder()
+            try {
+                var request = PutResourceRequest.newBuilder()
                         .setName(row.name())
-                        .setTerms(after)
+                        .setTerms(row.applyTo(before.getTerms(), emptyCells))
                         .setIfVersion(before.getVersion())
+                        .build();
+                ApiError invalid = Validation.validateCommand(
+                        dev.troth.proto.Command.newBuilder()
+                                .setPutResource(request)
+                                .build(),
+                        getOrganizationId());
+                if (invalid != null) {
+                    errors.add(row.name() + ": " + Text.formatError(invalid));
+                } else if (!request.getTerms().equals(before.getTerms())) {
+                    changes.add(request);
+                }
+                results.add(Resource.newBuilder()
+                        .setId(Identifiers.join(getOrganizationId(), row.name()))
+                        .setTerms(request.getTerms())
                         .build());
+            } catch (IllegalArgumentException e) {
+                errors.add(row.name() + ": " + e.getMessage());
             }
+        }
+        if (!errors.isEmpty()) {
+            throw new IllegalArgumentException(ResourceSheet.describeErrors(file.toString(), errors));
         }
         if (dryRun) {
             print(
@@ -72,31 +95,49 @@ final class ImportCommand extends ClientCommand {
                     out -> ResourceText.printTerms(results, out));
             return ExitStatus.SUCCESS;
         }
-        int refusedCount = putResources(client, changes);
-        getErr().printf(
-                        "%d resources written, %d unchanged, %d refused%n",
-                        changes.size() - refusedCount, results.size() - changes.size(), refusedCount);
-        return refusedCount == 0 ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+        return putResources(client, changes, results.size() - changes.size());
     }
 
-    /** Reports each refusal and returns their count. An unknown result ends the import, which can be repeated. */
-    private int putResources(TrothClient client, List<PutResourceRequest> requests) {
-        int refusedCount = 0;
-        for (int start = 0; start < requests.size(); start += MAX_CONCURRENT_REQUEST_COUNT) {
-            var batch = requests.subList(start, Math.min(requests.size(), start + MAX_CONCURRENT_REQUEST_COUNT));
+    /** Names each row that was not written. After an unknown result it sends no further batch. */
+    private int putResources(TrothClient client, List<PutResourceRequest> requests, int unchangedCount) {
+        int writtenCount = 0;
+        int unknownCount = 0;
+        for (List<PutResourceRequest> batch : splitIntoBatches(requests)) {
+            if (unknownCount > 0) {
+                batch.forEach(request -> reportRow(request, "not sent"));
+                continue;
+            }
             var results = batch.stream().map(client::putResource).toList();
             for (int index = 0; index < batch.size(); index++) {
                 try {
                     await(results.get(index));
+                    writtenCount++;
+                } catch (UnknownResultException e) {
+                    reportRow(batch.get(index), Text.formatUnknownResult(e));
+                    unknownCount++;
                 } catch (ApiException e) {
-                    if (e.getError().getRetryable()) {
-                        throw e;
-                    }
-                    getErr().println("troth: " + batch.get(index).getName() + ": " + Text.formatError(e.getError()));
-                    refusedCount++;
+                    reportRow(batch.get(index), Text.formatError(e.getError()));
                 }
             }
         }
-        return refusedCount;
+        String summary = writtenCount + " resources written, " + unchangedCount + " unchanged";
+        if (writtenCount == requests.size()) {
+            getErr().println(summary);
+            return ExitStatus.SUCCESS;
+        }
+        getErr().printf(
+                        "troth: the import is INCOMPLETE: %s, %d unknown, %d not written%n",
+                        summary, unknownCount, requests.size() - writtenCount - unknownCount);
+        return unknownCount > 0 ? ExitStatus.UNKNOWN_RESULT : ExitStatus.FAILURE;
+    }
+
+    private void reportRow(PutResourceRequest request, String problem) {
+        getErr().println("troth: " + request.getName() + ": " + problem);
+    }
+
+    private static List<List<PutResourceRequest>> splitIntoBatches(List<PutResourceRequest> requests) {
+        return requests.stream()
+                .gather(Gatherers.windowFixed(MAX_CONCURRENT_REQUEST_COUNT))
+                .toList();
     }
 }

@@ -6,7 +6,6 @@ import dev.troth.core.validation.Defaults;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,9 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * @param notes what was left out, for the operator to check
  */
 record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
-    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final int MAX_REPORTED_ERROR_COUNT = 10;
     private static final int MW_TO_KW_DIGITS = 3;
 
@@ -45,22 +40,22 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
     }
 
     static ResourceSheet parse(String fileName, String text, String organizationId, @Nullable Character decimalMark) {
-        List<String> lines = text.replace("\uFEFF", "").lines().toList();
-        for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
-            for (char separator : SEPARATORS) {
-                if (SheetHeader.isHeader(List.of(lines.get(lineIndex).split(Pattern.quote("" + separator), -1)))) {
-                    var parser = new RowParser(fileName, lineIndex, organizationId, decimalMark);
-                    return parser.parseTable(String.join("\n", lines.subList(lineIndex, lines.size())), separator);
-                }
-            }
-        }
-        throw InputErrors.create(fileName + " has no header row with the columns name and capacity_kw (or"
-                + " capacity_mw); save the sheet as CSV in UTF-8");
+        SheetTable table = SheetTable.parse(fileName, text.replace("\uFEFF", ""));
+        boolean hasUndecodedBytes = text.contains("\uFFFD") || text.contains("\0");
+        return new RowParser(fileName, organizationId, decimalMark).parseTable(table, hasUndecodedBytes);
+    }
+
+    /** Returns the message for a file that is refused whole. */
+    static String describeErrors(String fileName, List<String> errors) {
+        return "nothing was imported from " + fileName + "; invalid rows: " + errors.size()
+                + errors.stream()
+                        .limit(MAX_REPORTED_ERROR_COUNT)
+                        .map(error -> "\n  " + Text.sanitize(error))
+                        .collect(Collectors.joining());
     }
 
     private static final class RowParser {
         private final String fileName;
-        private final int skippedLineCount;
         private final String organizationId;
         private final @Nullable Character decimalMark;
         private final Map<String, ResourceRow> rows = new LinkedHashMap<>();
@@ -68,52 +63,34 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
         private final Set<String> otherOrganizationIds = new LinkedHashSet<>();
         private int otherRowCount;
 
-        RowParser(String fileName, int skippedLineCount, String organizationId, @Nullable Character decimalMark) {
+        RowParser(String fileName, String organizationId, @Nullable Character decimalMark) {
             this.fileName = fileName;
-            this.skippedLineCount = skippedLineCount;
             this.organizationId = organizationId;
             this.decimalMark = decimalMark;
         }
 
-        ResourceSheet parseTable(String table, char separator) {
-            CSVFormat format = CSVFormat.EXCEL
-                    .builder()
-                    .setDelimiter(separator)
-                    .setIgnoreSurroundingSpaces(true)
-                    .setLenientEof(false)
-                    .get();
-            List<CSVRecord> records;
+        ResourceSheet parseTable(SheetTable table, boolean hasUndecodedBytes) {
             SheetHeader header;
-            try (CSVParser parser = CSVParser.parse(table, format)) {
-                records = parser.getRecords();
-                header = new SheetHeader(trimCells(records.getFirst()));
-            } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+            try {
+                header = new SheetHeader(table.titles());
+            } catch (IllegalArgumentException e) {
                 throw InputErrors.create(fileName + ": " + e.getMessage());
             }
-            for (CSVRecord record : records.subList(1, records.size())) {
+            for (int index = 0; index < table.rows().size(); index++) {
                 try {
-                    parseRow(header, trimCells(record));
+                    parseRow(header, table.rows().get(index));
                 } catch (IllegalArgumentException e) {
-                    errors.add("row " + (skippedLineCount + record.getRecordNumber()) + ": " + e.getMessage());
+                    errors.add("row " + (table.headerRowNumber() + index + 1) + ": " + e.getMessage());
                 }
             }
             if (!errors.isEmpty()) {
-                throw new IllegalArgumentException(describeErrors(table));
+                throw new IllegalArgumentException(describeErrors(fileName, errors)
+                        + (hasUndecodedBytes ? "\nThe file is not in UTF-8; save the sheet as CSV in UTF-8" : ""));
             }
             if (rows.isEmpty()) {
                 throw InputErrors.create(fileName + " has no row for organization=" + organizationId);
             }
             return new ResourceSheet(List.copyOf(rows.values()), listNotes(header));
-        }
-
-        private String describeErrors(String table) {
-            boolean hasUndecodedBytes = table.contains("\uFFFD") || table.contains("\0");
-            return "nothing was imported from " + fileName + "; invalid rows: " + errors.size()
-                    + (hasUndecodedBytes ? ". The file is not in UTF-8; save the sheet as CSV in UTF-8" : "")
-                    + errors.stream()
-                            .limit(MAX_REPORTED_ERROR_COUNT)
-                            .map(error -> "\n  " + Text.sanitize(error))
-                            .collect(Collectors.joining());
         }
 
         private List<String> listNotes(SheetHeader header) {
@@ -187,11 +164,19 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
         }
 
         private static List<String> parseAgents(String cell) {
-            return Pattern.compile("[,;\\s]+")
+            List<String> agents = Pattern.compile("[,;\\r\\n]")
                     .splitAsStream(cell)
+                    .map(String::strip)
                     .filter(agent -> !agent.isEmpty())
-                    .map(agent -> requireName("agent", agent))
                     .toList();
+            for (String agent : agents) {
+                if (agent.contains(" ")) {
+                    throw new IllegalArgumentException("agent " + InputErrors.quote(agent)
+                            + " has a space; write one name without spaces, or separate several with ';'");
+                }
+                requireName("agent", agent);
+            }
+            return agents;
         }
 
         private static @Nullable String requireOptionalName(String column, @Nullable String cell) {
@@ -204,13 +189,6 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                         column + " " + InputErrors.quote(cell) + " does not match [A-Za-z0-9._-]{1,64}");
             }
             return cell;
-        }
-
-        /** Also removes no-break spaces, which cells pasted from web pages carry. */
-        private static List<String> trimCells(CSVRecord record) {
-            return record.stream()
-                    .map(cell -> cell.replaceAll("\\h", " ").strip())
-                    .toList();
         }
     }
 }

@@ -79,6 +79,31 @@ class ResourceSheetTest {
     }
 
     @Test
+    void readsQuotedSeparatorsAndLineBreaksInTitlesAndCells() {
+        String text = "\"Fleet\nname;capacity_kw\"\nname,\"Capacity,\n(kW)\",agents\na,1,\"x, y\r\nz\"\n";
+
+        assertThat(parse(text, null).rows())
+                .containsExactly(new ResourceRow("a", 1, null, null, List.of("x", "y", "z")));
+        assertThatThrownBy(() -> parse(text + "\nb,2,Fleet B", null))
+                .hasMessageContainingAll("row 5", "Fleet B", "has a space");
+    }
+
+    @Test
+    void clearsATermForAnEmptyCellOnlyWhenToldTo() {
+        ResourceTerms existing = ResourceTerms.newBuilder().addAgents("old").build();
+        ResourceRow row =
+                parse("name,capacity_kw,agents,zone\na,2", null).rows().getFirst();
+
+        assertThatThrownBy(() -> row.applyTo(existing, null)).hasMessageContaining("--empty-cells");
+        assertThat(row.applyTo(existing, ResourceRow.EmptyCells.KEEP).getAgentsList())
+                .containsExactly("old");
+        assertThat(row.applyTo(existing, ResourceRow.EmptyCells.CLEAR).getAgentsList())
+                .isEmpty();
+        assertThat(row.applyTo(ResourceTerms.getDefaultInstance(), null).getCapacityKw())
+                .isEqualTo(2);
+    }
+
+    @Test
     void refusesATruncatedQuotedCell() {
         assertThatThrownBy(() -> parse("name,capacity_kw\na,\"1", null)).hasMessageContaining("fleet.csv");
     }
@@ -95,6 +120,7 @@ class ResourceSheetTest {
     void keepsTheTermsThatTheFileHasNoColumnFor() {
         ResourceTerms existing = ResourceTerms.newBuilder()
                 .setCapacityKw(1)
+                .setProduct("line")
                 .setZone("north")
                 .addAgents("old")
                 .addEnergyBudgets(EnergyBudget.newBuilder().setEnergyKwh(80))
@@ -103,7 +129,7 @@ class ResourceSheetTest {
         assertThat(parse("name,capacity_kw,agents\na,2,x; y", null)
                         .rows()
                         .getFirst()
-                        .applyTo(existing))
+                        .applyTo(existing, null))
                 .isEqualTo(existing.toBuilder()
                         .setCapacityKw(2)
                         .clearAgents()
