@@ -63,7 +63,8 @@ final class EventXml {
         String pendingStatus = event.cancelled() ? "cancelled" : "far";
         String comment = event.effects().stream()
                 .limit(MAX_COMMENTED_EFFECTS)
-                .map(effect -> "round=" + effect.roundId() + " header=" + effect.outcomeHeaderHash())
+                .map(effect -> "round=" + effect.roundId()
+                        + (effect.outcomeHeaderHash().isEmpty() ? "" : " header=" + effect.outcomeHeaderHash()))
                 .collect(Collectors.joining("; "));
         return EI.createElement(
                 "eventDescriptor",

@@ -80,11 +80,7 @@ public final class VtnServer implements AutoCloseable {
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     }
 
-    /**
-     * Returns once the port is bound. Throws {@link ApiException} if the configuration is invalid.
-     *
-     * @param client should have a federation, so that it verifies the outcome behind each effect
-     */
+    /** Returns once the port is bound. Throws {@link ApiException} if the configuration is invalid. */
     public static VtnServer start(Path configFile, TrothClient client) {
         VtnSettings settings = VtnSettings.load(configFile, client);
         VtnServer server = new VtnServer(settings, client);

@@ -7,13 +7,16 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troth.client.TrothClient;
 import dev.troth.ledger.hash.Hashes;
+import dev.troth.openadr.dispatch.EffectSnapshot.Change;
 import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Round;
@@ -25,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +48,9 @@ final class ClientEffectLog implements EffectLog {
     private final String resourceId;
     private final Map<String, CertifiedEffect> effectsById = new LinkedHashMap<>();
     private final Map<String, EffectResponse> responsesById = new HashMap<>();
+    /** The changes that the feed has shown. Under rules version 1 it has no declines. */
+    private final Set<Change> history = new LinkedHashSet<>();
+
     private String cursor = "";
     private Instant lastExpiredEnd = Instant.EPOCH;
 
@@ -62,11 +69,16 @@ final class ClientEffectLog implements EffectLog {
                 expireEffect(effect.id(), effect.end());
             }
         }
-        readFeed(expiryThreshold);
-        readResponses(now);
-        Set<String> declinedIds =
-                effectsById.keySet().stream().filter(this::isDeclined).collect(Collectors.toSet());
-        return new EffectSnapshot(List.copyOf(effectsById.values()), declinedIds, lastExpiredEnd);
+        history.removeIf(change -> !effectsById.containsKey(change.effect().id()));
+        // Reading the feed again after a decline makes the snapshot a prefix of the log, which PastEvents can replay.
+        do {
+            readFeed(expiryThreshold);
+        } while (refreshResponses(now));
+        Set<Change> changes = new LinkedHashSet<>(history);
+        effectsById.values().stream()
+                .filter(effect -> isDeclined(effect.id()))
+                .forEach(effect -> changes.add(new Change(effect, true)));
+        return new EffectSnapshot(List.copyOf(changes), lastExpiredEnd);
     }
 
     @Override
@@ -81,17 +93,45 @@ final class ClientEffectLog implements EffectLog {
         }
     }
 
+    /**
+     * A page does not order its notices among its effects, unless it ends at its only effect. So a page that has both
+     * effects and declines is read again in smaller parts.
+     */
     private void readFeed(Instant expiryThreshold) {
-        ListEffectsResponse page;
-        do {
-            page = await(client.listEffects(ListEffectsRequest.newBuilder()
+        int limit = PAGE_SIZE;
+        while (true) {
+            ListEffectsResponse page = await(client.listEffects(ListEffectsRequest.newBuilder()
                     .setResource(resourceId)
                     .setAfter(cursor)
-                    .setLimit(PAGE_SIZE)
+                    .setLimit(limit)
                     .build()));
+            List<String> declinedIds = page.getNoticesList().stream()
+                    .filter(notice -> notice.getReason() == NoticeReason.NOTICE_REASON_DECLINED)
+                    .filter(notice ->
+                            !truncateToSecond(notice.getWindow().getEndMillis()).isBefore(expiryThreshold))
+                    .map(EffectNotice::getEffectId)
+                    .toList();
+            if (limit > 1 && !declinedIds.isEmpty() && page.getEffectsCount() > 0) {
+                limit = Math.max(1, page.getEffectsCount() / 2);
+                continue;
+            }
+            declinedIds.forEach(this::addDecline);
             addEffects(page.getEffectsList(), expiryThreshold);
             cursor = page.getNextCursor();
-        } while (page.getEffectsCount() == PAGE_SIZE);
+            if (!page.getHasMore() && page.getEffectsCount() < limit) {
+                return;
+            }
+            limit = Math.min(PAGE_SIZE, 2 * limit);
+        }
+    }
+
+    /** Ignores a pledge that was declined before its effect was issued. */
+    private void addDecline(String effectId) {
+        CertifiedEffect effect = effectsById.get(effectId);
+        if (effect != null) {
+            responsesById.put(effectId, EffectResponse.EFFECT_RESPONSE_DECLINED);
+            history.add(new Change(effect, true));
+        }
     }
 
     /** Reads each round once, and all of them concurrently. The client verifies the home's signatures on an outcome. */
@@ -116,7 +156,9 @@ final class ClientEffectLog implements EffectLog {
                                 .build())));
         for (Effect effect : newEffects) {
             Round round = await(requireNonNull(roundsById.get(effect.getRoundId())));
-            effectsById.put(effect.getId(), createCertifiedEffect(effect, round));
+            CertifiedEffect certified = createCertifiedEffect(effect, round);
+            effectsById.put(effect.getId(), certified);
+            history.add(new Change(certified, false));
         }
     }
 
@@ -133,12 +175,14 @@ final class ClientEffectLog implements EffectLog {
                 truncateToSecond(effect.getWindow().getStartMillis()),
                 truncateToSecond(effect.getWindow().getEndMillis()),
                 truncateToSecond(round.getDecidedAtMillis()),
-                Hashes.toHex(Hashes.hashHeader(
-                        round.getReceipt().getBatch().getCertificate().getHeader())));
+                round.hasReceipt()
+                        ? Hashes.toHex(Hashes.hashHeader(
+                                round.getReceipt().getBatch().getCertificate().getHeader()))
+                        : "");
     }
 
-    /** The feed does not carry responses, and another client of the resource may decline an effect at any time. */
-    private void readResponses(Instant now) {
+    /** Returns whether an effect has become declined. Another client of the resource may decline one at any time. */
+    private boolean refreshResponses(Instant now) {
         Map<String, CompletableFuture<Pledge>> pledgesById = new LinkedHashMap<>();
         for (CertifiedEffect effect : effectsById.values()) {
             boolean mayChange = effect.end().isAfter(now) && !isDeclined(effect.id());
@@ -151,7 +195,15 @@ final class ClientEffectLog implements EffectLog {
                                 .build()));
             }
         }
-        pledgesById.forEach((id, pledge) -> responsesById.put(id, await(pledge).getEffectResponse()));
+        pledgesById.forEach((id, response) -> {
+            Pledge pledge = await(response);
+            responsesById.put(id, pledge.getEffectResponse());
+            if (pledge.getConditionLost()
+                    && requireNonNull(effectsById.get(id)).end().isAfter(now)) {
+                recordResponse(id, EffectResponse.EFFECT_RESPONSE_DECLINED, "the pledge's condition no longer holds");
+            }
+        });
+        return pledgesById.keySet().stream().anyMatch(this::isDeclined);
     }
 
     private boolean isDeclined(String effectId) {

@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The events that one VEN was last sent. The log does not order declines among effects, so only this file tells a
- * restarted server which ids to cancel. Current events never depend on it, so an I/O error does not stop dispatch.
+ * The events that one VEN was last sent, which tell a restarted server which ids to cancel. {@link PastEvents} derives
+ * from the log what a lost or old file lacks, so an I/O error does not stop dispatch.
  */
 final class DistributionFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributionFile.class);
@@ -29,6 +29,7 @@ final class DistributionFile {
     private final Path directory;
     private final String fileName;
     private List<Event> storedEvents = List.of();
+    private String storedPosition = "";
 
     DistributionFile(Path directory, String resourceId) {
         this.directory = directory;
@@ -39,23 +40,30 @@ final class DistributionFile {
         Path file = directory.resolve(fileName);
         try {
             if (Files.exists(file)) {
-                storedEvents = Json.readFile(file, VenDistribution.newBuilder()).getEventsList().stream()
+                var stored = Json.readFile(file, VenDistribution.newBuilder());
+                storedPosition = stored.getPosition();
+                storedEvents = stored.getEventsList().stream()
                         .filter(event -> event.getEffectsCount() > 0)
                         .map(DistributionFile::decodeEvent)
                         .toList();
             }
         } catch (ApiException e) {
-            LOGGER.error("Events sent before this start can be cancelled only by omission: {}", e.getMessage());
+            LOGGER.error("Cannot read the last distribution, so it is derived from the log: {}", e.getMessage());
         }
         return storedEvents;
     }
 
-    /** Writes only if {@code events} differ from the stored ones, so the next call repeats a failed write. */
-    void writeEvents(List<Event> events) {
-        if (events.equals(storedEvents)) {
+    /** Returns the {@link EffectSnapshot#getPosition} that {@link #readEvents} found. */
+    String getPosition() {
+        return storedPosition;
+    }
+
+    /** Writes only if the arguments differ from the stored ones, so the next call repeats a failed write. */
+    void writeEvents(List<Event> events, String position) {
+        if (events.equals(storedEvents) && position.equals(storedPosition)) {
             return;
         }
-        VenDistribution.Builder distribution = VenDistribution.newBuilder();
+        VenDistribution.Builder distribution = VenDistribution.newBuilder().setPosition(position);
         events.forEach(event -> distribution.addEvents(encodeEvent(event)));
         String temporaryName = fileName + ".tmp";
         try {
@@ -65,6 +73,7 @@ final class DistributionFile {
             disk.rename(temporaryName, fileName);
             disk.syncDirectory();
             storedEvents = events;
+            storedPosition = position;
         } catch (IOException | UncheckedIOException e) {
             LOGGER.error("Cannot store the distribution: file={} {}", directory.resolve(fileName), e.toString());
         }

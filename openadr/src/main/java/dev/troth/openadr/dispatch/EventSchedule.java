@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Maps effects to events. A VEN may obey only one event at a time, so overlapping effects become one event.
@@ -21,8 +22,10 @@ final class EventSchedule {
 
     /** Returns the events that have not ended, ordered by start. */
     static List<Event> computeEvents(EffectSnapshot snapshot, Instant now) {
-        List<CertifiedEffect> effectsByStart = snapshot.effects().stream()
-                .filter(effect -> !snapshot.declinedIds().contains(effect.id()))
+        List<CertifiedEffect> effects = snapshot.listEffects();
+        Set<String> declinedIds = snapshot.listDeclinedIds();
+        List<CertifiedEffect> effectsByStart = effects.stream()
+                .filter(effect -> !declinedIds.contains(effect.id()))
                 // In OpenADR, a duration of zero means that the event never ends.
                 .filter(effect -> effect.start().isBefore(effect.end()))
                 .sorted(Comparator.comparing(CertifiedEffect::start))
@@ -38,26 +41,31 @@ final class EventSchedule {
                 end = effectEnd.isAfter(end) ? effectEnd : end;
             }
             if (end.isAfter(now)) {
-                events.add(createEvent(snapshot, start, end));
+                events.add(createEvent(effects, declinedIds, snapshot.lastExpiredEnd(), start, end));
             }
         }
         return events;
     }
 
-    private static Event createEvent(EffectSnapshot snapshot, Instant start, Instant end) {
+    private static Event createEvent(
+            List<CertifiedEffect> effects,
+            Set<String> declinedIds,
+            Instant lastExpiredEnd,
+            Instant start,
+            Instant end) {
         List<CertifiedEffect> members = new ArrayList<>();
         List<String> losses = new ArrayList<>();
-        for (CertifiedEffect effect : snapshot.effects()) {
+        for (CertifiedEffect effect : effects) {
             if (effect.start().isBefore(effect.end()) && effect.overlaps(start, end)) {
-                if (snapshot.declinedIds().contains(effect.id())) {
+                if (declinedIds.contains(effect.id())) {
                     losses.add(effect.id());
                 } else {
                     members.add(effect);
                 }
             }
         }
-        if (start.isBefore(snapshot.lastExpiredEnd())) {
-            losses.add(snapshot.lastExpiredEnd().toString());
+        if (start.isBefore(lastExpiredEnd)) {
+            losses.add(lastExpiredEnd.toString());
         }
         String id = members.getFirst().id() + (losses.isEmpty() ? "" : "~" + computeIdSuffix(losses));
         return new Event(id, members.size() - 1, false, List.copyOf(members));

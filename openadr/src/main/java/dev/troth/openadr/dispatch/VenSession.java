@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -26,6 +28,11 @@ public final class VenSession {
     private List<Event> lastDistribution;
 
     private Instant lastDistributionTime = Instant.EPOCH;
+    /** The position in the history that {@link #lastDistribution} reflects. */
+    private String position;
+
+    private String lastReadPosition = "";
+    private boolean hasDerivedPastEvents;
 
     public VenSession(TrothClient client, String resourceId, Path stateDirectory) {
         this(new ClientEffectLog(client, resourceId), new DistributionFile(stateDirectory, resourceId));
@@ -35,6 +42,7 @@ public final class VenSession {
         this.log = log;
         this.distributionFile = distributionFile;
         this.lastDistribution = distributionFile.readEvents();
+        this.position = distributionFile.getPosition();
     }
 
     /** Returns all current events. The VEN treats one that is omitted as cancelled. */
@@ -76,7 +84,7 @@ public final class VenSession {
             lastDistribution = lastDistribution.stream()
                     .filter(sent -> !sent.id().equals(eventId))
                     .toList();
-            distributionFile.writeEvents(lastDistribution);
+            distributionFile.writeEvents(lastDistribution, position);
             return Reply.OK;
         }
         return recordResponses(event, optIn, now);
@@ -104,7 +112,28 @@ public final class VenSession {
     }
 
     private List<Event> readCurrentEvents(Instant now) {
-        return EventSchedule.computeEvents(log.readSnapshot(now), now);
+        EffectSnapshot snapshot = log.readSnapshot(now);
+        List<Event> currentEvents = EventSchedule.computeEvents(snapshot, now);
+        if (!hasDerivedPastEvents) {
+            addPastEvents(snapshot, currentEvents, now);
+            hasDerivedPastEvents = true;
+        }
+        lastReadPosition = snapshot.getPosition();
+        return currentEvents;
+    }
+
+    /** The file may be lost or old, so any event since its position may have been sent. */
+    private void addPastEvents(EffectSnapshot snapshot, List<Event> currentEvents, Instant now) {
+        Map<String, Event> eventsById = new LinkedHashMap<>();
+        lastDistribution.forEach(event -> eventsById.put(event.id(), event));
+        currentEvents.forEach(event -> eventsById.putIfAbsent(event.id(), event));
+        for (Event past : PastEvents.listCancellations(snapshot, position, now)) {
+            if (findEvent(currentEvents, past.id()).isEmpty()) {
+                eventsById.merge(
+                        past.id(), past, (stored, _) -> past.getEnd().isAfter(stored.getEnd()) ? past : stored);
+            }
+        }
+        lastDistribution = List.copyOf(eventsById.values());
     }
 
     /** Lists a cancellation until the VEN answers it, because some VENs ignore an omission. */
@@ -118,7 +147,8 @@ public final class VenSession {
         distribution.addAll(currentEvents);
         lastDistribution = List.copyOf(distribution);
         lastDistributionTime = now;
-        distributionFile.writeEvents(lastDistribution);
+        position = lastReadPosition;
+        distributionFile.writeEvents(lastDistribution, position);
         return lastDistribution;
     }
 

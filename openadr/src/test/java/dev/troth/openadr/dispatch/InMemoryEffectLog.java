@@ -2,20 +2,23 @@ package dev.troth.openadr.dispatch;
 
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 
+import dev.troth.openadr.dispatch.EffectSnapshot.Change;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Set;
 
 /** An effect log whose times are minutes since the epoch. */
 final class InMemoryEffectLog implements EffectLog {
     final List<CertifiedEffect> effects = new ArrayList<>();
     final Map<String, EffectResponse> responses = new HashMap<>();
+    private final Set<Change> history = new LinkedHashSet<>();
     private Instant lastExpiredEnd = Instant.EPOCH;
 
     static Instant toInstant(long minute) {
@@ -25,16 +28,18 @@ final class InMemoryEffectLog implements EffectLog {
     void addEffect(String id, long kw, long startMinute, long endMinute) {
         effects.add(new CertifiedEffect(
                 id, "home:round", kw, toInstant(startMinute), toInstant(endMinute), Instant.EPOCH, "00"));
+        history.add(new Change(effects.getLast(), false));
     }
 
     void declineEffect(String id) {
-        responses.put(id, EFFECT_RESPONSE_DECLINED);
+        recordResponse(id, EFFECT_RESPONSE_DECLINED, "");
     }
 
     void expireEffects(long thresholdMinute) {
         for (CertifiedEffect effect : List.copyOf(effects)) {
             if (effect.end().isBefore(toInstant(thresholdMinute))) {
                 effects.remove(effect);
+                history.removeIf(change -> change.effect().equals(effect));
                 lastExpiredEnd = effect.end().isAfter(lastExpiredEnd) ? effect.end() : lastExpiredEnd;
             }
         }
@@ -46,10 +51,7 @@ final class InMemoryEffectLog implements EffectLog {
 
     @Override
     public EffectSnapshot readSnapshot(Instant now) {
-        return new EffectSnapshot(
-                List.copyOf(effects),
-                responses.keySet().stream().filter(this::isDeclined).collect(Collectors.toSet()),
-                lastExpiredEnd);
+        return new EffectSnapshot(List.copyOf(history), lastExpiredEnd);
     }
 
     @Override
@@ -58,5 +60,8 @@ final class InMemoryEffectLog implements EffectLog {
             throw ApiErrors.createException(ErrorCode.ERROR_CODE_INVALID_STATE, effectId + " was declined");
         }
         responses.put(effectId, response);
+        effects.stream()
+                .filter(effect -> isDeclined(effect.id()))
+                .forEach(effect -> history.add(new Change(effect, true)));
     }
 }

@@ -10,9 +10,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -154,6 +159,57 @@ class VenSessionTest {
         Files.createDirectory(stateDirectory.resolve("pump.json.tmp"));
 
         assertThat(createSession().distributeEvents(NOW)).extracting(Event::id).containsExactly("a");
+    }
+
+    @Test
+    void cancelsEventThatIsDeclinedBeforeTheFirstPollAfterFileIsLost() throws IOException {
+        Files.delete(stateDirectory.resolve("pump.json"));
+        VenSession restarted = createSession();
+
+        restarted.recordOpt("a", 0, false, NOW);
+
+        assertThat(restarted.distributeEvents(NOW))
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("a", true));
+    }
+
+    /** The VEN keeps an event until it is told that it is cancelled, and some of its answers are lost. */
+    @RepeatedTest(100)
+    void leavesTheVenOnlyCurrentEventsWhateverHappensToTheFile(RepetitionInfo repetition) throws IOException {
+        Random random = new Random(repetition.getCurrentRepetition());
+        Path file = stateDirectory.resolve("pump.json");
+        byte[] backup = Files.readAllBytes(file);
+        Set<String> heldIds = new HashSet<>(Set.of("a"));
+        for (int step = 0; step < 30; step++) {
+            int start = 60 + random.nextInt(200);
+            switch (random.nextInt(6)) {
+                case 0, 1 -> log.addEffect("e" + step, 1, start, start + random.nextInt(60));
+                case 2 ->
+                    log.declineEffect(
+                            log.effects.get(random.nextInt(log.effects.size())).id());
+                case 3 -> {
+                    Files.write(file, random.nextBoolean() ? backup : new byte[0]);
+                    session = createSession();
+                }
+                default -> {
+                    List<Event> distribution = session.distributeEvents(NOW);
+                    backup = random.nextBoolean() ? backup : Files.readAllBytes(file);
+                    for (Event event : distribution) {
+                        if (!event.cancelled()) {
+                            heldIds.add(event.id());
+                        } else {
+                            heldIds.remove(event.id());
+                            if (random.nextBoolean()) {
+                                session.recordOpt(event.id(), event.modificationNumber(), true, NOW);
+                            }
+                        }
+                    }
+                    assertThat(EventSchedule.computeEvents(log.readSnapshot(NOW), NOW))
+                            .extracting(Event::id)
+                            .containsExactlyInAnyOrderElementsOf(heldIds);
+                }
+            }
+        }
     }
 
     private VenSession createSession() {
