@@ -4,14 +4,17 @@ import dev.troth.client.EffectFeed;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.Condition;
 import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Federation;
+import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
 import dev.troth.proto.Member;
+import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Organization;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PledgeTerms;
@@ -20,6 +23,7 @@ import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Window;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
@@ -31,32 +35,27 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * Offers a battery to every open round as a shared pledge, and acts on the rounds that call it. It can be killed and
+ * Offers a battery to every open round as a shared pledge, and acts on its effects and notices. It can be killed and
  * restarted at any moment: pledge names derive from the round, and the effect feed resumes at a stored cursor.
  *
  * <p>Arguments: FEDERATION_FILE RESOURCE_ID CURSOR_FILE. The agent's token is in TROTH_TOKEN.
  */
 public final class BatteryAgent {
-    private static final Duration POLL_WAIT = Duration.ofSeconds(1);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
-    private final TrothClient client;
-    private final Resource battery;
-    private final Path cursorFile;
-    /** Open rounds whose pledge is answered or in flight. */
-    private final Set<String> offeredRoundIds = ConcurrentHashMap.newKeySet();
-
-    private BatteryAgent(TrothClient client, Resource battery, Path cursorFile) {
-        this.client = client;
-        this.battery = battery;
-        this.cursorFile = cursorFile;
-    }
+    private BatteryAgent() {}
 
     public static void main(String[] args) throws IOException, InterruptedException {
         String token = System.getenv("TROTH_TOKEN");
@@ -77,135 +76,216 @@ public final class BatteryAgent {
                 .build()) {
             Resource battery = await(client.getResource(
                     GetResourceRequest.newBuilder().setName(Identifiers.getName(args[1])).build()));
-            new BatteryAgent(client, battery, Path.of(args[2])).run();
+            Thread.startVirtualThread(new Pledger(client, battery)::run);
+            new Dispatcher(client, battery.getId(), Path.of(args[2])).run();
         } catch (ApiException e) {
             System.err.println("BatteryAgent: " + e.getMessage());
             System.exit(1);
         }
     }
 
-    private void run() throws IOException, InterruptedException {
-        String cursor =
-                Files.exists(cursorFile) ? Files.readString(cursorFile, StandardCharsets.ISO_8859_1).strip() : "";
-        while (true) {
+    /** Pledges on threads of its own, so that no number of rounds and no unreachable home delays an effect. */
+    private static final class Pledger {
+        /** This bounds the retries to an unreachable home, however many of its rounds are open. */
+        private static final int MAX_REQUESTS_PER_HOME = 4;
+
+        private final TrothClient client;
+        private final Resource battery;
+        private final Map<String, Executor> executorsByHome = new HashMap<>();
+        /** Open rounds whose pledge is answered, in flight or queued. */
+        private final Set<String> offeredRoundIds = ConcurrentHashMap.newKeySet();
+
+        Pledger(TrothClient client, Resource battery) {
+            this.client = client;
+            this.battery = battery;
+        }
+
+        void run() {
+            while (true) {
+                try {
+                    offerToOpenRounds();
+                } catch (ApiException e) {
+                    System.err.println("cannot list the rounds: " + e.getMessage());
+                }
+                LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+            }
+        }
+
+        private void offerToOpenRounds() {
+            List<Round> rounds = listOpenRounds();
+            offeredRoundIds.retainAll(new HashSet<>(rounds.stream().map(Round::getId).toList()));
+            for (Round round : rounds) {
+                if (offeredRoundIds.add(round.getId())) {
+                    getExecutor(Identifiers.getOrganizationId(round.getId())).execute(() -> {
+                        if (offeredRoundIds.contains(round.getId()) && !submitPledge(round)) {
+                            offeredRoundIds.remove(round.getId());
+                        }
+                    });
+                }
+            }
+        }
+
+        private Executor getExecutor(String homeId) {
+            return executorsByHome.computeIfAbsent(
+                    homeId, _ -> Executors.newFixedThreadPool(MAX_REQUESTS_PER_HOME, Thread.ofVirtual().factory()));
+        }
+
+        private List<Round> listOpenRounds() {
+            List<Round> rounds = new ArrayList<>();
+            String cursor = "";
+            do {
+                ListRoundsResponse page =
+                        await(client.listRounds(ListRoundsRequest.newBuilder().setAfter(cursor).build()));
+                page.getRoundsList().stream()
+                        .filter(round -> round.getStatus() == RoundStatus.ROUND_STATUS_OPEN)
+                        .filter(round -> round.getTerms().getProduct().equals(battery.getTerms().getProduct()))
+                        .forEach(rounds::add);
+                cursor = page.getNextCursor();
+            } while (!cursor.isEmpty());
+            return rounds;
+        }
+
+        /** Returns whether the answer is definite. */
+        private boolean submitPledge(Round round) {
+            byte[] identity = (battery.getId() + " " + round.getId()).getBytes(StandardCharsets.UTF_8);
+            SubmitPledgeRequest request = SubmitPledgeRequest.newBuilder()
+                    .setRoundId(round.getId())
+                    .setName(UUID.nameUUIDFromBytes(identity).toString())
+                    .setTerms(PledgeTerms.newBuilder()
+                            .setResource(battery.getId())
+                            .setKw(battery.getTerms().getCapacityKw())
+                            .setEscrow(Escrow.ESCROW_SHARED)
+                            .setCondition(Condition.newBuilder().setTotalAtLeastKw(round.getTerms().getTargetKw())))
+                    .build();
             try {
-                offerToOpenRounds();
-                cursor = handleEffects(cursor);
+                PledgeStatus status = await(client.submitPledge(request)).getStatus();
+                System.out.println(round.getId() + ": " + status);
+                return status != PledgeStatus.PLEDGE_STATUS_PENDING;
             } catch (ApiException e) {
-                if (!e.getError().getRetryable()) {
+                System.out.println(round.getId() + ": " + e.getMessage());
+                return !e.getError().getRetryable();
+            }
+        }
+    }
+
+    /** Follows the effect feed, and programs the inverter. */
+    private static final class Dispatcher implements EffectFeed.Listener {
+        private static final Duration FEED_WAIT = Duration.ofSeconds(10);
+
+        private final TrothClient client;
+        private final String resourceId;
+        private final Path cursorFile;
+
+        Dispatcher(TrothClient client, String resourceId, Path cursorFile) {
+            this.client = client;
+            this.resourceId = resourceId;
+            this.cursorFile = cursorFile;
+        }
+
+        void run() throws IOException, InterruptedException {
+            String cursor =
+                    Files.exists(cursorFile) ? Files.readString(cursorFile, StandardCharsets.ISO_8859_1).strip() : "";
+            while (true) {
+                try {
+                    cursor = handlePage(cursor);
+                } catch (ApiException e) {
+                    if (e.getError().getRetryable()) {
+                        System.err.println("retrying: " + e.getMessage());
+                        Thread.sleep(RETRY_INTERVAL);
+                    } else if (e.getError().getCode() == ErrorCode.ERROR_CODE_INVALID_ARGUMENT && !cursor.isEmpty()) {
+                        System.err.println("reading the feed from its start: " + e.getMessage());
+                        cursor = "";
+                    } else {
+                        throw e;
+                    }
+                }
+            }
+        }
+
+        /** Returns the next cursor. It is stored only after the page is handled, so a crash repeats and never skips. */
+        private String handlePage(String cursor) throws IOException {
+            EffectFeed feed = client.openEffectFeed(resourceId, cursor);
+            feed.poll(FEED_WAIT, this);
+            if (!feed.getCursor().equals(cursor)) {
+                Path temporary = Files.writeString(Path.of(cursorFile + ".tmp"), feed.getCursor());
+                Files.move(temporary, cursorFile, StandardCopyOption.ATOMIC_MOVE);
+            }
+            return feed.getCursor();
+        }
+
+        @Override
+        public void onEffect(Effect effect) {
+            if (hasEnded(effect.getWindow())) {
+                declineIfUnanswered(effect);
+                return;
+            }
+            try {
+                sendResponse(effect.getId(), EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED, "");
+                scheduleDischarge(effect);
+            } catch (ApiException e) {
+                if (e.getError().getCode() != ErrorCode.ERROR_CODE_INVALID_STATE) {
                     throw e;
                 }
-                System.err.println("retrying: " + e.getMessage());
-                Thread.sleep(POLL_WAIT);
+                // It has been declined, perhaps after an earlier run scheduled it.
+                cancelDischarge(effect.getId());
             }
         }
-    }
 
-    private void offerToOpenRounds() {
-        List<Round> rounds = listOpenRounds();
-        offeredRoundIds.retainAll(new HashSet<>(rounds.stream().map(Round::getId).toList()));
-        for (Round round : rounds) {
-            if (offeredRoundIds.add(round.getId())) {
-                // One unreachable home must not delay other rounds, or the effects.
-                Thread.startVirtualThread(() -> {
-                    if (!submitPledge(round)) {
-                        offeredRoundIds.remove(round.getId());
-                    }
-                });
+        @Override
+        public void onNotice(EffectNotice notice) {
+            if (notice.getReason() == NoticeReason.NOTICE_REASON_TARGET_LOST) {
+                System.out.println("round " + notice.getRoundId() + ": only " + notice.getRemainingKw() + " kW remain");
+                return;
+            }
+            cancelDischarge(notice.getEffectId());
+            boolean conditionLost = notice.getReason() == NoticeReason.NOTICE_REASON_CONDITION_LOST;
+            if (conditionLost && notice.getIssued() && !hasEnded(notice.getWindow())) {
+                declineEffect(notice.getEffectId(), "the pledge's condition no longer holds");
             }
         }
-    }
 
-    private List<Round> listOpenRounds() {
-        List<Round> rounds = new ArrayList<>();
-        String cursor = "";
-        do {
-            ListRoundsResponse page =
-                    await(client.listRounds(ListRoundsRequest.newBuilder().setAfter(cursor).build()));
-            page.getRoundsList().stream()
-                    .filter(round -> round.getStatus() == RoundStatus.ROUND_STATUS_OPEN)
-                    .filter(round -> round.getTerms().getProduct().equals(battery.getTerms().getProduct()))
-                    .forEach(rounds::add);
-            cursor = page.getNextCursor();
-        } while (!cursor.isEmpty());
-        return rounds;
-    }
-
-    /** Returns whether the answer is definite. */
-    private boolean submitPledge(Round round) {
-        byte[] identity = (battery.getId() + " " + round.getId()).getBytes(StandardCharsets.UTF_8);
-        SubmitPledgeRequest request = SubmitPledgeRequest.newBuilder()
-                .setRoundId(round.getId())
-                .setName(UUID.nameUUIDFromBytes(identity).toString())
-                .setTerms(PledgeTerms.newBuilder()
-                        .setResource(battery.getId())
-                        .setKw(battery.getTerms().getCapacityKw())
-                        .setEscrow(Escrow.ESCROW_SHARED)
-                        .setCondition(Condition.newBuilder().setTotalAtLeastKw(round.getTerms().getTargetKw())))
-                .build();
-        try {
-            PledgeStatus status = await(client.submitPledge(request)).getStatus();
-            System.out.println(round.getId() + ": " + status);
-            return status != PledgeStatus.PLEDGE_STATUS_PENDING;
-        } catch (ApiException e) {
-            System.out.println(round.getId() + ": " + e.getMessage());
-            return !e.getError().getRetryable();
-        }
-    }
-
-    /** Returns the next cursor. It is stored only after the effects are handled, so a crash repeats and never skips. */
-    private String handleEffects(String cursor) throws IOException {
-        EffectFeed feed = client.openEffectFeed(battery.getId(), cursor);
-        List<Effect> effects;
-        try {
-            effects = feed.poll(POLL_WAIT);
-        } catch (ApiException e) {
-            if (e.getError().getCode() != ErrorCode.ERROR_CODE_INVALID_ARGUMENT || cursor.isEmpty()) {
-                throw e;
-            }
-            System.err.println("reading the feed from its start: " + e.getMessage());
-            return "";
-        }
-        for (Effect effect : effects) {
-            if (effect.getWindow().getEndMillis() > System.currentTimeMillis()) {
-                scheduleDischarge(effect);
-                acknowledgeEffect(effect);
+        /** Tells the round that an effect was missed. An answered one is a repeat from a lost cursor. */
+        private void declineIfUnanswered(Effect effect) {
+            var request = GetPledgeRequest.newBuilder()
+                    .setRoundId(effect.getRoundId())
+                    .setName(Identifiers.getName(effect.getId()));
+            EffectResponse response = await(client.getPledge(request.build())).getEffectResponse();
+            if (response == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED) {
+                System.out.println("effect " + effect.getId() + ": missed");
+                declineEffect(effect.getId(), "the window ended before the agent saw the effect");
             }
         }
-        if (!feed.getCursor().equals(cursor)) {
-            Path temporary = Files.writeString(Path.of(cursorFile + ".tmp"), feed.getCursor());
-            Files.move(temporary, cursorFile, StandardCopyOption.ATOMIC_MOVE);
-        }
-        return feed.getCursor();
-    }
 
-    private void acknowledgeEffect(Effect effect) {
-        try {
+        private void declineEffect(String effectId, String reason) {
+            sendResponse(effectId, EffectResponse.EFFECT_RESPONSE_DECLINED, reason);
+        }
+
+        private void sendResponse(String effectId, EffectResponse response, String reason) {
             await(client.respondToEffect(RespondToEffectRequest.newBuilder()
-                    .setEffectId(effect.getId())
-                    .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
+                    .setEffectId(effectId)
+                    .setResponse(response)
+                    .setReason(reason)
                     .build()));
-        } catch (ApiException e) {
-            if (e.getError().getCode() != ErrorCode.ERROR_CODE_INVALID_STATE) {
-                throw e;
-            }
-            // The feed also lists an effect that has been declined.
-            cancelDischarge(effect);
         }
-    }
 
-    private static void cancelDischarge(Effect effect) {
-        System.out.println("effect " + effect.getId() + ": cancel the discharge");
-    }
+        private static boolean hasEnded(Window window) {
+            return window.getEndMillis() <= System.currentTimeMillis();
+        }
 
-    /** A real controller keys its schedule by the effect's id, so that a repeated effect changes nothing. */
-    private static void scheduleDischarge(Effect effect) {
-        System.out.printf(
-                "effect %s: discharge %d kW from %s to %s for %s%n",
-                effect.getId(),
-                effect.getKw(),
-                Instant.ofEpochMilli(effect.getWindow().getStartMillis()),
-                Instant.ofEpochMilli(effect.getWindow().getEndMillis()),
-                effect.getRoundId());
+        /** A real controller keys its schedule by the effect's id, so that a repeated effect changes nothing. */
+        private static void scheduleDischarge(Effect effect) {
+            System.out.printf(
+                    "effect %s: discharge %d kW from %s to %s for %s%n",
+                    effect.getId(),
+                    effect.getKw(),
+                    Instant.ofEpochMilli(effect.getWindow().getStartMillis()),
+                    Instant.ofEpochMilli(effect.getWindow().getEndMillis()),
+                    effect.getRoundId());
+        }
+
+        /** Does nothing for an effect that is not scheduled. */
+        private static void cancelDischarge(String effectId) {
+            System.out.println("effect " + effectId + ": cancel the discharge");
+        }
     }
 }

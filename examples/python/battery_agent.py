@@ -1,4 +1,4 @@
-"""Offers a battery to every open round as a shared pledge, and acknowledges its effects.
+"""Offers a battery to every open round as a shared pledge, and acts on its effects and notices.
 
 Usage: TROTH_TOKEN=... python3 battery_agent.py FEDERATION_FILE RESOURCE_ID CURSOR_FILE
 
@@ -12,90 +12,139 @@ import logging
 import os
 import threading
 import time
+from collections import defaultdict
+from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 
 from troth import ApiError, Client, EffectFeed, Federation, TrothError
-from troth.models import Effect
+from troth.models import Effect, EffectNotice, PledgeTerms, Resource
 
-POLL_WAIT_SECONDS = 1.0
+RETRY_INTERVAL_SECONDS = 1.0
+FEED_WAIT_SECONDS = 10.0
+# This bounds the retries to an unreachable home, however many of its rounds are open.
+MAX_REQUESTS_PER_HOME = 4
 
 logger = logging.getLogger("battery_agent")
 
 
-class BatteryAgent:
-    def __init__(self, client: Client, resource_id: str, cursor_file: Path) -> None:
-        self._client = client
-        self._resource_id = resource_id
-        self._resource = client.get_resource(resource_id.partition(":")[2])
-        self._cursor_file = cursor_file
-        self._cursor = cursor_file.read_text(errors="replace").strip() if cursor_file.exists() else ""
-        # Open rounds whose pledge is answered or in flight.
-        self._offered_round_ids: set[str] = set()
+class Pledger:
+    """Pledges on threads of its own, so that no number of rounds and no unreachable home delays an effect."""
 
-    def pledge_to_open_rounds(self) -> None:
-        open_round_ids = {
+    def __init__(self, client: Client, resource: Resource) -> None:
+        self._client = client
+        self._resource = resource
+        self._executors_by_home: dict[str, ThreadPoolExecutor] = defaultdict(
+            lambda: ThreadPoolExecutor(MAX_REQUESTS_PER_HOME)
+        )
+        # Each future says whether the pledge's result is definite.
+        self._submissions_by_round: dict[str, Future[bool]] = {}
+
+    def run(self, stopped: threading.Event) -> None:
+        while not stopped.is_set():
+            try:
+                self._pledge_to_open_rounds()
+            except TrothError as error:
+                logger.warning("cannot list the rounds: %s", error)
+            stopped.wait(RETRY_INTERVAL_SECONDS)
+        for executor in self._executors_by_home.values():
+            executor.shutdown(wait=False, cancel_futures=True)
+
+    def _pledge_to_open_rounds(self) -> None:
+        open_round_ids = [
             listed_round["id"]
             for listed_round in self._client.list_undecided_rounds()
             if listed_round["status"] == "OPEN" and listed_round["product"] == self._resource["product"]
-        }
-        self._offered_round_ids &= open_round_ids
-        for round_id in open_round_ids - self._offered_round_ids:
-            self._offered_round_ids.add(round_id)
-            # One unreachable home must not delay other rounds, or the effects.
-            threading.Thread(target=self._submit_pledge, args=(round_id,), daemon=True).start()
+        ]
+        for round_id in self._submissions_by_round.keys() - set(open_round_ids):
+            self._submissions_by_round.pop(round_id).cancel()
+        for round_id in open_round_ids:
+            submission = self._submissions_by_round.get(round_id)
+            if submission is None or (submission.done() and not submission.result()):
+                executor = self._executors_by_home[round_id.partition(":")[0]]
+                self._submissions_by_round[round_id] = executor.submit(self._submit_pledge, round_id)
 
-    def handle_effects(self) -> None:
-        feed = EffectFeed(self._client, self._resource_id, self._cursor)
+    def _submit_pledge(self, round_id: str) -> bool:
+        resource_id = self._resource["id"]
+        name = hashlib.sha256(f"{resource_id} {round_id}".encode()).hexdigest()[:32]
+        terms: PledgeTerms = {"resource": resource_id, "kw": self._resource.get("capacity_kw", 0), "escrow": "SHARED"}
         try:
-            effects = feed.poll(POLL_WAIT_SECONDS)
+            status = self._client.submit_pledge(round_id, name, terms)["status"]
         except ApiError as error:
-            if error.code != "INVALID_ARGUMENT" or not self._cursor:
-                raise
-            logger.warning("reading the feed from its start: %s", error)
-            self._cursor = ""
+            logger.warning("pledge to %s: %s", round_id, error)
+            return not error.retryable
+        logger.info("pledge to %s is %s", round_id, status)
+        return status != "PENDING"
+
+
+class Dispatcher:
+    """Follows the effect feed, and programs the inverter."""
+
+    def __init__(self, client: Client, resource_id: str, cursor_file: Path) -> None:
+        self._client = client
+        self._cursor_file = cursor_file
+        cursor = cursor_file.read_text(errors="replace").strip() if cursor_file.exists() else ""
+        self._feed = EffectFeed(client, resource_id, cursor)
+
+    def run(self) -> None:
+        wait = 0.0
+        while True:
+            cursor = self._feed.cursor
+            try:
+                self._feed.poll(self._handle_effect, self._handle_notice, wait)
+                wait = FEED_WAIT_SECONDS
+            except ApiError as error:
+                if error.retryable:
+                    logger.warning("retrying after %s", error)
+                    time.sleep(RETRY_INTERVAL_SECONDS)
+                elif error.code == "INVALID_ARGUMENT" and cursor:
+                    logger.warning("reading the feed from its start: %s", error)
+                    self._feed.cursor = ""
+                else:
+                    raise
+            if self._feed.cursor != cursor:
+                self._store_cursor()
+
+    def _handle_effect(self, effect: Effect) -> None:
+        if has_ended(effect):
+            self._decline_if_unanswered(effect)
             return
-        for effect in effects:
-            if datetime.fromisoformat(effect["window"]["end"]) > datetime.now(UTC):
-                schedule_discharge(effect)
-                self._acknowledge_effect(effect)
-        if feed.cursor != self._cursor:
-            self._store_cursor(feed.cursor)
-
-    def _submit_pledge(self, round_id: str) -> None:
-        name = hashlib.sha256(f"{self._resource_id} {round_id}".encode()).hexdigest()[:32]
-        try:
-            pledge = self._client.submit_pledge(
-                round_id,
-                name,
-                {"resource": self._resource_id, "kw": self._resource.get("capacity_kw", 0), "escrow": "SHARED"},
-            )
-        except ApiError as error:
-            logger.warning("pledge to %s failed: %s", round_id, error)
-            is_answered = not error.retryable
-        else:
-            logger.info("pledge to %s is %s", round_id, pledge["status"])
-            is_answered = pledge["status"] != "PENDING"
-        if not is_answered:
-            self._offered_round_ids.discard(round_id)
-
-    def _acknowledge_effect(self, effect: Effect) -> None:
         try:
             self._client.respond_to_effect(effect["id"], "ACKNOWLEDGED")
         except ApiError as error:
             if error.code != "INVALID_STATE":
                 raise
-            # The feed also lists an effect that has been declined.
-            cancel_discharge(effect)
+            # It has been declined, perhaps after an earlier run scheduled it.
+            cancel_discharge(effect["id"])
+        else:
+            schedule_discharge(effect)
 
-    def _store_cursor(self, cursor: str) -> None:
+    def _decline_if_unanswered(self, effect: Effect) -> None:
+        """Tells the round that an effect was missed. An answered one is a repeat from a lost cursor."""
+        if "effect_response" not in self._client.get_pledge(effect["round_id"], effect["id"].partition(":")[2]):
+            logger.warning("effect %s: missed", effect["id"])
+            self._client.respond_to_effect(effect["id"], "DECLINED", "the window ended before the agent saw the effect")
+
+    def _handle_notice(self, notice: EffectNotice) -> None:
+        effect_id = notice["effect_id"]
+        if notice["reason"] == "TARGET_LOST":
+            logger.warning("round %s: only %d kW remain", notice["round_id"], notice["remaining_kw"])
+            return
+        cancel_discharge(effect_id)
+        if notice["reason"] == "CONDITION_LOST" and notice["issued"] and not has_ended(notice):
+            self._client.respond_to_effect(effect_id, "DECLINED", "the pledge's condition no longer holds")
+
+    def _store_cursor(self) -> None:
         temporary_file = self._cursor_file.with_name(self._cursor_file.name + ".tmp")
         with temporary_file.open("w") as output:
-            output.write(cursor)
+            output.write(self._feed.cursor)
             output.flush()
             os.fsync(output.fileno())
         temporary_file.replace(self._cursor_file)
-        self._cursor = cursor
+
+
+def has_ended(entry: Effect | EffectNotice) -> bool:
+    return datetime.fromisoformat(entry["window"]["end"]) <= datetime.now(UTC)
 
 
 def schedule_discharge(effect: Effect) -> None:
@@ -104,20 +153,19 @@ def schedule_discharge(effect: Effect) -> None:
     logger.info("effect %s: discharge %d kW from %s to %s", effect["id"], effect["kw"], window["start"], window["end"])
 
 
-def cancel_discharge(effect: Effect) -> None:
-    logger.info("effect %s: cancel the discharge", effect["id"])
+def cancel_discharge(effect_id: str) -> None:
+    """Does nothing for an effect that is not scheduled."""
+    logger.info("effect %s: cancel the discharge", effect_id)
 
 
-def run_agent(agent: BatteryAgent) -> None:
-    while True:
-        try:
-            agent.handle_effects()
-            agent.pledge_to_open_rounds()
-        except ApiError as error:
-            if not error.retryable:
-                raise
-            logger.warning("retrying after %s", error)
-            time.sleep(POLL_WAIT_SECONDS)
+def run_agent(client: Client, resource_id: str, cursor_file: Path) -> None:
+    pledger = Pledger(client, client.get_resource(resource_id.partition(":")[2]))
+    stopped = threading.Event()
+    threading.Thread(target=pledger.run, args=(stopped,)).start()
+    try:
+        Dispatcher(client, resource_id, cursor_file).run()
+    finally:
+        stopped.set()
 
 
 def main() -> None:
@@ -135,7 +183,7 @@ def main() -> None:
     organization_id = arguments.resource_id.partition(":")[0]
     try:
         client = Client(Federation.load(arguments.federation_file), organization_id, os.environ["TROTH_TOKEN"])
-        run_agent(BatteryAgent(client, arguments.resource_id, arguments.cursor_file))
+        run_agent(client, arguments.resource_id, arguments.cursor_file)
     except (TrothError, OSError, ValueError) as error:
         parser.exit(1, f"{parser.prog}: {error}\n")
 

@@ -32,6 +32,12 @@ def format_time(seconds_from_now: float) -> str:
     return (datetime.now(UTC) + timedelta(seconds=seconds_from_now)).isoformat()
 
 
+def poll_feed(feed: EffectFeed, wait: float = 0) -> list[Any]:
+    entries: list[Any] = []
+    feed.poll(entries.append, entries.append, wait)
+    return entries
+
+
 def wait_until(is_satisfied: Callable[[], bool]) -> None:
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while not is_satisfied():
@@ -115,11 +121,11 @@ class ClientTest(unittest.TestCase):
             verify_outcome(self.federation, {**outcome, "committed_kw": 41})
 
         feed = EffectFeed(self.agent, self.resource_id)
-        self.assertEqual([(effect["id"], effect["kw"]) for effect in feed.poll(wait=30)], [(pledge["id"], 40)])
+        self.assertEqual([(effect["id"], effect["kw"]) for effect in poll_feed(feed, wait=30)], [(pledge["id"], 40)])
         (commitment,) = self.agent.get_resource(self.name)["holders"]
         self.assertLessEqual(EscrowHolder.__required_keys__, set(commitment))
         other_replica = self.create_agent(urls=[self.participant["replicas"][2]["url"]])
-        self.assertEqual(EffectFeed(other_replica, self.resource_id, feed.cursor).poll(), [])
+        self.assertEqual(poll_feed(EffectFeed(other_replica, self.resource_id, feed.cursor)), [])
         self.agent.respond_to_effect(pledge["id"], "DECLINED", "inverter fault")
         self.assertEqual(self.agent.get_pledge(round_id, self.name)["effect_response"], "DECLINED")
 
@@ -239,7 +245,7 @@ class ClientTest(unittest.TestCase):
             intercept_first_response(reset_connection),
             mock.patch.object(http.client.HTTPConnection, "request", autospec=True, side_effect=request) as spy,
         ):
-            self.assertEqual(EffectFeed(self.agent, self.resource_id).poll(wait=2), [])
+            self.assertEqual(poll_feed(EffectFeed(self.agent, self.resource_id), wait=2), [])
         self.assertIn("&wait=", spy.call_args_list[0].args[2])
         self.assertNotIn("wait=", spy.call_args_list[-1].args[2])
 

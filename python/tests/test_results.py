@@ -8,7 +8,7 @@ import unittest
 from collections.abc import Callable
 from unittest import mock
 
-from troth import ApiError, Client, Federation, UnknownResultError
+from troth import ApiError, Client, Federation, UnknownResultError, VerificationError
 from troth.models import PledgeTerms
 
 Reply = tuple[int, bytes]
@@ -120,6 +120,13 @@ class ResultTest(unittest.TestCase):
 
     def test_reports_acceptance_without_receipt_as_unknown(self) -> None:
         self.assertIs(self.get_error_type(self.submit_pledge, create_pledge("ACCEPTED")), UnknownResultError)
+
+    def test_returns_outcome_without_receipt_only_if_it_is_withheld(self) -> None:
+        outcome = {"id": "org-01:r", "status": "FINALIZED"}
+        self.set_replies(*((200, json.dumps({**outcome, "receipt_withheld": flag}).encode()) for flag in (True, False)))
+        self.assertEqual(self.client.get_round("org-01:r")["status"], "FINALIZED")
+        with self.assertRaisesRegex(VerificationError, "has no receipt"):
+            self.client.get_round("org-01:r")
 
     def test_pickles_unknown_result(self) -> None:
         error = UnknownResultError("timeout")

@@ -1,8 +1,9 @@
 """A client of one Troth organization, and an offline verifier of receipts."""
 
-from .client import Client, EffectFeed
+from .client import Client
 from .errors import ApiError, TrothError, UnknownResultError, VerificationError
 from .federation import Federation
+from .feed import EffectFeed
 from .receipts import verify_outcome, verify_pledge
 
 __all__ = [

@@ -11,7 +11,7 @@ from urllib.parse import quote, urlencode
 from ._transport import Request, Transport
 from .errors import ApiError, UnknownResultError, VerificationError
 from .federation import Federation
-from .models import Effect, EffectResponse, Pledge, PledgeTerms, Resource, ResourceTerms, Role, Round, RoundTerms
+from .models import EffectPage, EffectResponse, Pledge, PledgeTerms, Resource, ResourceTerms, Role, Round, RoundTerms
 from .receipts import normalize_terms, require_equal, verify_outcome, verify_pledge
 
 _MAX_WAIT_SECONDS = 60.0
@@ -148,14 +148,13 @@ class Client:
         response = self._send_request(Request("GET", _build_pledge_target(round_id, name), "status"))
         return self._verify_pledge(round_id, name, response)
 
-    def list_effects(self, resource: str = "", after: str = "", wait: float = 0) -> tuple[list[Effect], str]:
-        """Returns one page of effects and the cursor after it."""
-        page = self._send_request(
-            Request("GET", _build_target("effects", resource=resource, after=after), "effects"), wait
-        )
-        return page["effects"], page["next_cursor"]
+    def list_effects(self, resource: str = "", after: str = "", wait: float = 0) -> EffectPage:
+        """Returns one page of the feed. Apply its effects, then its notices."""
+        target = _build_target("effects", resource=resource, after=after)
+        return cast(EffectPage, {"notices": [], **self._send_request(Request("GET", target, "effects"), wait)})
 
     def respond_to_effect(self, effect_id: str, response: EffectResponse, reason: str = "") -> None:
+        """`effect_id` is the pledge's id. A pledge can be declined from its round's deadline on."""
         body = {"response": response, "reason": reason}
         self._send_request(Request("PUT", _build_target("effects", effect_id, "response"), "id", body))
 
@@ -178,7 +177,8 @@ class Client:
 
     def _verify_round(self, round_id: str, response: Round) -> Round:
         require_equal(response, {"id": round_id})
-        if response["status"] in _DECIDED_STATUSES:
+        # An agent gets no receipt that would show it other agents' terms.
+        if response["status"] in _DECIDED_STATUSES and ("receipt" in response or not response.get("receipt_withheld")):
             verify_outcome(self._federation, response)
         return response
 
@@ -187,24 +187,6 @@ class Client:
             raise ValueError(f"wait={wait} must not be negative")
         wait = min(wait, _MAX_WAIT_SECONDS)
         return self._transport.send_request(request, time.monotonic() + self._timeout + wait, wait)
-
-
-class EffectFeed:
-    """A position in the effect feed, valid at every replica and after any restart.
-
-    Store `cursor` after acting on the result of `poll`: a crash then repeats effects and never skips one. A cursor
-    belongs to one `resource` filter.
-    """
-
-    def __init__(self, client: Client, resource: str = "", cursor: str = "") -> None:
-        self._client = client
-        self._resource = resource
-        self.cursor = cursor
-
-    def poll(self, wait: float = 0) -> list[Effect]:
-        """Returns the next effects, waiting up to `wait` seconds for the first. A failure leaves `cursor` unchanged."""
-        effects, self.cursor = self._client.list_effects(self._resource, self.cursor, wait)
-        return effects
 
 
 @contextmanager

@@ -31,7 +31,7 @@ class ConditionThreshold(ConditionList):
 
 
 class Condition(TypedDict, total=False):
-    """Has exactly one key."""
+    """Has exactly one key, and optionally `min_kw` beside `requires_pledge` or `requires_resource`."""
 
     total_at_least_kw: int
     zone_total_at_least: ZoneTotal
@@ -41,6 +41,7 @@ class Condition(TypedDict, total=False):
     all_of: ConditionList
     any_of: ConditionList
     at_least: ConditionThreshold
+    min_kw: int
 
 
 class CapacityStep(TypedDict):
@@ -123,13 +124,23 @@ class Pledge(PledgeTerms, total=False):
     change_pending: bool
     replaced_by: str
     disposition: Literal[
-        "COMMITTED", "CONDITION_UNMET", "CAPACITY_TAKEN", "UNCONFIRMED", "WITHDRAWN", "ROUND_ABORTED", "SURPLUS"
+        "COMMITTED",
+        "CONDITION_UNMET",
+        "CAPACITY_TAKEN",
+        "UNCONFIRMED",
+        "WITHDRAWN",
+        "ROUND_ABORTED",
+        "SURPLUS",
+        "DECLINED",
     ]
     committed_kw: int
     deferred: bool
     taken_by: list[str]
     reason: str
-    effect_response: EffectResponse
+    effect_response: EffectResponse | Literal["EXPIRED"]
+    condition_lost: bool
+    effect_issued: bool
+    late: bool
     receipt: Receipt
 
 
@@ -160,6 +171,10 @@ class Round(RoundTerms, total=False):
     waiting_for: list[str]
     applied_by: list[str]
     settled: bool
+    rules_version: int
+    remaining_kw: int
+    pledges_filtered: bool
+    receipt_withheld: bool
     receipt: Receipt
 
 
@@ -171,3 +186,22 @@ class Effect(TypedDict):
     kw: int
     window: Window
     late: bool
+
+
+class EffectNotice(TypedDict):
+    effect_id: str
+    round_id: str
+    resource: str
+    kw: int
+    window: Window
+    reason: Literal["DECLINED", "CONDITION_LOST", "TARGET_LOST", "EXPIRED"]
+    issued: bool
+    remaining_kw: int
+    target_kw: int
+
+
+class EffectPage(TypedDict):
+    effects: list[Effect]
+    notices: list[EffectNotice]
+    next_cursor: str
+    has_more: NotRequired[bool]

@@ -67,11 +67,24 @@ def normalize_terms(terms: PledgeTerms) -> dict[str, Any]:
         "resource": terms["resource"],
         "kw": terms["kw"],
         "escrow": terms.get("escrow") or "FIRM",
-        "condition": terms.get("condition"),
+        "condition": _remove_defaults(terms.get("condition")),
         "replaces": terms.get("replaces") or "",
         "min_kw": 0 if min_kw == terms["kw"] else min_kw,
         "price_per_mwh": terms.get("price_per_mwh") or 0,
     }
+
+
+def _remove_defaults(node: Any) -> Any:
+    """Returns a condition without the keys that the API reads as absent."""
+    if isinstance(node, list):
+        return [_remove_defaults(child) for child in node]
+    if isinstance(node, dict):
+        return {
+            key: _remove_defaults(value)
+            for key, value in node.items()
+            if value is not None and (key, value) != ("min_kw", 0)
+        }
+    return node
 
 
 def require_equal(actual: Mapping[str, Any], expected: Mapping[str, Any]) -> None:
@@ -102,7 +115,13 @@ def _decode_terms(terms: WireMessage) -> dict[str, Any]:
 
 def _decode_condition(condition: WireMessage, depth: int) -> Condition:
     require(depth <= _MAX_CONDITION_DEPTH, f"the condition has more than {_MAX_CONDITION_DEPTH} levels")
+    decoded = _decode_condition_kind(condition, depth)
+    if min_kw := condition.get_uint(9):
+        decoded["min_kw"] = min_kw
+    return decoded
 
+
+def _decode_condition_kind(condition: WireMessage, depth: int) -> Condition:
     def decode_children(parent_number: int, list_number: int) -> list[Condition]:
         children = condition.get_message(parent_number).get_messages(list_number)
         return [_decode_condition(child, depth + 1) for child in children]

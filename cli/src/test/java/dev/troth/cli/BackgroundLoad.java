@@ -3,14 +3,14 @@ package dev.troth.cli;
 import static dev.troth.client.TrothClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.client.EffectFeed;
 import dev.troth.client.PledgeResponse;
 import dev.troth.client.PledgeStream;
 import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
-import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
@@ -108,10 +108,13 @@ final class BackgroundLoad implements AutoCloseable {
     private List<String> listEffectIds() {
         List<String> effectIds = new ArrayList<>();
         for (Participant participant : participants) {
-            EffectFeed feed = participant.client.openEffectFeed("", "");
-            for (List<Effect> page = feed.poll(Duration.ZERO); !page.isEmpty(); page = feed.poll(Duration.ZERO)) {
-                page.forEach(effect -> effectIds.add(effect.getId()));
-            }
+            ListEffectsResponse page = ListEffectsResponse.getDefaultInstance();
+            do {
+                page = await(participant.client.listEffects(ListEffectsRequest.newBuilder()
+                        .setAfter(page.getNextCursor())
+                        .build()));
+                page.getEffectsList().forEach(effect -> effectIds.add(effect.getId()));
+            } while (page.getEffectsCount() > 0);
         }
         return effectIds;
     }

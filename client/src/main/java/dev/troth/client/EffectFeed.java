@@ -1,18 +1,30 @@
 package dev.troth.client;
 
 import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.NoticeReason;
 import java.time.Duration;
-import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * A reader of an organization's durable effect feed. Not thread-safe.
+ * A reader of an organization's durable feed of effects and of the notices about them. Not thread-safe.
  *
- * <p>To resume after a crash, act on the effects that {@link #poll} returned, then store {@link #getCursor}. A crash
- * between the two repeats those effects, so make the action idempotent on {@link Effect#getId}.
+ * <p>To resume after a crash, store {@link #getCursor} after each {@link #poll}. A crash before that repeats callbacks,
+ * so make them idempotent on the effect's id.
  */
 public final class EffectFeed {
+    /** Neither method has a default: an agent that ignores notices can deliver what it must not. */
+    public interface Listener {
+        /** Acknowledge the effect before delivering it. That fails with INVALID_STATE if it has been declined since. */
+        void onEffect(Effect effect);
+
+        /** Follows the effect, if that is delivered at all. */
+        void onNotice(EffectNotice notice);
+    }
+
     private final TrothClient client;
     private final String resourceId;
     private String cursor;
@@ -23,18 +35,30 @@ public final class EffectFeed {
         this.cursor = cursor;
     }
 
-    /** Returns the next effects, or none if none arrives within {@code wait}. A failure leaves the cursor unchanged. */
-    public List<Effect> poll(Duration wait) {
-        ListEffectsResponse response = TrothClient.await(client.listEffects(ListEffectsRequest.newBuilder()
+    /**
+     * Waits up to {@code wait} for an effect or a notice, and passes one page to {@code listener} on this thread. An effect
+     * whose decline is in the same page is left out. If the request or the listener throws, the cursor is unchanged.
+     */
+    public void poll(Duration wait, Listener listener) {
+        ListEffectsResponse page = TrothClient.await(client.listEffects(ListEffectsRequest.newBuilder()
                 .setAfter(cursor)
                 .setResource(resourceId)
                 .setWaitMillis(wait.toMillis())
                 .build()));
-        cursor = response.getNextCursor();
-        return response.getEffectsList();
+        Set<String> declinedIds = page.getNoticesList().stream()
+                .filter(notice -> notice.getReason() == NoticeReason.NOTICE_REASON_DECLINED)
+                .map(EffectNotice::getEffectId)
+                .collect(Collectors.toSet());
+        for (Effect effect : page.getEffectsList()) {
+            if (!declinedIds.contains(effect.getId())) {
+                listener.onEffect(effect);
+            }
+        }
+        page.getNoticesList().forEach(listener::onNotice);
+        cursor = page.getNextCursor();
     }
 
-    /** Returns the position after the last effect returned. It is valid at every replica of the organization. */
+    /** Returns the position after the last page that was handled. It is valid at every replica of the organization. */
     public String getCursor() {
         return cursor;
     }

@@ -322,8 +322,9 @@ public final class TrothClient implements AutoCloseable {
                 : CompletableFuture.completedFuture(pledge);
     }
 
+    /** An agent gets no receipt that would show it other agents' terms. */
     private CompletableFuture<Round> verifyOutcome(String roundId, Round round) {
-        return isDecided(round)
+        return isDecided(round) && (round.hasReceipt() || !round.getReceiptWithheld())
                 ? homeKeys.verify(roundId, this::getFederation, checker -> checker.checkOutcome(roundId, round))
                         .thenApply(_ -> round)
                 : CompletableFuture.completedFuture(round);

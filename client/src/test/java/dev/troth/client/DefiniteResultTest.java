@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
+import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Round;
+import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -119,6 +122,39 @@ class DefiniteResultTest extends TwoReplicaFixture {
             assertThat(submitBothWays(pinned)).containsOnly(Result.REFUSED);
         }
         assertThat(first.receivedPledges).isEmpty();
+    }
+
+    @Test
+    void returnsAnOutcomeWithoutAReceiptOnlyIfThatIsWithheld() {
+        var outcome = Round.newBuilder().setStatus(RoundStatus.ROUND_STATUS_FINALIZED);
+        first.roundHandler = second.roundHandler = outcome::build;
+        try (TrothClient verifying =
+                newDefaultBuilder().setFederation(home.createFederation()).build()) {
+            assertThatThrownBy(() -> await(verifying.awaitOutcome("org-01:peak")))
+                    .hasMessageContaining("missing");
+
+            first.roundHandler = second.roundHandler = outcome.setReceiptWithheld(true)::build;
+            assertThat(await(verifying.awaitOutcome("org-01:peak"))).isEqualTo(outcome.build());
+        }
+    }
+
+    @Test
+    void awaitsALateAnnouncementUnlessAReadAsksForNoWait() {
+        var attemptCount = new AtomicInteger();
+        first.roundHandler = second.roundHandler = () -> {
+            if (attemptCount.incrementAndGet() < 4) {
+                throw new ApiException(createError("UNKNOWN_ROUND").getError().toBuilder()
+                        .setRetryable(true)
+                        .build());
+            }
+            return Round.newBuilder()
+                    .setStatus(RoundStatus.ROUND_STATUS_ABORTED)
+                    .build();
+        };
+
+        assertThatThrownBy(() -> await(client.getRound(GetRoundRequest.getDefaultInstance())))
+                .hasMessage("scripted");
+        assertThat(await(client.awaitOutcome("org-01:peak")).getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_ABORTED);
     }
 
     private void assertResult(TrothClient subject, Result expected, RuntimeException... failures) {

@@ -3,8 +3,10 @@ package dev.troth.client;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetFederationRequest;
+import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
@@ -17,6 +19,7 @@ import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
+import dev.troth.proto.Round;
 import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
@@ -35,6 +38,7 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -54,8 +58,10 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     volatile Function<SubmitPledgeRequest, Pledge> pledgeHandler = _ -> ACCEPTED;
 
     volatile Function<PutResourceRequest, Resource> resourceHandler = _ -> Resource.getDefaultInstance();
+    volatile Supplier<Round> roundHandler = Round::getDefaultInstance;
     volatile Supplier<Federation> federationHandler = Federation::getDefaultInstance;
 
+    volatile List<EffectNotice> notices = List.of();
     volatile int outcomeBatchCount = 1;
     final CountDownLatch outcomesSent = new CountDownLatch(1);
 
@@ -98,6 +104,11 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     }
 
     @Override
+    public void getRound(GetRoundRequest request, StreamObserver<Round> response) {
+        answer(response, roundHandler);
+    }
+
+    @Override
     public void getFederation(GetFederationRequest request, StreamObserver<Federation> response) {
         answer(response, federationHandler);
     }
@@ -117,6 +128,7 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
                 response,
                 () -> ListEffectsResponse.newBuilder()
                         .addEffects(Effect.newBuilder().setId(next))
+                        .addAllNotices(notices)
                         .setNextCursor(next)
                         .build());
     }

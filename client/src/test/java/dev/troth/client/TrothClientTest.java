@@ -8,9 +8,9 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
-import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetStatusRequest;
+import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
@@ -79,7 +79,8 @@ class TrothClientTest extends TwoReplicaFixture {
         await(client.getStatus());
         first.paused = true;
 
-        client.openEffectFeed("", "").poll(Duration.ofMillis(100));
+        await(client.listEffects(
+                ListEffectsRequest.newBuilder().setWaitMillis(100).build()));
 
         assertThat(second.receivedWaitMillis).containsOnly(0L);
     }
@@ -191,18 +192,6 @@ class TrothClientTest extends TwoReplicaFixture {
     void neverFailsOverADiskDeclaration() {
         assertThatThrownBy(() -> client.declareDiskIntact(DeclareDiskIntactRequest.getDefaultInstance()))
                 .hasMessageContaining("1 URL");
-    }
-
-    @Test
-    void resumesEffectFeedAtItsCursorOnAnotherReplica() throws InterruptedException {
-        EffectFeed feed = client.openEffectFeed("", "");
-        assertThat(feed.poll(Duration.ZERO)).extracting(Effect::getId).containsExactly("1");
-        first.kill();
-
-        assertThat(feed.poll(Duration.ZERO)).extracting(Effect::getId).containsExactly("2");
-        assertThat(client.openEffectFeed("", feed.getCursor()).poll(Duration.ZERO))
-                .extracting(Effect::getId)
-                .containsExactly("3");
     }
 
     @Test

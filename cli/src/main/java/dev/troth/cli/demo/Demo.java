@@ -5,7 +5,6 @@ import static dev.troth.client.TrothClient.await;
 import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.round.RoundText;
-import dev.troth.client.EffectFeed;
 import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
@@ -14,6 +13,8 @@ import dev.troth.proto.Effect;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
@@ -32,7 +33,9 @@ import dev.troth.testkit.grid.GridResource;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -230,16 +233,19 @@ final class Demo implements AutoCloseable {
 
     /** Reads every feed to its end. A deferred effect arrives after the outcome, so a sum below the expected waits. */
     private long sumEffectsKw(String roundId, long expectedKw) {
-        List<EffectFeed> feeds = clients.values().stream()
-                .map(client -> client.openEffectFeed("", ""))
-                .toList();
+        Map<TrothClient, String> cursors = new HashMap<>();
         Instant timeoutAt = Instant.now().plus(pledgingPeriod);
         long totalKw = 0;
         List<Effect> effects;
         do {
-            effects = feeds.stream()
-                    .flatMap(feed -> feed.poll(Duration.ZERO).stream())
-                    .toList();
+            effects = new ArrayList<>();
+            for (TrothClient client : clients.values()) {
+                ListEffectsResponse page = await(client.listEffects(ListEffectsRequest.newBuilder()
+                        .setAfter(cursors.getOrDefault(client, ""))
+                        .build()));
+                effects.addAll(page.getEffectsList());
+                cursors.put(client, page.getNextCursor());
+            }
             totalKw += effects.stream()
                     .filter(effect -> effect.getRoundId().equals(roundId))
                     .mapToLong(Effect::getKw)

@@ -15,10 +15,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The options that make a pledge conditional. All of those given must hold. */
 final class ConditionOptions {
+    /** A pledge or a resource that must hold. A {@code minKw} of 0 means the default. */
+    record Requirement(Reference reference, long minKw) {
+        static final class Converter implements ITypeConverter<Requirement> {
+            @Override
+            public Requirement convert(String text) {
+                int separatorIndex = text.indexOf('=');
+                if (separatorIndex < 0) {
+                    return new Requirement(Reference.parse(text), 0);
+                }
+                long minKw = Quantities.parsePowerKw(text.substring(separatorIndex + 1));
+                if (minKw == 0) {
+                    throw new TypeConversionException("expected a power of at least 1kW; got '" + text + "'");
+                }
+                return new Requirement(Reference.parse(text.substring(0, separatorIndex)), minKw);
+            }
+        }
+    }
+
     @Option(
             names = "--if-total",
             paramLabel = "POWER",
@@ -34,11 +54,19 @@ final class ConditionOptions {
     @Nullable
     Integer participantCount;
 
-    @Option(names = "--if-pledge", paramLabel = "PLEDGE", description = "Only if that pledge holds.")
-    List<Reference> pledges = new ArrayList<>();
+    @Option(
+            names = "--if-pledge",
+            paramLabel = "PLEDGE[=POWER]",
+            converter = Requirement.Converter.class,
+            description = "Only if that pledge, or its replacement, holds this much. Default: the pledge's amount.")
+    List<Requirement> pledges = new ArrayList<>();
 
-    @Option(names = "--if-resource", paramLabel = "RESOURCE", description = "Only if a pledge on that resource holds.")
-    List<Reference> resources = new ArrayList<>();
+    @Option(
+            names = "--if-resource",
+            paramLabel = "RESOURCE[=POWER]",
+            converter = Requirement.Converter.class,
+            description = "Only if pledges on that resource hold this much. Default: any amount.")
+    List<Requirement> resources = new ArrayList<>();
 
     @Option(names = "--condition", paramLabel = "JSON", description = "Any condition tree, as the API spells it.")
     @Nullable
@@ -54,8 +82,12 @@ final class ConditionOptions {
         if (participantCount != null) {
             all.addConditionsBuilder().setParticipantsAtLeast(participantCount);
         }
-        pledges.forEach(pledge -> all.addConditionsBuilder().setRequiresPledge(pledge.toId(organizationId)));
-        resources.forEach(resource -> all.addConditionsBuilder().setRequiresResource(resource.toId(organizationId)));
+        pledges.forEach(pledge -> all.addConditionsBuilder()
+                .setRequiresPledge(pledge.reference().toId(organizationId))
+                .setMinKw(pledge.minKw()));
+        resources.forEach(resource -> all.addConditionsBuilder()
+                .setRequiresResource(resource.reference().toId(organizationId))
+                .setMinKw(resource.minKw()));
         if (tree != null) {
             try {
                 Json.parse(tree.getBytes(StandardCharsets.UTF_8), all.addConditionsBuilder());

@@ -1,21 +1,27 @@
 package dev.troth.cli.round;
 
 import static dev.troth.cli.common.Quantities.formatPower;
+import static dev.troth.client.TrothClient.await;
 
 import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
 import dev.troth.cli.common.Text;
-import dev.troth.client.EffectFeed;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.protocol.json.Json;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code troth effects}. */
-@Command(name = "effects", description = "Print the effect feed: what this organization's resources must deliver.")
+@Command(
+        name = "effects",
+        description = "Print the effect feed: what this organization's resources must deliver, and notices.")
 public final class EffectsCommand extends ClientCommand {
     private static final Duration FOLLOW_WAIT = Duration.ofSeconds(10);
 
@@ -36,17 +42,43 @@ public final class EffectsCommand extends ClientCommand {
 
     @Override
     protected int execute(TrothClient client) {
-        EffectFeed feed = client.openEffectFeed(resource == null ? "" : resolveId(resource), cursor);
-        String previousCursor;
+        var request = ListEffectsRequest.newBuilder()
+                .setResource(resource == null ? "" : resolveId(resource))
+                .setWaitMillis(follow ? FOLLOW_WAIT.toMillis() : 0);
+        String nextCursor = cursor;
         do {
-            previousCursor = feed.getCursor();
-            for (Effect effect : feed.poll(follow ? FOLLOW_WAIT : Duration.ZERO)) {
+            ListEffectsResponse page =
+                    await(client.listEffects(request.setAfter(nextCursor).build()));
+            for (Effect effect : page.getEffectsList()) {
                 print(effect, out -> out.println(describe(effect)));
             }
-        } while (!getOut().checkError() && (follow || !feed.getCursor().equals(previousCursor)));
-        // After a write error, the feed's own cursor would skip the effects that were not printed.
-        getErr().println("Resume with --after=" + Text.sanitize(previousCursor));
+            for (EffectNotice notice : page.getNoticesList()) {
+                // The wrapper keeps a script from reading a notice's kw and window as those of an effect.
+                getOut().println(json ? "{\"notice\":" + Json.print(notice) + "}" : describe(notice));
+            }
+            nextCursor = page.getNextCursor();
+        } while (!getOut().checkError() && (follow || !nextCursor.equals(request.getAfter())));
+        // After a write error, nextCursor would skip the entries that were not printed.
+        getErr().println("Resume with --after=" + Text.sanitize(request.getAfter()));
         return ExitStatus.SUCCESS;
+    }
+
+    private static String describe(EffectNotice notice) {
+        String explanation = switch (notice.getReason()) {
+            case NOTICE_REASON_DECLINED -> "it was declined, so do not deliver it";
+            case NOTICE_REASON_EXPIRED -> "its window had ended, so do not deliver it";
+            case NOTICE_REASON_CONDITION_LOST -> "its condition no longer holds";
+            case NOTICE_REASON_TARGET_LOST -> "its round is below the target";
+            case NOTICE_REASON_UNSPECIFIED, UNRECOGNIZED -> "reason=" + notice.getReasonValue();
+        };
+        return Text.sanitize("NOTICE about %s on %s: %s; %s has %s, target %s"
+                .formatted(
+                        notice.getEffectId(),
+                        notice.getResource(),
+                        explanation,
+                        notice.getRoundId(),
+                        formatPower(notice.getRemainingKw()),
+                        formatPower(notice.getTargetKw())));
     }
 
     private static String describe(Effect effect) {

@@ -15,14 +15,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code troth respond}. */
-@Command(name = "respond", description = "Acknowledge or decline an effect.")
+@Command(name = "respond", description = "Acknowledge an effect, or decline a pledge from its round's deadline on.")
 public final class RespondCommand extends ClientCommand {
     enum Response {
         ACKNOWLEDGE,
         DECLINE
     }
 
-    @Parameters(index = "0", paramLabel = "EFFECT", description = "An effect, such as org-02:p1.")
+    @Parameters(index = "0", paramLabel = "EFFECT", description = "A pledge's id, such as org-02:p1.")
     Reference effect = Reference.UNSET;
 
     @Parameters(index = "1", paramLabel = "acknowledge|decline")

@@ -5,6 +5,7 @@ import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.common.Table;
 import dev.troth.cli.common.Text;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
 import dev.troth.protocol.Identifiers;
@@ -23,7 +24,8 @@ public final class RoundText {
         String target = formatPower(round.getTerms().getTargetKw());
         switch (round.getStatus()) {
             case ROUND_STATUS_FINALIZED ->
-                line.append(formatPower(round.getCommittedKw()) + " committed, target " + target);
+                line.append(formatPower(round.getCommittedKw()) + " committed" + formatRemainder(round) + ", target "
+                        + target);
             case ROUND_STATUS_ABORTED -> {
                 line.append(formatEnum(round.getAbortReason()));
                 if (round.getShortfallKw() > 0) {
@@ -45,6 +47,15 @@ public final class RoundText {
         return Text.sanitize(line.toString());
     }
 
+    /** Returns what declines have left of a finalized round, or nothing if there were none. */
+    static String formatRemainder(Round round) {
+        if (!round.hasRemainingKw()) {
+            return "";
+        }
+        boolean isBelowTarget = round.getRemainingKw() < round.getTerms().getTargetKw();
+        return " (" + formatPower(round.getRemainingKw()) + " remain" + (isBelowTarget ? ", BELOW TARGET)" : ")");
+    }
+
     /** Away from the round's home, {@code pledged_kw} covers only the reporting organization's pledges. */
     static String formatPledgedScope(Round round, String organizationId) {
         return Identifiers.getOrganizationId(round.getId()).equals(organizationId) ? "" : " by " + organizationId;
@@ -53,6 +64,13 @@ public final class RoundText {
     static void print(Round round, String organizationId, PrintWriter out) {
         out.println(summarize(round, organizationId));
         out.println(Text.formatTerms(round.getTerms()));
+        if (round.getReceiptWithheld()) {
+            out.println(
+                    "The outcome is not verified: its receipt has other agents' terms, so this token does not get it.");
+        }
+        if (round.getPledgesFiltered()) {
+            out.println("Only the pledges of this agent's resources are listed.");
+        }
         if (round.getPledgesCount() > 0) {
             printPledges(round.getPledgesList(), out);
         }
@@ -73,6 +91,13 @@ public final class RoundText {
         table.print(out);
     }
 
+    private static boolean isAwaitingActivation(Pledge pledge) {
+        return pledge.getDeferred()
+                && !pledge.getEffectIssued()
+                && !pledge.getConditionLost()
+                && pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
+    }
+
     public static String describeDetails(Pledge pledge) {
         long calledKw = pledge.getCommittedKw();
         return Stream.of(
@@ -83,7 +108,9 @@ public final class RoundText {
                         pledge.getReplacedBy().isEmpty() ? "" : "replaced by " + pledge.getReplacedBy(),
                         pledge.getChangePending() ? "change pending" : "",
                         pledge.hasWithdrawalRefusal() ? "withdrawal refused" : "",
-                        pledge.getDeferred() ? "effect deferred" : "",
+                        isAwaitingActivation(pledge) ? "effect deferred" : "",
+                        pledge.getConditionLost() ? "CONDITION LOST" : "",
+                        pledge.getLate() ? "effect late" : "",
                         pledge.getReason(),
                         formatEnum(pledge.getEffectResponse()))
                 .filter(detail -> !detail.isEmpty())

@@ -65,16 +65,16 @@ class ExampleAgentTest {
     @ParameterizedTest
     @ValueSource(strings = {"java", "python"})
     void keepsOnlyCurrentEffectAfterCursorIsCorrupted(String language, @TempDir Path directory) throws Exception {
-        Process agent = startAgent(language, adminToken, Files.write(directory.resolve("cursor"), new byte[] {0, -1}));
+        Process agent = startAgent(
+                cluster, language, RESOURCE_ID, adminToken, Files.write(directory.resolve("cursor"), new byte[] {0, -1
+                }));
         try {
-            List<String> actions = agent.inputReader()
-                    .lines()
-                    .filter(line -> line.contains("effect org-01:"))
-                    .map(line -> line.replaceAll(".*effect org-01:replay-(\\w+: \\w+).*", "$1"))
-                    .limit(3)
-                    .toList();
-
-            assertThat(actions).containsExactly("declined: discharge", "declined: cancel", "current: discharge");
+            assertThat(agent.inputReader()
+                            .lines()
+                            .filter(line -> line.contains(": discharge"))
+                            .findFirst()
+                            .orElseThrow())
+                    .contains("effect org-01:replay-current");
         } finally {
             agent.destroyForcibly().waitFor();
         }
@@ -83,7 +83,7 @@ class ExampleAgentTest {
     @ParameterizedTest
     @ValueSource(strings = {"java", "python"})
     void reportsRefusedToken(String language, @TempDir Path directory) throws Exception {
-        Process agent = startAgent(language, "x".repeat(32), directory.resolve("cursor"));
+        Process agent = startAgent(cluster, language, RESOURCE_ID, "x".repeat(32), directory.resolve("cursor"));
 
         assertThat(agent.inputReader().lines().toList()).anyMatch(line -> line.contains("token"));
         assertThat(agent.waitFor()).isEqualTo(1);
@@ -111,7 +111,8 @@ class ExampleAgentTest {
                 .isEqualTo(1);
     }
 
-    private static Process startAgent(String language, String token, Path cursorFile) throws IOException {
+    static Process startAgent(Cluster target, String language, String resourceId, String token, Path cursorFile)
+            throws IOException {
         List<String> command = new ArrayList<>(
                 language.equals("python")
                         ? List.of(PythonClientTest.findInterpreter(), "-B", "../examples/python/battery_agent.py")
@@ -120,7 +121,7 @@ class ExampleAgentTest {
                                 "-cp",
                                 System.getProperty("java.class.path"),
                                 "../examples/java/BatteryAgent.java"));
-        command.addAll(List.of(cluster.getFederationFile().toString(), RESOURCE_ID, cursorFile.toString()));
+        command.addAll(List.of(target.getFederationFile().toString(), resourceId, cursorFile.toString()));
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("TROTH_TOKEN", token);
         builder.environment().put("PYTHONPATH", "../python");

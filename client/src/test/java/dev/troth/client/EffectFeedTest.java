@@ -1,0 +1,73 @@
+package dev.troth.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
+import dev.troth.proto.NoticeReason;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class EffectFeedTest extends TwoReplicaFixture {
+    @Test
+    void resumesAtItsCursorOnAnotherReplica() throws InterruptedException {
+        EffectFeed feed = client.openEffectFeed("", "");
+        assertThat(pollEntries(feed)).containsExactly("1");
+        first.kill();
+
+        assertThat(pollEntries(feed)).containsExactly("2");
+        assertThat(pollEntries(client.openEffectFeed("", feed.getCursor()))).containsExactly("3");
+    }
+
+    @Test
+    void passesNoticesAfterEffectsAndLeavesOutADeclinedEffect() {
+        EffectFeed feed = client.openEffectFeed("", "");
+
+        setNotice("1", NoticeReason.NOTICE_REASON_TARGET_LOST);
+        assertThat(pollEntries(feed)).containsExactly("1", "notice 1");
+        setNotice("2", NoticeReason.NOTICE_REASON_DECLINED);
+        assertThat(pollEntries(feed)).containsExactly("notice 2");
+    }
+
+    @Test
+    void keepsItsCursorIfTheListenerThrows() {
+        EffectFeed feed = client.openEffectFeed("", "");
+
+        assertThatThrownBy(() -> poll(feed, _ -> {
+                    throw new IllegalStateException("the inverter is offline");
+                }))
+                .hasMessageContaining("offline");
+        assertThat(pollEntries(feed)).containsExactly("1");
+    }
+
+    private void setNotice(String effectId, NoticeReason reason) {
+        first.notices = second.notices = List.of(EffectNotice.newBuilder()
+                .setEffectId(effectId)
+                .setReason(reason)
+                .build());
+    }
+
+    private static List<String> pollEntries(EffectFeed feed) {
+        List<String> entries = new ArrayList<>();
+        poll(feed, entries::add);
+        return entries;
+    }
+
+    private static void poll(EffectFeed feed, Consumer<String> handler) {
+        feed.poll(Duration.ZERO, new EffectFeed.Listener() {
+            @Override
+            public void onEffect(Effect effect) {
+                handler.accept(effect.getId());
+            }
+
+            @Override
+            public void onNotice(EffectNotice notice) {
+                handler.accept("notice " + notice.getEffectId());
+            }
+        });
+    }
+}

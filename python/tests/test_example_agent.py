@@ -1,0 +1,122 @@
+"""The example agent against a mock client."""
+
+import importlib.util
+import logging
+import tempfile
+import threading
+import unittest
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+from troth import ApiError, Client, UnknownResultError
+
+TIMEOUT_SECONDS = 60
+CURRENT_WINDOW = {"start": "2000-01-01T00:00:00Z", "end": "2999-01-01T00:00:00Z"}
+ENDED_WINDOW = {"start": "2000-01-01T00:00:00Z", "end": "2000-01-02T00:00:00Z"}
+END_OF_SCRIPT = ApiError("UNAUTHENTICATED", "the script has ended", retryable=False)
+
+spec = importlib.util.spec_from_file_location("agent", Path(__file__).parents[2] / "examples/python/battery_agent.py")
+assert spec is not None and spec.loader is not None
+agent = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(agent)
+
+
+def create_effect(name: str, window: dict[str, str] = CURRENT_WINDOW) -> dict[str, Any]:
+    return {"id": f"own:{name}", "round_id": "home:round", "kw": 1, "window": window}
+
+
+def create_notice(name: str, reason: str) -> dict[str, Any]:
+    return {**create_effect(name), "effect_id": f"own:{name}", "reason": reason, "issued": True, "remaining_kw": 0}
+
+
+def create_page(cursor: str, *entries: dict[str, Any]) -> dict[str, Any]:
+    return {
+        "effects": [entry for entry in entries if "reason" not in entry],
+        "notices": [entry for entry in entries if "reason" in entry],
+        "next_cursor": cursor,
+    }
+
+
+class ExampleAgentTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.enterContext(mock.patch.object(agent, "logger", mock.create_autospec(logging.Logger, instance=True)))
+        self.cursor_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "cursor"
+        self.actions: list[str] = []
+        self.enterContext(
+            mock.patch.multiple(
+                agent,
+                schedule_discharge=lambda effect: self.actions.append(f"schedule {effect['id']}"),
+                cancel_discharge=lambda effect_id: self.actions.append(f"cancel {effect_id}"),
+            )
+        )
+        self.client = mock.create_autospec(Client, instance=True)
+        self.client.get_resource.return_value = {"id": "own:battery", "product": "shed", "capacity_kw": 1}
+        self.client.list_undecided_rounds.return_value = []
+        self.client.respond_to_effect.side_effect = lambda effect_id, response, *_: self.actions.append(
+            f"{response} {effect_id}"
+        )
+
+    def run_agent(self, pages: Any) -> None:
+        self.client.list_effects.side_effect = pages
+        with self.assertRaisesRegex(ApiError, "the script has ended"):
+            agent.run_agent(self.client, "own:battery", self.cursor_file)
+
+    def test_handles_effects_while_rounds_cannot_be_listed(self) -> None:
+        released = threading.Event()
+        self.addCleanup(released.set)
+
+        def list_rounds() -> list[Any]:
+            released.wait(TIMEOUT_SECONDS)
+            self.actions.append("listed")
+            return []
+
+        self.client.list_undecided_rounds.side_effect = list_rounds
+        self.run_agent([create_page("1"), create_page("2", create_effect("a")), END_OF_SCRIPT])
+        self.assertEqual(self.actions, ["ACKNOWLEDGED own:a", "schedule own:a"])
+
+    def test_bounds_requests_to_lost_home_and_serves_others(self) -> None:
+        round_ids = [*(f"lost:{index}" for index in range(5000)), "healthy:round"]
+        self.client.list_undecided_rounds.return_value = [
+            {"id": round_id, "status": "OPEN", "product": "shed"} for round_id in round_ids
+        ]
+        released, served = threading.Event(), threading.Event()
+        self.addCleanup(released.set)
+
+        def submit_pledge(round_id: str, *_: Any) -> dict[str, str]:
+            served.set() if round_id == "healthy:round" else released.wait(TIMEOUT_SECONDS)
+            return {"status": "ACCEPTED"}
+
+        def list_effects(*_: Any) -> None:
+            self.assertTrue(served.wait(TIMEOUT_SECONDS))
+            raise END_OF_SCRIPT
+
+        self.client.submit_pledge.side_effect = submit_pledge
+        self.run_agent(list_effects)
+        self.assertLessEqual(self.client.submit_pledge.call_count, agent.MAX_REQUESTS_PER_HOME + 1)
+
+    def test_keeps_cursor_until_effect_is_handled(self) -> None:
+        self.client.respond_to_effect.side_effect = UnknownResultError("timeout")
+        self.run_agent([create_page("1"), create_page("2", create_effect("a")), END_OF_SCRIPT])
+        self.assertEqual((self.actions, self.cursor_file.read_text()), ([], "1"))
+        self.assertEqual(self.client.list_effects.call_args.args[1], "1")
+
+    def test_declines_only_ended_effect_that_has_no_response(self) -> None:
+        self.client.get_pledge.side_effect = [{"effect_response": "ACKNOWLEDGED"}, {}]
+        page = create_page("1", create_effect("done", ENDED_WINDOW), create_effect("missed", ENDED_WINDOW))
+        self.run_agent([page, END_OF_SCRIPT])
+        self.assertEqual(self.actions, ["DECLINED own:missed"])
+
+    def test_never_schedules_effect_whose_decline_is_in_later_page(self) -> None:
+        self.client.respond_to_effect.side_effect = ApiError("INVALID_STATE", "declined", retryable=False)
+        self.run_agent([create_page("1", create_effect("a")), END_OF_SCRIPT])
+        self.assertEqual(self.actions, ["cancel own:a"])
+
+    def test_acts_on_each_kind_of_notice(self) -> None:
+        notices = [
+            create_notice("a", "DECLINED"),
+            create_notice("b", "CONDITION_LOST"),
+            create_notice("c", "TARGET_LOST"),
+        ]
+        self.run_agent([create_page("1", create_effect("a"), *notices), END_OF_SCRIPT])
+        self.assertEqual(self.actions, ["cancel own:a", "cancel own:b", "DECLINED own:b"])
