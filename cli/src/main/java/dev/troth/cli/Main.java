@@ -1,5 +1,6 @@
 package dev.troth.cli;
 
+import dev.troth.core.rules.UnsupportedRulesException;
 import dev.troth.cli.admin.BackupCommand;
 import dev.troth.cli.admin.FederationCommand;
 import dev.troth.cli.admin.OrganizationCommand;
@@ -177,7 +178,7 @@ public final class Main {
                 err.println("troth: " + Text.formatError(e.getError()));
                 return e.getError().getRetryable() ? ExitStatus.UNKNOWN_RESULT : ExitStatus.FAILURE;
             }
-            case DeploymentException _,
+            case DeploymentException _, UnsupportedRulesException _,
                     VerificationException _,
                     TypeConversionException _,
                     IllegalArgumentException _,

@@ -59,7 +59,7 @@ public final class Node {
                 config.getReplicaId(),
                 files::readSigningKeys,
                 config.getAdminToken(),
-                Duration.ofMillis(Math.max(0, config.getMinBlockIntervalMillis())));
+                Duration.ofMillis(Math.max(0, config.getMinBlockIntervalMillis()))).withMaxRules(files.getMaxRules());
         var environment = new ProcessEnvironment(
                 files.getDataDirectory(), files.createMembershipDirectory(), identity, config.getPeerListenAddress());
         files.claimDataDirectory();
@@ -68,7 +68,7 @@ public final class Node {
         loaded.replica().start();
         try (ApiServer _ = ApiServer.start(loaded.service(), identity, config.getApiListenAddress())) {
             LOGGER.info(
-                    "Started: organization={} replica={} api={}",
+                    "Started: release={} organization={} replica={} api={}", Release.VERSION,
                     config.getOrganizationId(),
                     config.getReplicaId(),
                     config.getApiListenAddress());

@@ -1,5 +1,7 @@
 package dev.troth.cli.cluster;
 
+import dev.troth.cli.common.RulesOption;
+import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.proto.LaunchSettings;
 import java.time.Duration;
@@ -31,6 +33,14 @@ public final class LaunchOptions {
     @Nullable
     Duration minBlockInterval;
 
+    @Option(
+            names = "--max-rules-version",
+            paramLabel = "VERSION",
+            converter = RulesOption.Converter.class,
+            description = "The newest rules version that the replicas may activate. Default: --rules-version.")
+    @Nullable
+    Rules maxRules;
+
     public void applyTo(Cluster cluster) {
         LaunchSettings.Builder settings = cluster.getLaunchSettings().toBuilder();
         if (heap != null) {
@@ -44,6 +54,9 @@ public final class LaunchOptions {
         }
         if (minBlockInterval != null) {
             settings.setMinBlockIntervalMillis(minBlockInterval.toMillis());
+        }
+        if (maxRules != null) {
+            settings.setMaxRulesVersion(maxRules.getVersion());
         }
         cluster.setLaunchSettings(settings.build());
     }

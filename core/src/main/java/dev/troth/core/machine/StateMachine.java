@@ -167,6 +167,10 @@ public final class StateMachine {
         actors.log.beginBlock(input.height, timeMillis, rules, block.getSaltSeed());
         if (input.height == 1) {
             actors.organization.recordGenesis(block.getGenesis());
+            previousRules = actors.streams.getInitialRules();
+        }
+        if (rules != previousRules) {
+            actors.organization.recordActivation();
         }
         if (rules.has(Feature.COMPLETE_ESCROW_LOG) && !previousRules.has(Feature.COMPLETE_ESCROW_LOG)) {
             actors.escrow.logState();

@@ -60,9 +60,13 @@ final class OrganizationActor extends Actor {
             case KEY_SET_CHANGED -> keySet = event.getKeySetChanged();
             case ORGANIZATION_ADDED ->
                 addOrganization(event.getOrganizationAdded().getId(), getDigest(event.getOrganizationAdded()));
-            case OPERATOR_ACTION, COMMAND_REFUSED, INVALID_MESSAGE -> {}
+            case OPERATOR_ACTION, COMMAND_REFUSED, INVALID_MESSAGE, RULES_ACTIVATED -> {}
             case KIND_NOT_SET -> throw new InvariantViolation("organization event without a kind");
         }
+    }
+
+    String getOrganizationId() {
+        return organizationId;
     }
 
     KeySet getKeySet() {

@@ -6,6 +6,7 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAVAILABLE;
 import static dev.troth.proto.Role.ROLE_ADMIN;
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_END_OF_EPOCH;
+import static dev.troth.proto.StreamControl.STREAM_CONTROL_NEW_RULES;
 
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
@@ -43,7 +44,9 @@ public final class OrganizationHost {
     /** The members at the start of the block. The inbox also accepts a new member from the next block on. */
     private List<String> organizationIds;
 
+    // What the executing block has logged that its end must announce.
     private @Nullable KeySet nextKeySet;
+    private boolean rulesActivated;
 
     public OrganizationHost(OrganizationRow row, StateReader store, EventLog log, Streams streams) {
         this.log = log;
@@ -154,6 +157,12 @@ public final class OrganizationHost {
         organizationIds = actor.getOrganizationIds();
     }
 
+    /** Call it at the start of a block whose rules are newer than the previous block's. */
+    public void recordActivation() {
+        recordEvent(OrganizationEvent.newBuilder().setRulesActivated(log.getRules().getVersion()));
+        rulesActivated = true;
+    }
+
     public void recordRefusal(Caller caller, Command command, ApiError refusal) {
         recordEvent(OrganizationEvent.newBuilder()
                 .setCaller(caller)
@@ -170,6 +179,8 @@ public final class OrganizationHost {
 
     /** Returns the next key set if this block ends a key epoch, after putting END_OF_EPOCH on every stream. */
     public @Nullable KeySet endBlock() {
+        announceRules(rulesActivated ? List.of() : organizationIds);
+        rulesActivated = false;
         organizationIds = actor.getOrganizationIds();
         KeySet keySet = nextKeySet;
         nextKeySet = null;
@@ -181,6 +192,22 @@ public final class OrganizationHost {
 
     public void captureChanges(List<RowSource> sources) {
         actor.captureChanges(sources);
+    }
+
+    /**
+     * Shows this block's header to each peer that would otherwise assume an older version. The peer's acknowledgement
+     * shows its own, which a version 1 block could not record.
+     */
+    private void announceRules(List<String> informedIds) {
+        List<String> currentIds = actor.getOrganizationIds();
+        if (currentIds.size() == informedIds.size() || log.getRules() == streams.getInitialRules()) {
+            return;
+        }
+        for (String receiver : currentIds) {
+            if (!informedIds.contains(receiver) && !receiver.equals(actor.getOrganizationId())) {
+                streams.sendControl(receiver, STREAM_CONTROL_NEW_RULES);
+            }
+        }
     }
 
     private CommandResult describeToken(String name) {

@@ -1,5 +1,7 @@
 package dev.troth.node.deployment;
 
+import dev.troth.proto.NodeConfig;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.ClusterSummary;
 import dev.troth.proto.Federation;
 import dev.troth.proto.LaunchSettings;
@@ -63,6 +65,11 @@ public final class Cluster {
         ConfigFiles.writePublic(
                 cluster.getFederationFile(),
                 Federations.assemble("cluster-" + UUID.randomUUID(), spec.rules(), publicParts));
+        if (!spec.rules().includes(Rules.DEFAULT)) {
+            // The replicas would otherwise activate the next version as soon as they start.
+            NodeConfig limit = NodeConfig.newBuilder().setMaxRulesVersion(spec.rules().getVersion()).build();
+            cluster.getReplicas().forEach(replica -> replica.overrideConfig(limit));
+        }
         cluster.setLaunchSettings(LaunchSettings.getDefaultInstance());
         cluster.writeSummary();
         return cluster;

@@ -1,5 +1,6 @@
 package dev.troth.node.deployment;
 
+import dev.troth.proto.NodeConfig;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.troth.proto.LaunchSettings;
@@ -98,16 +99,23 @@ public final class ClusterReplica {
         });
     }
 
+    /** Replaces the fields of {@code node.json} that are set in {@code overrides}. */
+    void overrideConfig(NodeConfig overrides) {
+        if (!overrides.equals(NodeConfig.getDefaultInstance())) {
+            ConfigFiles.writePublic(directory.getConfigFile(), directory.readConfig().toBuilder().mergeFrom(overrides));
+        }
+    }
+
     void launch(LaunchSettings settings, int colocatedCount) {
         // A killed predecessor loses its command line before it releases its ports.
         findRecordedProcess()
                 .filter(process -> process.info().commandLine().isEmpty())
                 .ifPresent(process -> awaitExit(process, EXIT_TIMEOUT));
-        if (settings.getMinBlockIntervalMillis() > 0) {
-            ConfigFiles.writePublic(
-                    directory.getConfigFile(),
-                    directory.readConfig().toBuilder().setMinBlockIntervalMillis(settings.getMinBlockIntervalMillis()));
-        }
+        overrideConfig(NodeConfig.newBuilder()
+                        .setMinBlockIntervalMillis(Math.max(0, settings.getMinBlockIntervalMillis()))
+                        .setMaxRulesVersion(settings.getMaxRulesVersion())
+                        .build())
+;
         try {
             Process process = NodeCommandLine.createProcessBuilder(directory.getConfigFile(), settings, colocatedCount)
                     .directory(directory.path().toFile())

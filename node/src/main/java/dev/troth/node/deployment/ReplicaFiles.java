@@ -69,6 +69,11 @@ public final class ReplicaFiles {
         return federation;
     }
 
+    /** A limit above this release's newest version limits nothing. */
+    public Rules getMaxRules() {
+        return config.getMaxRulesVersion() == 0 ? Rules.DEFAULT : Rules.NEWEST.limitTo(config.getMaxRulesVersion());
+    }
+
     public Path getDataDirectory() {
         return resolvePath("data_directory", config.getDataDirectory());
     }

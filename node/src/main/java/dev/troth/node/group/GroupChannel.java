@@ -11,7 +11,8 @@ public enum GroupChannel {
     PEER_STATUS(7),
     READ_INDEX(8),
     KEY_SET(9),
-    PEER_TUNNEL(10);
+    PEER_TUNNEL(10),
+    RULES(11);
 
     private final int code;
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * While this replica leads, batches commands and slices into blocks. It proposes only when there is an input, a timer is
- * due, or its term has no block yet. Runs on the propose executor, except where noted.
+ * due, the next rules version can be activated, or its term has no block yet. Runs on the propose executor, except where noted.
  */
 final class BlockProposer {
     /** Commands and slices have separate budgets, so neither new work nor the closing of rounds starves the other. */
@@ -46,6 +46,7 @@ final class BlockProposer {
     private final GroupClock clock;
     private final PeerStreams peers;
     private final CheckpointWriter checkpoints;
+    private final RulesActivator activator;
     private final CommandQueue commands = new CommandQueue();
     private volatile Certified certified;
     /** The height of the archive or the checkpoint at start. An election may precede the execution of that height. */
@@ -74,6 +75,10 @@ final class BlockProposer {
         final CheckpointPacer checkpointPacer = new CheckpointPacer();
         long proposedHeight;
         long proposedTimeMillis;
+
+        /** Null until this term has a block. */
+        @Nullable Rules proposedRules;
+
         long nextHandoverNanos;
         boolean receiving;
 
@@ -94,6 +99,7 @@ final class BlockProposer {
             GroupClock clock,
             PeerStreams peers,
             CheckpointWriter checkpoints,
+            RulesActivator activator,
             BlockExecutor loadedState,
             long initialArchiveHeight) {
         this.initialHeight = Math.max(loadedState.getLoadedHeight(), initialArchiveHeight);
@@ -104,6 +110,7 @@ final class BlockProposer {
         this.clock = clock;
         this.peers = peers;
         this.checkpoints = checkpoints;
+        this.activator = activator;
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
         this.sealed =
                 new Sealed(loadedState.getLoadedHeight(), /* leaderTerm= */ 0, loadedState.getLoadedNextTimerMillis());
@@ -221,7 +228,7 @@ final class BlockProposer {
 
     /** Returns how long there is nothing to propose, as far as is known now. */
     private long getIdleNanos(Leadership current, long timeMillis) {
-        if (current.proposedHeight == current.inheritedHeight || hasInputs(current)) {
+        if (current.proposedHeight == current.inheritedHeight || hasInputs(current) || selectNextRules(current) != getLastRules(current)) {
             return 0;
         }
         Sealed last = sealed;
@@ -239,10 +246,11 @@ final class BlockProposer {
     private void proposeBlock(Leadership current, long timeMillis, long nowNanos) {
         byte[] saltSeed = new byte[SALT_SEED_BYTES];
         environment.getRandom().nextBytes(saltSeed);
+        Rules rules = selectNextRules(current);
         Block.Builder block = Block.newBuilder()
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(current.term)
-                .setRulesVersion(selectRules().getVersion())
+                .setRulesVersion(rules.getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed));
         if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())) {
             current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
@@ -264,6 +272,7 @@ final class BlockProposer {
         ByteString blockBytes = serializeBlock(withoutCommands, batches);
         log.propose(current.term, blockBytes);
         current.proposedHeight++;
+        current.proposedRules = rules;
         current.proposedTimeMillis = timeMillis;
         int sliceBytes = withoutCommands.getSerializedSize();
         int commandBytes = blockBytes.size() - sliceBytes;
@@ -273,9 +282,17 @@ final class BlockProposer {
         current.pacer.onProposed(nowNanos, commandBytes + countMessageBytes(withoutCommands), full);
     }
 
-    private Rules selectRules() {
+    /** Returns the rules of the last block. A leader proposes only once the blocks of earlier terms are certified. */
+    private Rules getLastRules(Leadership current) {
+        if (current.proposedRules != null) {
+            return current.proposedRules;
+        }
         ChainState state = certified.state();
-        return state == null ? Rules.decode(config.federation().getRulesVersion()) : state.getRules();
+        return state == null ? config.getInitialRules() : state.getRules();
+    }
+
+    private Rules selectNextRules(Leadership current) {
+        return current.proposedHeight == 0 ? config.getInitialRules() : activator.selectRules(getLastRules(current));
     }
 
     /** Leaves out the certificates, which are most of the bytes in a wide federation even when its load is low. */

@@ -1,5 +1,6 @@
 package dev.troth.node.replica;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.Federation;
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
  *
  * @param signingKeys called again whenever the current key set names a key that the replica has not loaded
  * @param adminToken recorded by the organization's first block, and ignored afterwards
+ * @param maxRules the newest version that this replica lets its organization activate
  */
 public record ReplicaConfig(
         Federation federation,
@@ -23,9 +25,10 @@ public record ReplicaConfig(
         Supplier<List<SigningKey>> signingKeys,
         RegisterToken adminToken,
         Duration minBlockInterval,
-        LogOptions logOptions) {
+        LogOptions logOptions,
+        Rules maxRules) {
 
-    /** Uses the default sizes for the Raft log. */
+    /** Uses the default sizes for the Raft log, and allows the default rules. */
     public ReplicaConfig(
             Federation federation,
             String organizationId,
@@ -33,7 +36,16 @@ public record ReplicaConfig(
             Supplier<List<SigningKey>> signingKeys,
             RegisterToken adminToken,
             Duration minBlockInterval) {
-        this(federation, organizationId, replicaId, signingKeys, adminToken, minBlockInterval, LogOptions.DEFAULT);
+        this(federation, organizationId, replicaId, signingKeys, adminToken, minBlockInterval, LogOptions.DEFAULT, Rules.DEFAULT);
+    }
+
+    public ReplicaConfig withMaxRules(Rules rules) {
+        return new ReplicaConfig(
+                federation, organizationId, replicaId, signingKeys, adminToken, minBlockInterval, logOptions, rules);
+    }
+
+    Rules getInitialRules() {
+        return Rules.decode(federation.getRulesVersion(), "the federation file");
     }
 
     /**
