@@ -20,7 +20,7 @@ public final class StatusText {
             statuses.forEach(status -> out.println(Json.print(status)));
             return;
         }
-        var table = new Table("REPLICA", "ROLE", "READY", "HEIGHT", "EPOCH", "PEERS", "DETAIL");
+        var table = new Table("REPLICA", "ROLE", "READY", "HEIGHT", "EPOCH", "RELEASE", "RULES", "PEERS", "DETAIL");
         for (ReplicaStatus status : statuses) {
             String replica = status.getOrganizationId() + ":" + status.getReplicaId();
             if (!status.hasKeySet()) {
@@ -31,7 +31,7 @@ public final class StatusText {
                         "no",
                         "",
                         "",
-                        "",
+                        "", "", "",
                         status.getWaitReason());
                 continue;
             }
@@ -44,17 +44,23 @@ public final class StatusText {
                     status.getReady() ? "yes" : "no",
                     status.getCertifiedHeight(),
                     status.getKeySet().getEpoch(),
+                    status.getRelease().isEmpty() ? "0.1.0" : status.getRelease(),
+                    Math.max(1, status.getRulesVersion()),
                     reachableCount + "/" + status.getPeersCount(),
-                    status.getWaitReason().isEmpty() ? describeLinks(status.getPeersList()) : status.getWaitReason());
+                    status.getWaitReason().isEmpty() ? describePeers(status) : status.getWaitReason());
         }
         table.print(out);
     }
 
-    private static String describeLinks(List<PeerStatus> peers) {
+    private static String describePeers(ReplicaStatus status) {
         List<String> unreachableIds = new ArrayList<>();
         List<String> unknownIds = new ArrayList<>();
         List<String> proxiedIds = new ArrayList<>();
-        for (PeerStatus peer : peers) {
+        List<String> outdatedIds = new ArrayList<>();
+        for (PeerStatus peer : status.getPeersList()) {
+            if (peer.getRulesVersion() < status.getRulesVersion()) {
+                outdatedIds.add(peer.getOrganizationId() + " (" + peer.getRulesVersion() + ")");
+            }
             if (peer.getReachability() == Reachability.REACHABILITY_UNKNOWN) {
                 unknownIds.add(peer.getOrganizationId());
             } else if (!peer.getReachable()) {
@@ -72,6 +78,9 @@ public final class StatusText {
         }
         if (!proxiedIds.isEmpty()) {
             clauses.add("the leader reaches " + String.join(", ", proxiedIds) + " through a follower");
+        }
+        if (!outdatedIds.isEmpty()) {
+            clauses.add("older rules at " + String.join(", ", outdatedIds));
         }
         return String.join("; ", clauses);
     }

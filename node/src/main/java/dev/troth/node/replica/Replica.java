@@ -1,5 +1,9 @@
 package dev.troth.node.replica;
 
+import dev.troth.proto.RulesTraffic;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import dev.troth.core.block.BlockExecutor;
@@ -72,6 +76,7 @@ public final class Replica implements ReplicaService {
     private final PeerStreams peers;
     private final Certifier certifier;
     private final CertificateFetcher certificates;
+    private final RulesActivator activator;
     private final BlockProposer proposer;
     private final ExecutionPipeline pipeline;
     private final CommandRouter router;
@@ -111,8 +116,10 @@ public final class Replica implements ReplicaService {
         BlockSigner signer = new BlockSigner(config);
         certifier = new Certifier(stages.publish(), links, signer, executor.getLoadedHeight(), this::publishBlock);
         certificates = new CertificateFetcher(certifier, transfers, history);
+        activator = new RulesActivator(
+                replicaId, config.maxRules(), links, environment::getMonotonicNanos, this::listMemberIds);
         proposer = new BlockProposer(
-                environment, stages.propose(), config, log, clock, peers, checkpoints, executor, archive.getHeight());
+                environment, stages.propose(), config, log, clock, peers, checkpoints, activator, executor, archive.getHeight());
         pipeline = new ExecutionPipeline(
                 stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, proposer::onSealed);
         router = new CommandRouter(
@@ -152,6 +159,7 @@ public final class Replica implements ReplicaService {
                 Runnable::run,
                 (_, signature) -> certifier.onSignature(signature));
         registerHandler(GroupChannel.KEY_SET, KeySetTraffic.parser(), stages.publish(), keySetGuard::onTraffic);
+        registerHandler(GroupChannel.RULES, RulesTraffic.parser(), stages.propose(), activator::onTraffic);
         registerHandler(GroupChannel.COMMANDS, CommandTraffic.parser(), Runnable::run, this::onCommandTraffic);
         registerHandler(
                 GroupChannel.BLOCK_TRANSFER, TransferTraffic.parser(), transferExecutor, (senderId, traffic) -> {
@@ -225,7 +233,7 @@ public final class Replica implements ReplicaService {
 
     @Override
     public ReplicaStatus getStatus() {
-        return readiness.describe().addAllPeers(peers.getPeerStatuses()).build();
+        return VersionStatus.addVersions(readiness.describe().addAllPeers(peers.getPeerStatuses()), config, history.getChainState()).build();
     }
 
     @Override
@@ -317,6 +325,13 @@ public final class Replica implements ReplicaService {
 
     private List<KeySet> listKeyEpochs() {
         return KeySets.listEpochs(config.getInitialKeySet(), history.getKeyHistory(config.organizationId()));
+    }
+
+    /** A learner is in the key set before it votes, and a former member votes for a while after it has left. */
+    private Collection<String> listMemberIds() {
+        Set<String> ids = new HashSet<>(log.getStatus().voterIds());
+        readiness.getKeySet().getMembersList().forEach(member -> ids.add(member.getId()));
+        return ids;
     }
 
     private void applyKeySet(KeySet keySet) {
