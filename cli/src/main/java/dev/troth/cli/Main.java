@@ -1,6 +1,5 @@
 package dev.troth.cli;
 
-import dev.troth.core.rules.UnsupportedRulesException;
 import dev.troth.cli.admin.BackupCommand;
 import dev.troth.cli.admin.FederationCommand;
 import dev.troth.cli.admin.OrganizationCommand;
@@ -29,6 +28,7 @@ import dev.troth.cli.round.WatchCommand;
 import dev.troth.cli.round.WithdrawCommand;
 import dev.troth.cli.simulation.SimulateCommand;
 import dev.troth.client.UnknownResultException;
+import dev.troth.core.rules.UnsupportedRulesException;
 import dev.troth.ledger.VerificationException;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.ReplicaAddress;
@@ -178,7 +178,8 @@ public final class Main {
                 err.println("troth: " + Text.formatError(e.getError()));
                 return e.getError().getRetryable() ? ExitStatus.UNKNOWN_RESULT : ExitStatus.FAILURE;
             }
-            case DeploymentException _, UnsupportedRulesException _,
+            case DeploymentException _,
+                    UnsupportedRulesException _,
                     VerificationException _,
                     TypeConversionException _,
                     IllegalArgumentException _,

@@ -54,12 +54,13 @@ public final class Node {
         NodeConfig config = files.getConfig();
         TlsIdentity identity = files.readTlsIdentity();
         ReplicaConfig replicaConfig = new ReplicaConfig(
-                files.getFederation(),
-                config.getOrganizationId(),
-                config.getReplicaId(),
-                files::readSigningKeys,
-                config.getAdminToken(),
-                Duration.ofMillis(Math.max(0, config.getMinBlockIntervalMillis()))).withMaxRules(files.getMaxRules());
+                        files.getFederation(),
+                        config.getOrganizationId(),
+                        config.getReplicaId(),
+                        files::readSigningKeys,
+                        config.getAdminToken(),
+                        Duration.ofMillis(Math.max(0, config.getMinBlockIntervalMillis())))
+                .withMaxRules(files.getMaxRules());
         var environment = new ProcessEnvironment(
                 files.getDataDirectory(), files.createMembershipDirectory(), identity, config.getPeerListenAddress());
         files.claimDataDirectory();
@@ -68,7 +69,8 @@ public final class Node {
         loaded.replica().start();
         try (ApiServer _ = ApiServer.start(loaded.service(), identity, config.getApiListenAddress())) {
             LOGGER.info(
-                    "Started: release={} organization={} replica={} api={}", Release.VERSION,
+                    "Started: release={} organization={} replica={} api={}",
+                    Release.VERSION,
                     config.getOrganizationId(),
                     config.getReplicaId(),
                     config.getApiListenAddress());

@@ -35,7 +35,13 @@ abstract class WorkloadCommand implements Callable<Integer> {
     private static final int DEFAULT_ORGANIZATION_COUNT = 4;
     private static final int MAX_RUN_COUNT = 20;
     private static final List<String> NEW_CLUSTER_OPTIONS = List.of(
-            "--organizations", "--replicas", "--rules-version", "--max-rules-version", "--heap", "--jvm-option", "--min-block-interval");
+            "--organizations",
+            "--replicas",
+            "--rules-version",
+            "--max-rules-version",
+            "--heap",
+            "--jvm-option",
+            "--min-block-interval");
 
     @Spec
     @SuppressWarnings("NullAway.Init") // Picocli injects it.

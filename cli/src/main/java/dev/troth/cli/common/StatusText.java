@@ -31,7 +31,9 @@ public final class StatusText {
                         "no",
                         "",
                         "",
-                        "", "", "",
+                        "",
+                        "",
+                        "",
                         status.getWaitReason());
                 continue;
             }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.machine.StateMachine;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.StateQueries;
-import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.SliceVerdict;
 import java.util.List;
@@ -26,8 +25,7 @@ public final class BlockExecutor {
         loadedChainState = ChainRows.readChainState(store);
         verifier = new BlockVerifier(loadedChainState);
         machine = StateMachine.load(store);
-        sealer = new BlockSealer(
-                loadedChainState, loadedChainState == null ? Hashes.ZERO : ChainRows.readStateDigest(store));
+        sealer = new BlockSealer(loadedChainState, store);
         loadedNextTimerMillis = machine.getNextTimerMillis();
     }
 

@@ -1,8 +1,11 @@
 package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.digest.StateSumTracker;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.hash.Hashes;
@@ -23,14 +26,20 @@ final class BlockSealer {
     private @Nullable ChainState state;
 
     /** Of the last checkpoint. Deferred, so that the thread that stores the rows normally does the encoding. */
-    private Supplier<ByteString> stateDigest;
+    private Supplier<StateDigests> stateDigests;
+
+    private final StateSumTracker sumTracker;
 
     /** Organizations are only ever added, so their count tells whether the stored federation is current. */
     private int storedOrganizationCount;
 
-    BlockSealer(@Nullable ChainState loaded, ByteString loadedStateDigest) {
+    BlockSealer(@Nullable ChainState loaded, StateReader store) {
         state = loaded;
-        stateDigest = () -> loadedStateDigest;
+        sumTracker = new StateSumTracker(store, loaded == null ? 0 : loaded.getHeight());
+        boolean isChained = loaded != null && !loaded.getRules().has(Feature.WHOLE_STATE_DIGEST);
+        var loadedDigests =
+                new StateDigests(isChained ? ChainRows.readChainedDigest(store) : Hashes.ZERO, sumTracker.getDigest());
+        stateDigests = () -> loadedDigests;
         storedOrganizationCount =
                 loaded == null ? 0 : loaded.getInboxState().getFederation().getOrganizationsCount();
     }
@@ -61,7 +70,7 @@ final class BlockSealer {
                 executed.input.inboxState(),
                 outgoing.getOutbox());
         state = next;
-        Checkpoint checkpoint = block.getCheckpoint() ? createCheckpoint(next, header.getStateDigest(), output) : null;
+        Checkpoint checkpoint = block.getCheckpoint() ? createCheckpoint(next, output) : null;
         return new SealedBlock(executed, header, headerBytes, previous.getKeySet(), next, outgoing, checkpoint);
     }
 
@@ -81,7 +90,7 @@ final class BlockSealer {
                         .getRoot())
                 .setStreamsRoot(heads.getRoot());
         if (executed.getBlock().getCheckpoint()) {
-            header.setStateDigest(stateDigest.get());
+            header.setStateDigest(stateDigests.get().selectDigest(Rules.decode(header.getRulesVersion())));
         }
         KeySet nextKeySet = output.nextKeySet();
         if (nextKeySet != null) {
@@ -90,7 +99,7 @@ final class BlockSealer {
         return header.build();
     }
 
-    private Checkpoint createCheckpoint(ChainState chainState, ByteString previousDigest, BlockOutput output) {
+    private Checkpoint createCheckpoint(ChainState chainState, BlockOutput output) {
         List<RowSource> sources = new ArrayList<>(output.changedState());
         sources.add(rows -> rows.accept(ChainRows.encodeChainState(chainState)));
         Federation federation = chainState.getInboxState().getFederation();
@@ -98,8 +107,9 @@ final class BlockSealer {
             storedOrganizationCount = federation.getOrganizationsCount();
             sources.add(rows -> rows.accept(ChainRows.encodeFederation(federation)));
         }
-        Checkpoint checkpoint = new Checkpoint(chainState.getHeight(), previousDigest, sources);
-        stateDigest = checkpoint::getDigest;
+        Checkpoint checkpoint =
+                new Checkpoint(chainState.getHeight(), chainState.getRules(), stateDigests.get(), sumTracker, sources);
+        stateDigests = checkpoint::getDigests;
         return checkpoint;
     }
 }

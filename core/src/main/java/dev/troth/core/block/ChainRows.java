@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ChainRows {
     private static final byte CHAIN_STATE_KEY = 0x40;
     private static final byte FEDERATION_KEY = 0x41;
-    private static final byte STATE_DIGEST_KEY = 0x42;
+    private static final byte CHAINED_DIGEST_KEY = 0x42;
 
     private ChainRows() {}
 
@@ -27,8 +27,8 @@ final class ChainRows {
     }
 
     /** This row sorts after every row that the digest covers. */
-    static EncodedRow encodeStateDigest(ByteString digest) {
-        return new EncodedRow(new byte[] {STATE_DIGEST_KEY}, digest.toByteArray());
+    static EncodedRow encodeChainedDigest(ByteString digest) {
+        return new EncodedRow(new byte[] {CHAINED_DIGEST_KEY}, digest.toByteArray());
     }
 
     /** Returns null if the store has no checkpoint. */
@@ -41,9 +41,9 @@ final class ChainRows {
                 Protobufs.parseTrusted(Federation.parser(), readValue(store, FEDERATION_KEY), "federation"));
     }
 
-    /** Requires a checkpoint in the store. */
-    static ByteString readStateDigest(StateReader store) {
-        return readValue(store, STATE_DIGEST_KEY);
+    /** Requires a checkpoint in the store whose rules have that digest. */
+    static ByteString readChainedDigest(StateReader store) {
+        return readValue(store, CHAINED_DIGEST_KEY);
     }
 
     private static ByteString readValue(StateReader store, byte key) {

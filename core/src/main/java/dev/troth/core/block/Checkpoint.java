@@ -1,10 +1,14 @@
 package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.digest.StateSumTracker;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
 import dev.troth.ledger.hash.HashDomain;
 import dev.troth.ledger.hash.Hasher;
+import dev.troth.ledger.hash.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -12,23 +16,28 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that changed since the previous checkpoint, and the state digest that chains them to it. The first caller of
+ * The rows that changed since the previous checkpoint, and the digest of the resulting state. The first caller of
  * either encodes, sorts and hashes the rows on its own thread. Thread-safe.
  */
 public final class Checkpoint {
-    private record Encoded(List<EncodedRow> rows, ByteString digest) {}
+    private record Encoded(List<EncodedRow> rows, StateDigests digests) {}
 
-    /** Takes the position of the value's length in the digest. */
+    /** Takes the position of the value's length in the chained digest. */
     private static final int DELETED = -1;
 
     private final long height;
-    private final ByteString previousDigest;
+    private final Rules rules;
+    private final StateDigests previous;
+    private final StateSumTracker sumTracker;
     private List<RowSource> sources;
     private @Nullable Encoded encoded;
 
-    Checkpoint(long height, ByteString previousDigest, List<RowSource> sources) {
+    /** The previous checkpoint must have been encoded. */
+    Checkpoint(long height, Rules rules, StateDigests previous, StateSumTracker sumTracker, List<RowSource> sources) {
         this.height = height;
-        this.previousDigest = previousDigest;
+        this.rules = rules;
+        this.previous = previous;
+        this.sumTracker = sumTracker;
         this.sources = sources;
     }
 
@@ -41,17 +50,22 @@ public final class Checkpoint {
         return encode().rows();
     }
 
-    /** Returns the {@code state_digest} of the next checkpoint block's header. */
-    public ByteString getDigest() {
-        return encode().digest();
+    StateDigests getDigests() {
+        return encode().digests();
     }
 
     private synchronized Encoded encode() {
         if (encoded == null) {
             List<EncodedRow> rows = collectRows();
-            ByteString digest = computeDigest(rows);
-            rows.add(ChainRows.encodeStateDigest(digest));
-            encoded = new Encoded(Collections.unmodifiableList(rows), digest);
+            EncodedRow sumRow = sumTracker.applyCheckpoint(height, rows);
+            ByteString chained = Hashes.ZERO;
+            if (!rules.has(Feature.WHOLE_STATE_DIGEST)) {
+                chained = computeChainedDigest(rows);
+                rows.add(ChainRows.encodeChainedDigest(chained));
+            }
+            rows.add(sumRow);
+            encoded =
+                    new Encoded(Collections.unmodifiableList(rows), new StateDigests(chained, sumTracker.getDigest()));
             sources = List.of();
         }
         return encoded;
@@ -61,8 +75,8 @@ public final class Checkpoint {
     private List<EncodedRow> collectRows() {
         List<EncodedRow> rows = new ArrayList<>();
         sources.forEach(source -> source.encodeRows(rows::add));
-        rows.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
-        List<EncodedRow> distinct = new ArrayList<>(rows.size() + 1);
+        rows.sort(EncodedRow.KEY_ORDER);
+        List<EncodedRow> distinct = new ArrayList<>(rows.size() + 2);
         for (EncodedRow row : rows) {
             if (!distinct.isEmpty() && Arrays.equals(distinct.getLast().key(), row.key())) {
                 distinct.removeLast();
@@ -72,8 +86,9 @@ public final class Checkpoint {
         return distinct;
     }
 
-    private ByteString computeDigest(List<EncodedRow> rows) {
-        Hasher hasher = new Hasher().begin(HashDomain.STATE).put(previousDigest).putLong(height);
+    private ByteString computeChainedDigest(List<EncodedRow> rows) {
+        Hasher hasher =
+                new Hasher().begin(HashDomain.STATE).put(previous.chained()).putLong(height);
         for (EncodedRow row : rows) {
             hasher.putInt(row.key().length).put(row.key(), 0, row.key().length);
             byte[] value = row.value();

@@ -159,7 +159,8 @@ public final class OrganizationHost {
 
     /** Call it at the start of a block whose rules are newer than the previous block's. */
     public void recordActivation() {
-        recordEvent(OrganizationEvent.newBuilder().setRulesActivated(log.getRules().getVersion()));
+        recordEvent(
+                OrganizationEvent.newBuilder().setRulesActivated(log.getRules().getVersion()));
         rulesActivated = true;
     }
 

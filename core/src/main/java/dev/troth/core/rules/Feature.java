@@ -24,6 +24,9 @@ public enum Feature {
 
     // These follow the version of the block.
 
+    /** A header's digest covers the whole state, in a logical encoding. Version 1 chains the changed rows. */
+    WHOLE_STATE_DIGEST(2),
+
     /** An organization records its peers' versions, and opens each round with the newest that its audience has. */
     ROUND_VERSIONS(2),
 

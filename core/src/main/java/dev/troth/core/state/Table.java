@@ -38,12 +38,32 @@ public enum Table {
     PLEDGE_NAME(0x30),
     DECIDED_ROUND(0x31);
 
-    private static final int SCAN_PAGE_SIZE = 4_096;
+    private static final @Nullable Table[] BY_PREFIX = new Table[1 << Byte.SIZE];
+
+    static {
+        for (Table table : values()) {
+            BY_PREFIX[table.prefix] = table;
+        }
+    }
 
     private final byte prefix;
 
     Table(int prefix) {
         this.prefix = (byte) prefix;
+    }
+
+    /** Returns null for a key that is not the state machine's. */
+    public static @Nullable Table findByKey(byte[] key) {
+        return BY_PREFIX[Byte.toUnsignedInt(key[0])];
+    }
+
+    /** Returns the {@code id} that {@link #getKey} was given. */
+    public static String getId(byte[] key) {
+        int end = 1;
+        while (end < key.length && key[end] != 0) {
+            end++;
+        }
+        return new String(key, 1, end - 1, UTF_8);
     }
 
     public byte[] getKey(String id) {
@@ -115,22 +135,13 @@ public enum Table {
 
     /** Visits every row of this table in key order. */
     public <T> void scanRows(StateReader store, Parser<T> parser, Consumer<T> visitor) {
-        byte[] start = {prefix};
-        byte[] end = {(byte) (prefix + 1)};
-        while (true) {
-            List<EncodedRow> page = store.scan(start, end, SCAN_PAGE_SIZE);
-            for (EncodedRow row : page) {
-                visitor.accept(parseValue(parser, Objects.requireNonNull(row.value())));
-            }
-            if (page.size() < SCAN_PAGE_SIZE) {
-                return;
-            }
-            byte[] lastKey = page.getLast().key();
-            start = Arrays.copyOf(lastKey, lastKey.length + 1);
-        }
+        store.visitRows(
+                new byte[] {prefix},
+                new byte[] {(byte) (prefix + 1)},
+                row -> visitor.accept(parseValue(parser, Objects.requireNonNull(row.value()))));
     }
 
-    <T> T parseValue(Parser<T> parser, byte[] value) {
+    public <T> T parseValue(Parser<T> parser, byte[] value) {
         try {
             return parser.parseFrom(value);
         } catch (InvalidProtocolBufferException e) {

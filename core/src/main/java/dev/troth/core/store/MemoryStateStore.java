@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store on the heap, for tests and the simulation. */
@@ -34,6 +36,15 @@ public final class MemoryStateStore implements StateStore {
     }
 
     @Override
+    public synchronized void visitPackedEntries(Consumer<EncodedRow> visitor) {
+        values.forEach((key, value) -> {
+            if (Packs.isPacked(key)) {
+                visitor.accept(new EncodedRow(key, value));
+            }
+        });
+    }
+
+    @Override
     public KeyHasher getKeyHasher() {
         return new KeyHasher(0);
     }
@@ -45,9 +56,7 @@ public final class MemoryStateStore implements StateStore {
             if (value == null) {
                 values.remove(row.key());
             } else if (Packs.isPacked(row.key())) {
-                for (int offset = 0; offset < value.length; offset = Packs.skipEntry(value, offset)) {
-                    values.put(Packs.copyKey(value, offset), Packs.copyValue(value, offset));
-                }
+                Packs.visitEntries(value, entry -> values.put(entry.key(), Objects.requireNonNull(entry.value())));
             } else {
                 values.put(row.key(), value);
             }

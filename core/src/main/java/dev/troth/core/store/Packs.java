@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A key whose first byte is 0x30 to 0x3F is <em>packed</em>. In a write, a row with such a key is a pack, and the key
  * only distinguishes it from the write's other packs. In a read, such a key names an entry. Entries are never replaced,
- * deleted or scanned.
+ * deleted or scanned by key.
  *
  * <pre>
  * entry = u8(key length), key, u32(value length), value
@@ -51,6 +52,12 @@ public final class Packs {
     public static int skipEntry(byte[] pack, int offset) {
         int valueOffset = getValueOffset(pack, offset);
         return valueOffset + (int) INT_VIEW.get(pack, valueOffset - Integer.BYTES);
+    }
+
+    public static void visitEntries(byte[] pack, Consumer<EncodedRow> visitor) {
+        for (int offset = 0; offset < pack.length; offset = skipEntry(pack, offset)) {
+            visitor.accept(new EncodedRow(copyKey(pack, offset), copyValue(pack, offset)));
+        }
     }
 
     public static int countEntries(byte[] pack) {

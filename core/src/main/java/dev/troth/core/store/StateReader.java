@@ -1,6 +1,8 @@
 package dev.troth.core.store;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,23 @@ public interface StateReader {
 
     /** Returns up to {@code limit} rows with keys in [{@code start}, {@code end}), in ascending order. */
     List<EncodedRow> scan(byte[] start, byte[] end, int limit);
+
+    /** Visits every row with a key in [{@code start}, {@code end}), in ascending order. No key there may be packed. */
+    default void visitRows(byte[] start, byte[] end, Consumer<EncodedRow> visitor) {
+        int pageSize = 4_096;
+        for (byte[] pageStart = start; ; ) {
+            List<EncodedRow> page = scan(pageStart, end, pageSize);
+            page.forEach(visitor);
+            if (page.size() < pageSize) {
+                return;
+            }
+            byte[] lastKey = page.getLast().key();
+            pageStart = Arrays.copyOf(lastKey, lastKey.length + 1);
+        }
+    }
+
+    /** Visits every entry of every pack, in no particular order. */
+    void visitPackedEntries(Consumer<EncodedRow> visitor);
 
     /** Returns the same function for the life of the stored data. */
     KeyHasher getKeyHasher();

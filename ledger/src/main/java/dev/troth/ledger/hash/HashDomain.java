@@ -16,7 +16,9 @@ public enum HashDomain {
     ROUND_TERMS(0x0B),
     ROUND_LOG(0x0C),
     ROUND_OUTCOME(0x0D),
-    ROUND_SALT(0x0E);
+    ROUND_SALT(0x0E),
+    STATE_ENTRY(0x0F),
+    STATE_SUM(0x10);
 
     final byte tag;
 

@@ -1,10 +1,10 @@
 package dev.troth.node.deployment;
 
-import dev.troth.proto.NodeConfig;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.ClusterSummary;
 import dev.troth.proto.Federation;
 import dev.troth.proto.LaunchSettings;
+import dev.troth.proto.NodeConfig;
 import dev.troth.proto.Organization;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
@@ -67,7 +67,9 @@ public final class Cluster {
                 Federations.assemble("cluster-" + UUID.randomUUID(), spec.rules(), publicParts));
         if (!spec.rules().includes(Rules.DEFAULT)) {
             // The replicas would otherwise activate the next version as soon as they start.
-            NodeConfig limit = NodeConfig.newBuilder().setMaxRulesVersion(spec.rules().getVersion()).build();
+            NodeConfig limit = NodeConfig.newBuilder()
+                    .setMaxRulesVersion(spec.rules().getVersion())
+                    .build();
             cluster.getReplicas().forEach(replica -> replica.overrideConfig(limit));
         }
         cluster.setLaunchSettings(LaunchSettings.getDefaultInstance());

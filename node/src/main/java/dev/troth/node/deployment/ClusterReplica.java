@@ -1,10 +1,10 @@
 package dev.troth.node.deployment;
 
-import dev.troth.proto.NodeConfig;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.troth.proto.LaunchSettings;
 import dev.troth.proto.Member;
+import dev.troth.proto.NodeConfig;
 import dev.troth.protocol.Identifiers;
 import java.io.File;
 import java.io.IOException;
@@ -102,7 +102,9 @@ public final class ClusterReplica {
     /** Replaces the fields of {@code node.json} that are set in {@code overrides}. */
     void overrideConfig(NodeConfig overrides) {
         if (!overrides.equals(NodeConfig.getDefaultInstance())) {
-            ConfigFiles.writePublic(directory.getConfigFile(), directory.readConfig().toBuilder().mergeFrom(overrides));
+            ConfigFiles.writePublic(
+                    directory.getConfigFile(),
+                    directory.readConfig().toBuilder().mergeFrom(overrides));
         }
     }
 
@@ -112,10 +114,9 @@ public final class ClusterReplica {
                 .filter(process -> process.info().commandLine().isEmpty())
                 .ifPresent(process -> awaitExit(process, EXIT_TIMEOUT));
         overrideConfig(NodeConfig.newBuilder()
-                        .setMinBlockIntervalMillis(Math.max(0, settings.getMinBlockIntervalMillis()))
-                        .setMaxRulesVersion(settings.getMaxRulesVersion())
-                        .build())
-;
+                .setMinBlockIntervalMillis(Math.max(0, settings.getMinBlockIntervalMillis()))
+                .setMaxRulesVersion(settings.getMaxRulesVersion())
+                .build());
         try {
             Process process = NodeCommandLine.createProcessBuilder(directory.getConfigFile(), settings, colocatedCount)
                     .directory(directory.path().toFile())

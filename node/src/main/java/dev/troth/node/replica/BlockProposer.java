@@ -77,7 +77,8 @@ final class BlockProposer {
         long proposedTimeMillis;
 
         /** Null until this term has a block. */
-        @Nullable Rules proposedRules;
+        @Nullable
+        Rules proposedRules;
 
         long nextHandoverNanos;
         boolean receiving;
@@ -228,7 +229,9 @@ final class BlockProposer {
 
     /** Returns how long there is nothing to propose, as far as is known now. */
     private long getIdleNanos(Leadership current, long timeMillis) {
-        if (current.proposedHeight == current.inheritedHeight || hasInputs(current) || selectNextRules(current) != getLastRules(current)) {
+        if (current.proposedHeight == current.inheritedHeight
+                || hasInputs(current)
+                || selectNextRules(current) != getLastRules(current)) {
             return 0;
         }
         Sealed last = sealed;

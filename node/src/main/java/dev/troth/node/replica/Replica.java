@@ -1,9 +1,5 @@
 package dev.troth.node.replica;
 
-import dev.troth.proto.RulesTraffic;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Collection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import dev.troth.core.block.BlockExecutor;
@@ -42,11 +38,15 @@ import dev.troth.proto.KeySetTraffic;
 import dev.troth.proto.OperatorAction;
 import dev.troth.proto.RefusedBatches;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.RulesTraffic;
 import dev.troth.proto.TransferResponse;
 import dev.troth.proto.TransferTraffic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -119,7 +119,16 @@ public final class Replica implements ReplicaService {
         activator = new RulesActivator(
                 replicaId, config.maxRules(), links, environment::getMonotonicNanos, this::listMemberIds);
         proposer = new BlockProposer(
-                environment, stages.propose(), config, log, clock, peers, checkpoints, activator, executor, archive.getHeight());
+                environment,
+                stages.propose(),
+                config,
+                log,
+                clock,
+                peers,
+                checkpoints,
+                activator,
+                executor,
+                archive.getHeight());
         pipeline = new ExecutionPipeline(
                 stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, proposer::onSealed);
         router = new CommandRouter(
@@ -233,7 +242,9 @@ public final class Replica implements ReplicaService {
 
     @Override
     public ReplicaStatus getStatus() {
-        return VersionStatus.addVersions(readiness.describe().addAllPeers(peers.getPeerStatuses()), config, history.getChainState()).build();
+        return VersionStatus.addVersions(
+                        readiness.describe().addAllPeers(peers.getPeerStatuses()), config, history.getChainState())
+                .build();
     }
 
     @Override

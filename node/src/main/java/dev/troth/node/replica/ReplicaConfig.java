@@ -36,7 +36,15 @@ public record ReplicaConfig(
             Supplier<List<SigningKey>> signingKeys,
             RegisterToken adminToken,
             Duration minBlockInterval) {
-        this(federation, organizationId, replicaId, signingKeys, adminToken, minBlockInterval, LogOptions.DEFAULT, Rules.DEFAULT);
+        this(
+                federation,
+                organizationId,
+                replicaId,
+                signingKeys,
+                adminToken,
+                minBlockInterval,
+                LogOptions.DEFAULT,
+                Rules.DEFAULT);
     }
 
     public ReplicaConfig withMaxRules(Rules rules) {

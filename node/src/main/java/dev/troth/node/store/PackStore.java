@@ -104,7 +104,7 @@ final class PackStore implements AutoCloseable {
         }
     }
 
-    private static byte[] getPackKey(long packNumber) {
+    static byte[] getPackKey(long packNumber) {
         return ByteBuffer.allocate(1 + Long.BYTES)
                 .put(KEY_PREFIX)
                 .putLong(packNumber)

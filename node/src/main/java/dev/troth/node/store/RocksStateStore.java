@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -113,6 +115,14 @@ public final class RocksStateStore implements StateStore {
                 return rows;
             }
         });
+    }
+
+    @Override
+    public void visitPackedEntries(Consumer<EncodedRow> visitor) {
+        visitRows(
+                PackStore.getPackKey(0),
+                PackStore.getPackKey(Long.MAX_VALUE),
+                pack -> Packs.visitEntries(Objects.requireNonNull(pack.value()), visitor));
     }
 
     @Override

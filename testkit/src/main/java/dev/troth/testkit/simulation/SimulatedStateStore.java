@@ -34,6 +34,11 @@ final class SimulatedStateStore implements StateStore {
     }
 
     @Override
+    public void visitPackedEntries(Consumer<EncodedRow> visitor) {
+        rows.visitPackedEntries(visitor);
+    }
+
+    @Override
     public KeyHasher getKeyHasher() {
         return rows.getKeyHasher();
     }

@@ -1,6 +1,7 @@
 package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.event.BlockEvents;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class ScriptedChain {
     private final Genesis genesis;
     private final BlockVerifier verifier = new BlockVerifier(null);
-    private final BlockSealer sealer = new BlockSealer(null, Hashes.ZERO);
+    private final BlockSealer sealer = new BlockSealer(null, new MemoryStateStore());
     private ChainState state;
 
     public ScriptedChain(Federation federation, String organizationId) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.LocalDisk;
@@ -244,7 +245,8 @@ class ReleasedDataTest {
                             () -> List.of(deriveKey(organizationId, member.getId())),
                             Identities.createAdminToken(organizationId),
                             Duration.ZERO,
-                            LOG_OPTIONS));
+                            LOG_OPTIONS,
+                            Rules.DEFAULT));
             replicas.add(replica);
             serviceByOrganization.put(organizationId, new TrothService(environment, replica));
             replica.start();
