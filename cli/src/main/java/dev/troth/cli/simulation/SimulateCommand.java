@@ -3,6 +3,7 @@ package dev.troth.cli.simulation;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Logging;
 import dev.troth.cli.common.RulesOption;
+import dev.troth.core.rules.Rules;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulationFailure;
 import dev.troth.testkit.simulation.federation.Scenario;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -47,8 +47,14 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "The replicas' settings and threads: ${COMPLETION-CANDIDATES}. Default: each in turn.")
     List<Profile> profiles = List.of(Profile.values());
 
-    @Mixin
-    RulesOption rulesOption = new RulesOption();
+    @Option(
+            names = "--rules-version",
+            paramLabel = "VERSION",
+            converter = RulesOption.Converter.class,
+            description =
+                    "A run that starts with an older version upgrades. Default: 1 for every third seed, else the newest.")
+    @Nullable
+    Rules initialRules;
 
     @Option(names = "--threads", paramLabel = "COUNT", description = "Default: one per core.")
     int threadCount = Runtime.getRuntime().availableProcessors();
@@ -76,7 +82,7 @@ public final class SimulateCommand implements Callable<Integer> {
             long traceHash = 0;
             for (Profile profile : profiles) {
                 out.println("profile=" + profile);
-                Scenario.Result result = Scenario.run(selectedSeed, profile, rulesOption.getRules(), out::println);
+                Scenario.Result result = Scenario.run(selectedSeed, profile, initialRules, out::println);
                 printCoverage(result.counters(), out);
                 traceHash += result.traceHash();
             }
@@ -94,13 +100,7 @@ public final class SimulateCommand implements Callable<Integer> {
         Logging.disableLoggers();
         long startNanos = System.nanoTime();
         var summary = SeedRunner.runSeeds(
-                firstSeed,
-                seedCount,
-                profiles,
-                rulesOption.getRules(),
-                threadCount,
-                maxFailureCount,
-                new SeedRunner.Listener() {
+                firstSeed, seedCount, profiles, initialRules, threadCount, maxFailureCount, new SeedRunner.Listener() {
                     private int passedCount;
 
                     @Override
@@ -113,8 +113,8 @@ public final class SimulateCommand implements Callable<Integer> {
                     @Override
                     public void onFailed(long failedSeed, SimulationFailure failure) {
                         out.println("FAILED " + failure.getMessage());
-                        out.println("  reproduce with: troth simulate --rules-version "
-                                + rulesOption.getRules().getVersion() + " --seed " + failedSeed);
+                        out.println("  reproduce with: troth simulate --seed " + failedSeed
+                                + (initialRules == null ? "" : " --rules-version " + initialRules.getVersion()));
                     }
                 });
         printCoverage(summary.counters(), out);

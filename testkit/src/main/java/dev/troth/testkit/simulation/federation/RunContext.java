@@ -41,9 +41,14 @@ final class RunContext {
         return initialRules;
     }
 
+    /** Returns the version that the run upgrades to, or else the initial one. */
+    Rules getFinalRules() {
+        return initialRules.includes(Rules.DEFAULT) ? initialRules : Rules.DEFAULT;
+    }
+
     /** Returns whether the run reaches rules with {@code feature}. Otherwise its workload must draw nothing for it. */
     boolean reaches(Feature feature) {
-        return initialRules.has(feature);
+        return getFinalRules().has(feature);
     }
 
     Choices createChoices() {

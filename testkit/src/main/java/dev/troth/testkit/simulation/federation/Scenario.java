@@ -14,6 +14,7 @@ import dev.troth.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ public final class Scenario {
 
     private static final long IDLE_MILLIS = 1_500;
     private static final int DEADLOCK_PROBE_SEED_INTERVAL = 8;
+    private static final int UPGRADE_SEED_INTERVAL = 3;
 
     private final RunContext context;
     private final Choices choices;
@@ -38,6 +40,7 @@ public final class Scenario {
     private final FaultyOrganization faultyOrganization;
     private final VictimSelector victims;
     private final NetworkFaults networkFaults;
+    private final @Nullable RulesUpgrades upgrades;
 
     /**
      * The summary of a run that passed.
@@ -58,15 +61,20 @@ public final class Scenario {
         this.victims = new VictimSelector(context, context.createChoices(), federation);
         this.networkFaults =
                 new NetworkFaults(context.getSimulation().getNetwork(), federation, context.createChoices(), victims);
+        this.upgrades = context.getInitialRules() == context.getFinalRules()
+                ? null
+                : new RulesUpgrades(context, federation, monitor);
     }
 
     /**
      * Runs {@code seed} with {@code profile}, and gives {@code timeline} one line for each fault and restart.
      *
+     * @param initialRules a run that starts with older rules upgrades; null selects version 1 for every third seed
      * @throws SimulationFailure if a check fails
      */
-    public static Result run(long seed, Profile profile, Rules initialRules, Consumer<String> timeline) {
-        var context = new RunContext(seed, profile, initialRules, timeline);
+    public static Result run(long seed, Profile profile, @Nullable Rules initialRules, Consumer<String> timeline) {
+        Rules defaultRules = seed % UPGRADE_SEED_INTERVAL == 0 ? Rules.VERSION_1 : Rules.DEFAULT;
+        var context = new RunContext(seed, profile, Objects.requireNonNullElse(initialRules, defaultRules), timeline);
         try {
             var scenario = new Scenario(context);
             scenario.startFederation();
@@ -74,6 +82,7 @@ public final class Scenario {
             scenario.waitUntilRecovered();
             scenario.checkHistory();
             scenario.checkBundles();
+            scenario.checkStateDigests();
         } catch (RuntimeException failure) {
             throw context.createFailure("the run threw", failure);
         }
@@ -111,6 +120,9 @@ public final class Scenario {
         if (context.reaches(Feature.FRESH_CONFIRMATION)) {
             schedule.injectFaultsAfterVotes(monitor);
         }
+        if (upgrades != null) {
+            upgrades.start();
+        }
         schedule.start();
         context.getSimulation().runFor(Duration.ofSeconds(isLong ? 50 : 10));
         context.recordStep("healing", "");
@@ -141,6 +153,9 @@ public final class Scenario {
         context.runUntilClear(probe::describeUnfinishedRounds, LIVENESS_TIMEOUT);
         restoreLinks.run();
         faultyOrganization.stop();
+        if (upgrades != null) {
+            upgrades.finish(workload.getClients(), LIVENESS_TIMEOUT);
+        }
         if (context.getSimulation().getSeed() % DEADLOCK_PROBE_SEED_INTERVAL == 0) {
             context.runUntilClear(this::describeUnfinishedWork, LIVENESS_TIMEOUT);
             List<SimulatedOrganization> organizations = federation.getOrganizations();
@@ -196,6 +211,12 @@ public final class Scenario {
         }
         if (replays) {
             new CrossLogCheck(context, federation.getFile()).checkLogs(logs.listLogs());
+        }
+    }
+
+    private void checkStateDigests() {
+        for (SimulatedOrganization organization : federation.getOrganizations()) {
+            StateDigestCheck.checkStore(context, choices.drawElement(organization.getReplicas()));
         }
     }
 

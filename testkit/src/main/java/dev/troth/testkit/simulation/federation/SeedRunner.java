@@ -11,13 +11,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds, each on one thread, with several at a time. */
 public final class SeedRunner {
     private final SortedMap<Long, SimulationFailure> failures = new TreeMap<>();
     private final SortedMap<String, Long> counters = new TreeMap<>();
     private final List<Profile> profiles;
-    private final Rules initialRules;
+    private final @Nullable Rules initialRules;
     private final Listener listener;
     private long passedCount;
     private long traceHash;
@@ -41,7 +42,7 @@ public final class SeedRunner {
             long traceHash,
             SortedMap<String, Long> counters) {}
 
-    private SeedRunner(List<Profile> profiles, Rules initialRules, Listener listener) {
+    private SeedRunner(List<Profile> profiles, @Nullable Rules initialRules, Listener listener) {
         this.initialRules = initialRules;
         this.profiles = profiles;
         this.listener = listener;
@@ -52,7 +53,7 @@ public final class SeedRunner {
             long firstSeed,
             long seedCount,
             List<Profile> profiles,
-            Rules initialRules,
+            @Nullable Rules initialRules,
             int threadCount,
             int maxFailureCount,
             Listener listener) {

@@ -1,5 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.core.rules.Rules;
+import dev.troth.core.store.StateReader;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.Replica;
@@ -27,9 +29,9 @@ final class SimulatedReplica {
 
     private final RunContext context;
     private final SimulatedMachine machine;
-    private final ReplicaConfig config;
     private final BlockMonitor monitor;
     private final Map<Long, Runnable> connectionResets = new LinkedHashMap<>();
+    private ReplicaConfig config;
     private @Nullable Program program;
     private long requestCount;
     private int outageCount;
@@ -52,6 +54,15 @@ final class SimulatedReplica {
 
     SimulatedMachine getMachine() {
         return machine;
+    }
+
+    Rules getMaxRules() {
+        return config.maxRules();
+    }
+
+    /** Applies from the next start. */
+    void setMaxRules(Rules maxRules) {
+        config = config.withMaxRules(maxRules);
     }
 
     /** Starts the process, unless it is running or an outage keeps it down. */
@@ -115,6 +126,11 @@ final class SimulatedReplica {
     /** Requires a running process. */
     BlockHistory getHistory() {
         return Objects.requireNonNull(program).replica().getHistory();
+    }
+
+    /** Requires a running process. */
+    StateReader getStateReader() {
+        return Objects.requireNonNull(program).replica().getStateReader();
     }
 
     /** Does what an operator on this replica's host can do. */

@@ -3,7 +3,6 @@ package dev.troth.testkit.simulation.federation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.core.rules.Rules;
 import dev.troth.testkit.simulation.Profile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +21,13 @@ class ScenarioTest {
     void quickSeedsKeepEveryGuarantee(Profile profile) {
         int threadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
         var summary = SeedRunner.runSeeds(
-                1, QUICK_SEED_COUNT, List.of(profile), Rules.DEFAULT, threadCount, 1, new SeedRunner.Listener() {});
+                1,
+                QUICK_SEED_COUNT,
+                List.of(profile),
+                /* initialRules= */ null,
+                threadCount,
+                1,
+                new SeedRunner.Listener() {});
 
         assertThat(summary.failures().values()).isEmpty();
         assertThat(summary.counters())
@@ -63,7 +68,7 @@ class ScenarioTest {
 
     private static long computeTraceHash() {
         return Stream.of(Profile.values())
-                .mapToLong(profile -> Scenario.run(REPEATED_SEED, profile, Rules.DEFAULT, _ -> {})
+                .mapToLong(profile -> Scenario.run(REPEATED_SEED, profile, /* initialRules= */ null, _ -> {})
                         .traceHash())
                 .sum();
     }
