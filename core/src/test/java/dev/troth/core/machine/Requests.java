@@ -10,9 +10,11 @@ import dev.troth.core.view.PledgeView;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.CancelRoundRequest;
+import dev.troth.proto.CapacityStep;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
@@ -45,14 +47,26 @@ final class Requests {
     }
 
     static Window createWindow(long startHour, long endHour) {
+        return createWindowAtOffsets(startHour * HOUR, endHour * HOUR);
+    }
+
+    static Window createWindowAtOffsets(long startOffsetMillis, long endOffsetMillis) {
         return Window.newBuilder()
-                .setStartMillis(START + startHour * HOUR)
-                .setEndMillis(START + endHour * HOUR)
+                .setStartMillis(START + startOffsetMillis)
+                .setEndMillis(START + endOffsetMillis)
                 .build();
     }
 
     static ResourceTerms.Builder createResourceTerms(long capacityKw) {
         return ResourceTerms.newBuilder().setCapacityKw(capacityKw).addAgents(AGENT.getSubject());
+    }
+
+    static EnergyBudget.Builder createBudget(Window period, long energyKwh) {
+        return EnergyBudget.newBuilder().setPeriod(period).setEnergyKwh(energyKwh);
+    }
+
+    static CapacityStep.Builder createStep(Window window, long capacityKw) {
+        return CapacityStep.newBuilder().setWindow(window).setCapacityKw(capacityKw);
     }
 
     static RoundTerms.Builder createRoundTerms(long targetKw) {

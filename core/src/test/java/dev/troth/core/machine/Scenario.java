@@ -11,6 +11,7 @@ import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.Effect;
@@ -39,7 +40,11 @@ abstract class Scenario {
     }
 
     Scenario(Rules initialRules) {
-        federation = new TestFederation(1, initialRules, "home", "east", "west", "north");
+        this(initialRules, EscrowLimits.DEFAULT);
+    }
+
+    Scenario(Rules initialRules, EscrowLimits limits) {
+        federation = new TestFederation(1, initialRules, limits, "home", "east", "west", "north");
     }
 
     CommandResult putResource(String resourceId, ResourceTerms.Builder terms) {

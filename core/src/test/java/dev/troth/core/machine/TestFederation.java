@@ -3,6 +3,7 @@ package dev.troth.core.machine;
 import static dev.troth.core.machine.Requests.START;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
@@ -53,6 +54,10 @@ final class TestFederation {
     }
 
     TestFederation(long seed, Rules initialRules, String... organizationIds) {
+        this(seed, initialRules, EscrowLimits.DEFAULT, organizationIds);
+    }
+
+    TestFederation(long seed, Rules initialRules, EscrowLimits limits, String... organizationIds) {
         random = new SplittableRandom(seed);
         Federation.Builder federation = Federation.newBuilder()
                 .setId("test")
@@ -62,7 +67,7 @@ final class TestFederation {
             federation.addOrganizations(Organization.newBuilder().setId(id));
         }
         for (String id : organizationIds) {
-            organizations.put(id, new TestOrganization(id, federation.build()));
+            organizations.put(id, new TestOrganization(id, federation.build(), limits));
             executeBlock(id, List.of(), List.of(), /* checkpoint= */ false);
         }
     }

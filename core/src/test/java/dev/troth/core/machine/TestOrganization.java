@@ -4,6 +4,7 @@ import static dev.troth.core.machine.Requests.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
@@ -62,17 +63,21 @@ final class TestOrganization {
     long upgradeHeight = Long.MAX_VALUE;
 
     private final Genesis genesis;
-    private final StateMachine machine = StateMachine.load(store);
+    private final EscrowLimits limits;
+    private final StateMachine machine;
     private final MemoryStateStore restartedStore = new MemoryStateStore();
-    private StateMachine restarted = StateMachine.load(restartedStore);
+    private StateMachine restarted;
     private List<RowSource> unstoredSources = List.of();
     private List<EncodedRow> unstoredRows = List.of();
     private long checkpointHeight;
     private long storedHeight;
     private long height;
 
-    TestOrganization(String id, Federation federation) {
+    TestOrganization(String id, Federation federation, EscrowLimits limits) {
         this.id = id;
+        this.limits = limits;
+        machine = StateMachine.load(store, limits);
+        restarted = StateMachine.load(restartedStore, limits);
         blocks = new RecordedBlocks(id);
         rules = Rules.decode(federation.getRulesVersion());
         genesis = Genesis.newBuilder()
@@ -120,7 +125,7 @@ final class TestOrganization {
                     .as("rows at block %d of %s", height, id)
                     .isEqualTo(describeRows(unstoredRows));
             restartedStore.write(restartedRows);
-            restarted = StateMachine.load(restartedStore);
+            restarted = StateMachine.load(restartedStore, limits);
             assertThat(restarted.getNextTimerMillis()).isEqualTo(output.nextTimerMillis());
             for (EncodedRow row : unstoredRows) {
                 outputChecksum.update(row.key());
