@@ -58,6 +58,32 @@ class ReplicaFilesTest {
     }
 
     @Test
+    void keepsOneMembershipDirectoryForEachFederationBesideTheKeys() {
+        Path first = openReplica("north").createMembershipDirectory();
+        assertThat(first).isDirectory().hasParentRaw(directory.resolve("north/replica-1/membership"));
+
+        writeFederation("hiraeth", north, createOrganization("south", "south"));
+        assertThat(openReplica("north").createMembershipDirectory()).isEqualTo(first);
+
+        writeFederation("other", north);
+        assertThat(openReplica("north").createMembershipDirectory()).isNotEqualTo(first);
+    }
+
+    @Test
+    void refusesAnUnusableMembershipDirectoryOnlyIfItIsConfigured() throws IOException {
+        Files.createFile(directory.resolve("north/replica-1/membership"));
+        ReplicaFiles files = openReplica("north");
+        assertThat(files.createMembershipDirectory()).hasParentRaw(files.getDataDirectory());
+
+        ConfigFiles.writePublic(
+                directory.resolve("north/replica-1/node.json"),
+                files.getConfig().toBuilder().setMembershipDirectory("membership"));
+
+        assertThatThrownBy(openReplica("north")::createMembershipDirectory)
+                .hasMessageContaining("cannot write to membership_directory=");
+    }
+
+    @Test
     void refusesTheTlsFilesOfAnotherReplica() throws IOException {
         copyFile("north/replica-2/tls-key.pem", "north/replica-1/tls-key.pem");
         assertThatThrownBy(openReplica("north")::readTlsIdentity).hasMessageContaining("is not the key of");
