@@ -24,6 +24,8 @@ final class Reservation extends PledgeList implements WindowMap.Value {
     boolean changed;
 
     private final List<NamedRound> namedRounds = new ArrayList<>(0);
+    /** A Bloom filter of the ids in {@link #namedRounds}. Searching them costs a commitment about ten cache misses. */
+    private long namedFilter;
 
     Reservation(Window window, PledgeLinks links) {
         super(links);
@@ -38,12 +40,13 @@ final class Reservation extends PledgeList implements WindowMap.Value {
     void restoreCommitment(CommitmentRow row) {
         committedKw = row.getCommittedKw();
         declinedKw = row.getDeclinedKw();
-        row.getRoundsList().forEach(round -> namedRounds.add(new NamedRound(round.getRoundId(), round.getKw())));
+        row.getRoundsList().forEach(round -> addNamedRound(round.getRoundId(), round.getKw()));
     }
 
     void addCommitment(String roundId, long kw) {
         committedKw += kw;
-        for (int index = 0; index < namedRounds.size(); index++) {
+        boolean mayBeNamed = (namedFilter & getFilterBit(roundId)) != 0;
+        for (int index = 0; mayBeNamed && index < namedRounds.size(); index++) {
             NamedRound named = namedRounds.get(index);
             if (named.roundId().equals(roundId)) {
                 namedRounds.set(index, new NamedRound(roundId, named.kw() + kw));
@@ -51,7 +54,7 @@ final class Reservation extends PledgeList implements WindowMap.Value {
             }
         }
         if (namedRounds.size() < Holders.MAX_NAMED_ROUNDS) {
-            namedRounds.add(new NamedRound(roundId, kw));
+            addNamedRound(roundId, kw);
         }
     }
 
@@ -88,5 +91,14 @@ final class Reservation extends PledgeList implements WindowMap.Value {
                     RoundCommitment.newBuilder().setRoundId(round.roundId()).setKw(round.kw())));
             output.accept(Table.COMMITMENT.encodeRow(row.build(), resourceId, endMillis, startMillis));
         };
+    }
+
+    private void addNamedRound(String roundId, long kw) {
+        namedRounds.add(new NamedRound(roundId, kw));
+        namedFilter |= getFilterBit(roundId);
+    }
+
+    private static long getFilterBit(String roundId) {
+        return 1L << (roundId.hashCode() & (Long.SIZE - 1));
     }
 }
