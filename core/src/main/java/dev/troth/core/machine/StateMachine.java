@@ -1,8 +1,8 @@
 package dev.troth.core.machine;
 
 import dev.troth.core.actor.TimerQueue;
-import dev.troth.core.escrow.EscrowHost;
 import dev.troth.core.escrow.EscrowLimits;
+import dev.troth.core.escrow.EscrowOutput;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
@@ -99,7 +99,7 @@ public final class StateMachine {
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
         List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);
-        EscrowHost.Output pledges = actors.escrow.endBlock();
+        EscrowOutput pledges = actors.escrow.endBlock();
         return new BlockOutput(
                 timeMillis,
                 results,

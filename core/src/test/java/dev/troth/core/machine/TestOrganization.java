@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.EscrowLimits;
+import dev.troth.core.escrow.RebuiltEscrow;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
@@ -37,11 +39,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
+
 
 /**
  * One organization as two state machines that execute the same blocks. The first never restarts and its store lags by
  * one checkpoint; the second is loaded from its store after every checkpoint. Any difference between them fails the test.
+ * So does one between the first and its resources and participations as their own events rebuild them.
  */
 final class TestOrganization {
     final String id;
@@ -62,6 +67,10 @@ final class TestOrganization {
     /** The height from which the blocks have the newest rules. */
     long upgradeHeight = Long.MAX_VALUE;
 
+    /** A test of the comparison with {@link #rebuiltEscrow} withholds events from it. */
+    Predicate<Event> rebuildFilter = _ -> true;
+
+    private final RebuiltEscrow rebuiltEscrow = new RebuiltEscrow();
     private final Genesis genesis;
     private final EscrowLimits limits;
     private final StateMachine machine;
@@ -133,7 +142,14 @@ final class TestOrganization {
             }
         }
         outputChecksum.update(output.events().getBytes().asReadOnlyByteBuffer());
-        events.addAll(output.events().list());
+        List<Event> blockEvents = output.events().list();
+        events.addAll(blockEvents);
+        if (rules.has(Feature.COMPLETE_ESCROW_LOG)) {
+            blockEvents.stream().filter(rebuildFilter).forEach(event -> rebuiltEscrow.applyEvent(event, rules));
+            if (checkpoint) {
+                rebuiltEscrow.checkEquals(restartedStore, machine.getQueries(), output.timeMillis());
+            }
+        }
         blocks.addBlock(rules, deliveries, output);
         notices.addAll(output.notices());
         output.effects().forEach(effect -> effects.add(effect.toProto()));

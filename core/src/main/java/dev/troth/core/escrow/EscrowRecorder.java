@@ -1,0 +1,232 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.LockState.LOCK_STATE_QUEUED;
+
+import dev.troth.core.actor.ActorTable;
+import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.Streams;
+import dev.troth.core.actor.WireBody;
+import dev.troth.core.codec.EscrowEventCodec;
+import dev.troth.core.escrow.event.NewPledge;
+import dev.troth.core.escrow.event.PledgeEvent;
+import dev.troth.core.escrow.page.PledgeField;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.IssuedEffect;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
+import dev.troth.proto.LockChanged;
+import dev.troth.proto.LockState;
+import dev.troth.proto.NoticeIssued;
+import dev.troth.proto.ParticipationEvent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/** Records the events of resources: it logs each, has its actor apply it, and derives the indexes, messages and output. */
+final class EscrowRecorder {
+    private final EventLog log;
+    private final Resources resources;
+    private final ParticipationHost participations;
+    private final ActorTable<Participation> rounds;
+    private final PledgeIndexes indexes;
+    private final EscrowMessages messages;
+    private final LockScheduler locks;
+    private EscrowOutput output = new EscrowOutput();
+
+    /** @param liveRounds the rounds that the store holds as live, from whose pledges the holds and locks are rebuilt */
+    EscrowRecorder(
+            EventLog log,
+            Streams streams,
+            Resources resources,
+            ParticipationHost participations,
+            PledgeIndexes indexes,
+            List<Participation> liveRounds) {
+        this.log = log;
+        this.resources = resources;
+        this.participations = participations;
+        this.indexes = indexes;
+        rounds = participations.getTable();
+        messages = new EscrowMessages(streams);
+        locks = new LockScheduler(
+                resources,
+                (pledge, change) -> recordEvent(getRound(pledge), pledge, new PledgeEvent.LockStateChanged(change)));
+        restorePledges(liveRounds);
+        liveRounds.forEach(resources.getMemory()::updateCharge);
+    }
+
+    /** Logs the state of each live actor. */
+    void logState() {
+        List<Participation> liveRounds = rounds.listLive();
+        liveRounds.forEach(round -> participations.recordEvent(round, StateEvents.describeParticipation(round)));
+        Map<ResourceActor, List<OwnPledge>> pledgesByResource = groupByResource(liveRounds, _ -> true);
+        for (ResourceActor resource : resources.getSorted().values()) {
+            recordEvent(resource, StateEvents.describeResource(resource));
+            pledgesByResource
+                    .getOrDefault(resource, List.of())
+                    .forEach(pledge -> recordEvent(resource, StateEvents.describePledge(resource, pledge)));
+        }
+    }
+
+    /** Records an event that changes no recorded pledge. */
+    void recordEvent(ResourceActor resource, EscrowEvent event) {
+        appendEvent(resource, fields -> fields.writeFields(event));
+        resources.applyEvent(resource, event);
+        resources.updateIndexes(resource);
+        if (event.hasResourcePut()) {
+            locks.requestPass(resource, log.getTimeMillis());
+        } else if (event.hasRefused()) {
+            indexes.applyRefused(event);
+        }
+    }
+
+    CommandResult recordDecision(CommandDecision decision) {
+        return switch (decision) {
+            case CommandDecision.Reply(CommandResult result) -> result;
+            case CommandDecision.RecordPledge recording ->
+                new CommandResult.OfPledge(recordNewPledge(recording).toView());
+            case CommandDecision.RefusePledge(ResourceActor resource, EscrowEvent event) -> {
+                recordEvent(resource, event);
+                yield new CommandResult.OfPledge(
+                        new RefusedPledge(event.getRoundId(), event.getPledgeName(), event.getRefused()));
+            }
+            case CommandDecision.ChangePledge(Participation round, List<PledgeChange> changes) -> {
+                OwnPledge pledge = changes.getFirst().pledge();
+                logStateIfOmitted(round, pledge);
+                recordChanges(round, changes);
+                yield new CommandResult.OfPledge(pledge.toView());
+            }
+        };
+    }
+
+    void recordDecision(Participation round, MessageDecision decision) {
+        for (ParticipationEvent event : decision.participationEvents()) {
+            participations.recordEvent(round, event);
+        }
+        recordChanges(round, decision.pledgeChanges());
+        for (ParticipationEvent event : decision.participationEvents()) {
+            messages.sendMessages(round, event, log.getTimeMillis());
+        }
+    }
+
+    /** Records the changes of the lock passes that are due, and sends the votes that were not sent yet. */
+    void recordLockChanges() {
+        locks.runDuePasses(log.getTimeMillis());
+        messages.sendVotes();
+    }
+
+    long getNextLockPassMillis() {
+        return locks.getNextDueMillis();
+    }
+
+    EscrowOutput endBlock() {
+        locks.endBlock();
+        EscrowOutput ended = output;
+        output = new EscrowOutput();
+        return ended;
+    }
+
+    private OwnPledge recordNewPledge(CommandDecision.RecordPledge decision) {
+        ResourceActor resource = decision.resource();
+        Participation round = decision.round();
+        NewPledge event = decision.event();
+        long sequence = appendEvent(resource, fields -> EscrowEventCodec.writeNewPledge(fields, event, log.getRules()));
+        OwnPledge pledge = resource.applyRecorded(round.getPledges(), event, decision.replaced(), sequence);
+        indexes.applyRecorded(round, event, pledge);
+        resources.updateIndexes(resource);
+        resources.getMemory().updateCharge(round);
+        locks.requestPass(resource, log.getTimeMillis());
+        rounds.markChanged(round);
+        messages.sendOffer(round, event, resource);
+        return pledge;
+    }
+
+    private void recordChanges(Participation round, List<PledgeChange> changes) {
+        for (PledgeChange change : changes) {
+            recordEvent(round, change.pledge(), change.event());
+        }
+        resources.getMemory().updateCharge(round);
+    }
+
+    /** Logs the state of {@code pledge} if its round may have retired before {@link #logState}. */
+    private void logStateIfOmitted(Participation round, OwnPledge pledge) {
+        if (round.isRetired()
+                && !round.getRules().has(Feature.COMPLETE_ESCROW_LOG)
+                && log.getRules().has(Feature.COMPLETE_ESCROW_LOG)) {
+            ResourceActor resource = resources.getOwner(pledge);
+            recordEvent(resource, StateEvents.describePledge(resource, pledge));
+        }
+    }
+
+    private void recordEvent(Participation round, OwnPledge pledge, PledgeEvent event) {
+        ResourceActor resource = resources.getOwner(pledge);
+        LockState previousState = pledge.getLockState();
+        appendEvent(resource, fields -> EscrowEventCodec.writePledgeEvent(fields, pledge.getNameBytes(), event));
+        resource.applyEvent(pledge, event, log.getHeight(), log.getRules());
+        resources.updateIndexes(resource);
+        locks.requestPass(resource, log.getTimeMillis());
+        rounds.markChanged(round);
+        messages.sendMessages(round, pledge, event, previousState);
+        switch (event) {
+            case PledgeEvent.Answered _ -> {
+                indexes.applyAnswered(round, pledge);
+                output.answeredPledges().add(pledge.toView());
+            }
+            case PledgeEvent.WithdrawalAnswered _ -> output.answeredPledges().add(pledge.toView());
+            case PledgeEvent.LockStateChanged(LockChanged change)
+            when change.getState() == LOCK_STATE_QUEUED -> locks.addRequestAllowance();
+            case PledgeEvent.Issued(long kw, boolean late) ->
+                output.effects()
+                        .add(new IssuedEffect(
+                                round.getId(), resource.getId(), pledge.getName(), kw, round.getWindow(), late));
+            case PledgeEvent.Noticed(NoticeIssued notice) -> output.notices().add(pledge.describeNotice(notice));
+            default -> {}
+        }
+    }
+
+    private long appendEvent(ResourceActor resource, WireBody event) {
+        resources.markChanged(resource);
+        return log.append(resource, Event.KindCase.ESCROW, event);
+    }
+
+    private Participation getRound(OwnPledge pledge) {
+        return Objects.requireNonNull(rounds.find(pledge.getRound().getId()));
+    }
+
+    private void restorePledges(List<Participation> liveRounds) {
+        groupByResource(liveRounds, OwnPledge::isLive).forEach((resource, pledges) -> {
+            for (OwnPledge pledge : pledges) {
+                resource.restorePledge(pledge);
+                if (pledge.isPending()) {
+                    indexes.restorePending(getRound(pledge), pledge);
+                }
+            }
+            locks.scheduleTimer(resource);
+            resources.updateIndexes(resource);
+        });
+    }
+
+    /** Returns the pledges that pass {@code filter}, each resource's in the order in which it recorded them. */
+    private Map<ResourceActor, List<OwnPledge>> groupByResource(
+            List<Participation> liveRounds, Predicate<OwnPledge> filter) {
+        Map<ResourceActor, List<OwnPledge>> pledgesByResource = new LinkedHashMap<>();
+        for (Participation round : liveRounds) {
+            for (OwnPledge pledge : round.getPledges().listPledges()) {
+                if (filter.test(pledge)) {
+                    pledgesByResource
+                            .computeIfAbsent(resources.getOwner(pledge), _ -> new ArrayList<>())
+                            .add(pledge);
+                }
+            }
+        }
+        pledgesByResource
+                .values()
+                .forEach(pledges ->
+                        pledges.sort(Comparator.comparingLong(pledge -> pledge.get(PledgeField.RECORDED_SEQUENCE))));
+        return pledgesByResource;
+    }
+}
