@@ -57,7 +57,7 @@ class FlowControlTest {
         }
     }
 
-    private static ResourceTerms createLargeTerms() {
+    static ResourceTerms createLargeTerms() {
         ResourceTerms.Builder terms = ResourceTerms.newBuilder().setCapacityKw(1);
         for (long startMillis = 4_000_000_000_000L; terms.getScheduleCount() < 10_000; startMillis += 1_000) {
             terms.addSchedule(CapacityStep.newBuilder()

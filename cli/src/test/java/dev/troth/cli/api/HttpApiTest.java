@@ -199,10 +199,10 @@ class HttpApiTest {
         }
         participant
                 .put("/v1/rounds/org-01:missing/pledges/invalid", nest.apply(1))
-                .assertError(404, "UNKNOWN_ROUND", "org-01:missing");
+                .assertError(404, "UNKNOWN_ROUND", "org-01:missing", true);
         participant
                 .put("/v1/rounds/org-99:open/pledges/invalid", nest.apply(1))
-                .assertError(404, "UNKNOWN_ROUND", "org-99:open");
+                .assertError(404, "UNKNOWN_ROUND", "org-99:open", true);
         participant
                 .put("/v1/rounds/open/pledges/invalid", nest.apply(1))
                 .assertError(400, "INVALID_ARGUMENT", "round_id");

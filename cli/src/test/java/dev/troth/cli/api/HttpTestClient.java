@@ -35,11 +35,16 @@ record HttpTestClient(HttpClient http, String url, String token, JsonNode openAp
         }
 
         void assertError(int expectedStatus, String expectedCode, String expectedMessagePart) {
+            assertError(expectedStatus, expectedCode, expectedMessagePart, status == 429 || status == 503);
+        }
+
+        void assertError(
+                int expectedStatus, String expectedCode, String expectedMessagePart, boolean expectedRetryable) {
             assertThat(status + " " + json.path("code").asText())
                     .as("%s", json)
                     .isEqualTo(expectedStatus + " " + expectedCode);
             assertThat(json.get("message").asText()).contains(expectedMessagePart);
-            assertThat(json.get("retryable").asBoolean()).isEqualTo(status == 429 || status == 503);
+            assertThat(json.get("retryable").asBoolean()).isEqualTo(expectedRetryable);
         }
 
         String getText() {

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,17 +46,14 @@ final class AccessControl {
                 ? CompletableFuture.completedFuture(getCaller(hash))
                 : admission.run(
                         UNKNOWN_TOKEN,
-                        AdmissionControl.REQUEST_COST,
+                        RequestCosts.REQUEST_COST,
+                        ApiMemory.COMMAND_RESERVE_BYTES,
                         () -> replica.read(false, _ -> hash).thenApply(this::getCaller)));
     }
 
     <T> CompletableFuture<T> runCommand(
             Caller caller, Permission permission, long costBytes, Supplier<CompletableFuture<T>> command) {
-        return Futures.call(() -> {
-            requireNotRevoked(caller);
-            permission.require(caller);
-            return admission.run(caller.getTokenName(), costBytes, command);
-        });
+        return runAdmitted(caller, permission, costBytes, 0, command);
     }
 
     /**
@@ -64,9 +62,9 @@ final class AccessControl {
      */
     <T> CompletableFuture<T> runRead(
             Caller caller, Permission permission, long costBytes, Supplier<CompletableFuture<T>> read) {
-        return runCommand(caller, permission, costBytes, () -> {
+        return runAdmitted(caller, permission, costBytes, ApiMemory.COMMAND_RESERVE_BYTES, () -> {
             CompletableFuture<T> response = read.get();
-            return response.handle((_, failure) -> lease.isValid() || isRetryable(failure))
+            return response.handle((_, failure) -> lease.isValid() || isIndependentOfState(failure))
                     .thenCompose(mayRespond -> mayRespond ? CompletableFuture.allOf() : lease.renewLease())
                     .thenCompose(_ -> {
                         requireNotRevoked(caller);
@@ -75,12 +73,32 @@ final class AccessControl {
         });
     }
 
-    /** Runs a read that may wait for an event, and ends it early for the same causes as a stream. */
-    <T> CompletableFuture<T> runLongPoll(Caller caller, Supplier<CompletableFuture<T>> read) {
-        CompletableFuture<T> response = runRead(caller, Permission.READ, AdmissionControl.REQUEST_COST, read)
-                .copy();
-        trackCall(caller, response, error -> response.completeExceptionally(new ApiException(error)));
+    /**
+     * Runs a read that may wait for an event. It ends early for the same causes as a stream, and if the result is
+     * cancelled. {@code read} gets a stage that completes then, and must stop waiting, which releases its charge.
+     */
+    <T> CompletableFuture<T> runLongPoll(Caller caller, Function<CompletionStage<?>, CompletableFuture<T>> read) {
+        CompletableFuture<T> response = new CompletableFuture<>();
+        Consumer<ApiError> endCall = error -> response.completeExceptionally(new ApiException(error));
+        Futures.onCompletion(
+                runRead(caller, Permission.READ, RequestCosts.REQUEST_COST, () -> read.apply(response)),
+                response::complete,
+                endCall);
+        trackCall(caller, response, endCall);
         return response;
+    }
+
+    private <T> CompletableFuture<T> runAdmitted(
+            Caller caller,
+            Permission permission,
+            long costBytes,
+            long reservedBytes,
+            Supplier<CompletableFuture<T>> action) {
+        return Futures.call(() -> {
+            requireNotRevoked(caller);
+            permission.require(caller);
+            return admission.run(caller.getTokenName(), costBytes, reservedBytes, action);
+        });
     }
 
     /**
@@ -155,9 +173,13 @@ final class AccessControl {
         return new LinkedHashMap<>(openCalls);
     }
 
-    private static boolean isRetryable(@Nullable Throwable failure) {
+    private static boolean isIndependentOfState(@Nullable Throwable failure) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-        return cause instanceof ApiException exception && exception.getError().getRetryable();
+        return cause instanceof ApiException exception
+                && switch (exception.getError().getCode()) {
+                    case ERROR_CODE_OVERLOADED, ERROR_CODE_UNAVAILABLE -> true;
+                    default -> false;
+                };
     }
 
     private Caller getCaller(ByteString secretHash) {

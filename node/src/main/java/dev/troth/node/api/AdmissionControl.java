@@ -8,36 +8,37 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Bounds the memory of the requests in flight, with a fair share for each token. Thread-safe.
+ * One pool of memory, with a fair share for each token. Thread-safe.
  *
  * <p>A token may hold no more than the capacity that is still free (a dynamic threshold). One busy token therefore gets
  * half of the capacity, each of n busy tokens gets 1/(n+1), and the last share stays free for every other token.
  */
 final class AdmissionControl {
-    /** The estimated bytes of one pledge in flight, without its serialized request. */
-    static final long PLEDGE_COST = 1 << 10;
-
-    static final long REQUEST_COST = 8 << 10;
-    static final long PAGE_COST = 256 << 10;
-    static final long ARCHIVE_COST = 16 << 20;
-
+    private final String contents;
     private final long capacityBytes;
     private final Map<String, Long> usedBytesByToken = new HashMap<>();
     private long usedBytes;
     private long refusedCount;
 
-    AdmissionControl(long capacityBytes) {
+    /** {@code contents} names what the pool holds, for its error message. */
+    AdmissionControl(String contents, long capacityBytes) {
+        this.contents = contents;
         this.capacityBytes = capacityBytes;
     }
 
     /** Throws OVERLOADED if the token would exceed its share. */
-    synchronized void acquire(String tokenName, long bytes) {
+    void acquire(String tokenName, long bytes) {
+        acquire(tokenName, bytes, 0);
+    }
+
+    /** As {@link #acquire(String, long)}, in a pool that is smaller by {@code reservedBytes}. */
+    synchronized void acquire(String tokenName, long bytes, long reservedBytes) {
         long tokenBytes = usedBytesByToken.getOrDefault(tokenName, 0L) + bytes;
-        if (tokenBytes > capacityBytes - usedBytes - bytes) {
+        if (tokenBytes > capacityBytes - reservedBytes - usedBytes - bytes) {
             refusedCount++;
             throw ApiErrors.createException(
                     ErrorCode.ERROR_CODE_OVERLOADED,
-                    "the caller's requests in flight exceed its share of this replica; retry after a backoff");
+                    "the caller's " + contents + " exceed its share of this replica; retry after a backoff");
         }
         usedBytesByToken.put(tokenName, tokenBytes);
         usedBytes += bytes;
@@ -48,10 +49,14 @@ final class AdmissionControl {
         usedBytes -= bytes;
     }
 
-    /** Holds {@code bytes} until the future that {@code action} returns completes. */
-    <T> CompletableFuture<T> run(String tokenName, long bytes, Supplier<CompletableFuture<T>> action) {
-        acquire(tokenName, bytes);
-        return Futures.call(action).whenComplete((_, _) -> release(tokenName, bytes));
+    /** Holds {@code bytes} until the future that {@code action} returns completes, even if the result is cancelled. */
+    <T> CompletableFuture<T> run(
+            String tokenName, long bytes, long reservedBytes, Supplier<CompletableFuture<T>> action) {
+        acquire(tokenName, bytes, reservedBytes);
+        // A stage that is cancelled skips its action, so the caller gets a copy.
+        return Futures.call(action)
+                .whenComplete((_, _) -> release(tokenName, bytes))
+                .copy();
     }
 
     synchronized long getUsedBytes() {

@@ -5,10 +5,16 @@ import java.time.Duration;
 /** The limits and timeouts of the API. {@code Limits} has those on the contents of a command. */
 public final class ApiLimits {
     public static final int MAX_REQUEST_BYTES = 4 << 20;
+    /**
+     * The most protobuf that is parsed at once: a unary request, or consecutive pledges of a batch. Parsing can multiply
+     * the size by 40. The largest valid request, a resource with every list at its limit, has about 360 KiB.
+     */
+    public static final int MAX_MESSAGE_BYTES = 512 << 10;
+
     public static final int MAX_PLEDGES_PER_BATCH = 10_000;
 
     /** A page ends early at this size, but always has one item. */
-    static final int MAX_PAGE_BYTES = 8 << 20;
+    static final int MAX_PAGE_BYTES = 2 << 20;
 
     static final int MAX_PAGE_SIZE = 10_000;
     static final int DEFAULT_PAGE_SIZE = 1_000;

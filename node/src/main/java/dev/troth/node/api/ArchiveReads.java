@@ -9,6 +9,7 @@ import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListBlocksResponse;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.ScrubArchiveRequest;
+import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
 import java.time.Duration;
@@ -48,8 +49,8 @@ final class ArchiveReads {
         }
         return replica.read(false, queries -> Optional.ofNullable(queries.getRoundSummary(roundId)))
                 .thenApply(round -> {
-                    long height = round.orElseThrow(
-                                    () -> StateReads.createUnknownRoundError(replica.getOrganizationId(), roundId))
+                    long height = round.orElseThrow(() ->
+                                    new ApiException(UnknownRounds.createError(replica.getOrganizationId(), roundId)))
                             .getLastEventHeight();
                     BlockHistory history = replica.getHistory();
                     return output -> new BundleExporter(history::readBlock, history::getKeyHistory)

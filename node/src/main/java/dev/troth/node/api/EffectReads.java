@@ -1,142 +1,233 @@
 package dev.troth.node.api;
 
-import dev.troth.core.view.IssuedEffect;
+import dev.troth.core.block.ChainState;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.view.BlockOutput;
+import dev.troth.node.api.feed.AgentGrants;
 import dev.troth.node.api.feed.EffectFeed;
+import dev.troth.node.api.feed.FeedCursor;
+import dev.troth.node.api.feed.FeedPage;
+import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.replica.ReplicaService;
+import dev.troth.node.runtime.Environment;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.Role;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.time.Duration;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Serves the effect feed: cursors, each caller's scope, and long polling. */
 final class EffectReads {
-    /** Signalled for every effect. No resource has this id. */
+    /** Signalled for every entry. No resource has this id. */
     private static final String ANY_RESOURCE = "";
 
-    /** A larger scope waits for any effect, because registering its keys would delay the API executor's pledges. */
+    /** Followed by a subject, it is signalled when that agent gains a resource. No resource id has a space. */
+    private static final String AGENT_KEY_PREFIX = "agent ";
+
+    /** A larger scope waits for any entry, because registering its keys would delay the API executor's pledges. */
     private static final int MAX_WAIT_KEY_COUNT = 1_000;
 
+    private static final long WAIT_KEY_COST = 256;
+
+    private final Environment environment;
     private final ReplicaService replica;
     private final EffectFeed feed;
+    private final AgentGrants grants;
+    private final AdmissionControl admission;
     private final Executor queryExecutor;
     private final WaitRegistry waiters;
-    /** A cursor names its organization, so that another organization refuses it instead of skipping effects. */
-    private final Pattern cursorPattern;
+
+    /** What a caller may read. {@code grantHeight} is that of its latest grant, or 0 if it reads no other resource. */
+    private record Access(ResourceScope scope, long grantHeight) {}
 
     /**
-     * A caller's scope, with the feed's length when that scope was read. A page must stop at {@code end}: a later effect
-     * may be on a resource that the caller has gained since, and the cursor would skip it for good.
+     * A caller's access, with the feed's length and the certified height when it was read. A page must stop at {@code
+     * end}: a later entry may be on a resource that the caller has gained since.
      */
-    private record FeedView(ResourceScope scope, long end) {}
+    private record FeedView(Access access, long end, long height) {}
 
-    EffectReads(ReplicaService replica, EffectFeed feed, Executor queryExecutor, WaitRegistry waiters) {
+    private record Poll(
+            Caller caller, String resourceId, int limit, long deadlineNanos, CompletionStage<?> callEnded) {}
+
+    EffectReads(
+            Environment environment,
+            ReplicaService replica,
+            EffectFeed feed,
+            AgentGrants grants,
+            AdmissionControl admission,
+            Executor queryExecutor,
+            WaitRegistry waiters) {
+        this.environment = environment;
         this.replica = replica;
         this.feed = feed;
+        this.grants = grants;
+        this.admission = admission;
         this.queryExecutor = queryExecutor;
         this.waiters = waiters;
-        this.cursorPattern = Pattern.compile(Pattern.quote(replica.getOrganizationId()) + ":([0-9]{1,18})");
     }
 
     /** Call it on the API executor. */
-    void onEffectsIssued(List<IssuedEffect> effects) {
-        if (!waiters.isEmpty()) {
-            effects.forEach(effect -> waiters.signal(effect.resourceId()));
+    void onCertified(CertifiedBlock block) {
+        if (waiters.isEmpty()) {
+            return;
+        }
+        BlockOutput output = block.output();
+        output.effects().forEach(effect -> waiters.signal(effect.resourceId()));
+        output.notices().forEach(notice -> waiters.signal(notice.getResource()));
+        if (!output.effects().isEmpty() || !output.notices().isEmpty()) {
             waiters.signal(ANY_RESOURCE);
         }
+        AgentGrants.listPuts(block)
+                .forEach(put -> put.addedAgents().forEach(subject -> waiters.signal(AGENT_KEY_PREFIX + subject)));
     }
 
-    CompletableFuture<ListEffectsResponse> listEffects(Caller caller, ListEffectsRequest request) {
-        long start = parseCursor(request.getAfter());
+    CompletableFuture<ListEffectsResponse> listEffects(
+            Caller caller, ListEffectsRequest request, CompletionStage<?> callEnded) {
+        FeedCursor cursor = FeedCursor.parse(replica.getOrganizationId(), request.getAfter());
+        if (cursor == null) {
+            throw createCursorError(request.getAfter());
+        }
         int limit = Parameters.getLimit(request.getLimit(), ApiLimits.DEFAULT_PAGE_SIZE);
-        Duration wait = Parameters.getWait(request.getWaitMillis());
+        long waitNanos = Parameters.getWait(request.getWaitMillis()).toNanos();
         if (!request.getResource().isEmpty()) {
             Parameters.requireId("resource", request.getResource());
         }
-        return readView(caller, request, request.getStale()).thenCompose(view -> {
+        var poll =
+                new Poll(caller, request.getResource(), limit, environment.getMonotonicNanos() + waitNanos, callEnded);
+        return readView(poll, request.getStale()).thenCompose(view -> {
             // A stale read may reach a replica that is behind the one that issued the cursor.
-            if (!request.getStale() && start > feed.getCount()) {
+            if (!request.getStale() && cursor.isAfter(feed.getCount(), view.height())) {
                 throw createCursorError(request.getAfter());
             }
-            CompletableFuture<FeedView> finalView = wait.isZero()
-                    ? CompletableFuture.completedFuture(view)
-                    : waitForEffect(start, view.scope(), wait).thenCompose(_ -> readView(caller, request, true));
-            return finalView.thenCompose(current -> readPage(start, current, limit));
+            return readOrWait(poll, cursor, view);
         });
     }
 
-    private CompletableFuture<FeedView> readView(Caller caller, ListEffectsRequest request, boolean stale) {
+    private CompletableFuture<ListEffectsResponse> readOrWait(Poll poll, FeedCursor cursor, FeedView view) {
+        return CompletableFuture.completedFuture(new FeedPage(poll.limit()))
+                .thenComposeAsync(
+                        page -> {
+                            FeedCursor next = fillPage(page, poll.caller().getSubject(), cursor, view);
+                            long remainingNanos = poll.deadlineNanos() - environment.getMonotonicNanos();
+                            if (!page.isEmpty() || remainingNanos <= 0) {
+                                return CompletableFuture.completedFuture(
+                                        page.toResponse(next.format(replica.getOrganizationId())));
+                            }
+                            return waitForChange(poll, next, view, Duration.ofNanos(remainingNanos))
+                                    .thenCompose(_ -> readView(poll, true))
+                                    .thenCompose(laterView -> readOrWait(poll, next, laterView));
+                        },
+                        queryExecutor);
+    }
+
+    /** Adds the earlier entries of newly granted resources, and then those from the cursor's position on. */
+    private FeedCursor fillPage(FeedPage page, String subject, FeedCursor start, FeedView view) {
+        // The scope of an older state can lack a resource that the cursor has caught up with.
+        if (start.isAfter(view.end(), view.height())) {
+            return start;
+        }
+        Access access = view.access();
+        FeedCursor cursor = start;
+        while (access.grantHeight() > cursor.grantHeight()) {
+            long lastHeight = cursor.catchUpHeight() > 0 ? cursor.catchUpHeight() : access.grantHeight();
+            Set<String> grantedIds = grants.listResourceIds(subject, cursor.grantHeight(), lastHeight);
+            grantedIds.removeIf(resourceId -> !access.scope().contains(resourceId));
+            long reached = feed.read(cursor.catchUpPosition(), cursor.position(), grantedIds, page);
+            if (reached < cursor.position()) {
+                return new FeedCursor(cursor.position(), cursor.grantHeight(), lastHeight, reached);
+            }
+            cursor = new FeedCursor(cursor.position(), lastHeight, 0, 0);
+        }
+        long position = feed.read(cursor.position(), view.end(), access.scope().resourceIds(), page);
+        return new FeedCursor(position, cursor.grantHeight(), cursor.catchUpHeight(), cursor.catchUpPosition());
+    }
+
+    private CompletableFuture<FeedView> readView(Poll poll, boolean stale) {
         record Lookup(FeedView view, boolean hasResource) {}
-        String resourceId = request.getResource();
+        Caller caller = poll.caller();
+        String resourceId = poll.resourceId();
         return replica.read(
                         stale,
                         queries -> new Lookup(
-                                new FeedView(ResourceScope.read(queries, caller), feed.getCount()),
+                                new FeedView(
+                                        new Access(ResourceScope.read(queries, caller), getGrantHeight(poll)),
+                                        feed.getCount(),
+                                        replica.getHistory().getCertifiedHeight()),
                                 !resourceId.isEmpty() && queries.hasResource(resourceId)))
-                .thenApply(lookup -> {
+                .thenCompose(lookup -> {
                     FeedView view = lookup.view();
-                    if (resourceId.isEmpty()) {
-                        return view;
+                    // The fold runs ahead of the projections, so the scope can have a grant that they had not seen.
+                    if (getGrantHeight(poll) != view.access().grantHeight()) {
+                        return readView(poll, true);
                     }
-                    view.scope().require(resourceId, "resource " + resourceId);
-                    // An empty page would be indistinguishable from a resource that was never dispatched.
-                    if (!lookup.hasResource()) {
-                        throw ApiErrors.createException(
-                                ErrorCode.ERROR_CODE_NOT_FOUND,
-                                "resource " + resourceId + " does not exist in " + replica.getOrganizationId());
-                    }
-                    return new FeedView(new ResourceScope(new TreeSet<>(List.of(resourceId))), view.end());
+                    return CompletableFuture.completedFuture(
+                            resourceId.isEmpty() ? view : narrowView(view, resourceId, lookup.hasResource()));
                 });
     }
 
-    private CompletableFuture<Boolean> waitForEffect(long start, ResourceScope scope, Duration timeout) {
-        Set<String> resourceIds = scope.resourceIds();
-        Collection<String> keys =
-                resourceIds == null || resourceIds.size() > MAX_WAIT_KEY_COUNT ? List.of(ANY_RESOURCE) : resourceIds;
-        AtomicLong position = new AtomicLong(start);
-        Supplier<Boolean> hasEffect = () -> {
-            EffectFeed.Page page = feed.read(position.get(), Long.MAX_VALUE, resourceIds, 1);
-            position.set(page.nextSequence());
-            return !page.effects().isEmpty();
+    /**
+     * A cursor with a resource filter cannot pass an entry unread, because its request fails without the resource. Under
+     * earlier rules the group can have replicas that refuse a cursor with a grant height, so the catch-up waits.
+     */
+    private long getGrantHeight(Poll poll) {
+        ChainState chain = replica.getHistory().getChainState();
+        boolean tracksGrants = poll.caller().getRole() == Role.ROLE_AGENT
+                && poll.resourceId().isEmpty()
+                && chain != null
+                && chain.getRules().has(Feature.EFFECT_NOTICES);
+        return tracksGrants ? grants.getLatestHeight(poll.caller().getSubject()) : 0;
+    }
+
+    private FeedView narrowView(FeedView view, String resourceId, boolean hasResource) {
+        view.access().scope().require(resourceId, "resource " + resourceId);
+        // An empty page would be indistinguishable from a resource that was never dispatched.
+        if (!hasResource) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_NOT_FOUND,
+                    "resource " + resourceId + " does not exist in " + replica.getOrganizationId());
+        }
+        return new FeedView(
+                new Access(new ResourceScope(new TreeSet<>(List.of(resourceId))), 0), view.end(), view.height());
+    }
+
+    /** Waits until the feed has an entry for the caller, or the caller's access differs from that of {@code view}. */
+    private CompletableFuture<Boolean> waitForChange(Poll poll, FeedCursor cursor, FeedView view, Duration timeout) {
+        Set<String> resourceIds = view.access().scope().resourceIds();
+        List<String> keys = new ArrayList<>(
+                resourceIds == null || resourceIds.size() > MAX_WAIT_KEY_COUNT ? List.of(ANY_RESOURCE) : resourceIds);
+        keys.add(AGENT_KEY_PREFIX + poll.caller().getSubject());
+        AtomicLong position = new AtomicLong(cursor.position());
+        Supplier<Boolean> hasEntry = () -> {
+            if (cursor.isAfter(feed.getCount(), replica.getHistory().getCertifiedHeight())) {
+                return false;
+            }
+            FeedPage page = new FeedPage(1);
+            position.set(feed.read(position.get(), Long.MAX_VALUE, resourceIds, page));
+            return !page.isEmpty();
         };
-        return waiters.waitUntil(keys, timeout, () -> CompletableFuture.supplyAsync(hasEffect, queryExecutor));
-    }
-
-    private CompletableFuture<ListEffectsResponse> readPage(long start, FeedView view, int limit) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    EffectFeed.Page page =
-                            feed.read(start, view.end(), view.scope().resourceIds(), limit);
-                    return ListEffectsResponse.newBuilder()
-                            .addAllEffects(page.effects())
-                            .setNextCursor(replica.getOrganizationId() + ':' + page.nextSequence())
-                            .build();
-                },
-                queryExecutor);
-    }
-
-    private long parseCursor(String cursor) {
-        if (cursor.isEmpty() || cursor.equals("0")) {
-            return 0;
-        }
-        Matcher matcher = cursorPattern.matcher(cursor);
-        if (!matcher.matches()) {
-            throw createCursorError(cursor);
-        }
-        return Long.parseLong(matcher.group(1));
+        Supplier<CompletableFuture<Boolean>> hasChange = () -> CompletableFuture.supplyAsync(hasEntry, queryExecutor)
+                .thenCompose(found -> found || resourceIds == null
+                        ? CompletableFuture.completedFuture(found)
+                        : readView(poll, true)
+                                .thenApply(later -> !later.access().equals(view.access())));
+        return admission.run(
+                poll.caller().getTokenName(),
+                WAIT_KEY_COST * keys.size(),
+                ApiMemory.COMMAND_RESERVE_BYTES,
+                () -> waiters.waitUntil(keys, timeout, poll.callEnded(), hasChange));
     }
 
     private ApiException createCursorError(String cursor) {

@@ -8,16 +8,9 @@ import org.jspecify.annotations.Nullable;
  * What one scrape reports. The counts are since this process started.
  *
  * @param overdue null if the replica cannot read its state
- * @param lastLateEffectMillis the time of the last block with a late effect, or 0
  */
 public record MetricsSnapshot(
-        ReplicaStatus status,
-        @Nullable Overdue overdue,
-        long effectCount,
-        long lateEffectCount,
-        long lastLateEffectMillis,
-        long admittedBytes,
-        long refusedCount) {
+        ReplicaStatus status, @Nullable Overdue overdue, FeedCounts feed, long admittedBytes, long refusedCount) {
     /**
      * Milliseconds since the earliest deadline that has passed without an outcome, or 0.
      *

@@ -15,7 +15,9 @@ import dev.troth.protocol.json.JsonLayout;
 enum Permission {
     READ("read"),
     MANAGE_ROUNDS("open or cancel a round"),
-    USE_RESOURCES("change a resource, pledge it or respond to its effects"),
+    USE_RESOURCES("change a resource or pledge it"),
+    /** The state machine lets an operator only decline. */
+    RESPOND("respond to an effect"),
     EXPORT("export a round"),
     READ_LOG("read blocks"),
     ADMINISTER("administer the organization");
@@ -42,6 +44,7 @@ enum Permission {
                     case READ -> role == ROLE_OPERATOR || role == ROLE_AGENT || role == ROLE_AUDITOR;
                     case MANAGE_ROUNDS -> role == ROLE_OPERATOR;
                     case USE_RESOURCES -> role == ROLE_AGENT;
+                    case RESPOND -> role == ROLE_AGENT || role == ROLE_OPERATOR;
                     case EXPORT -> role == ROLE_OPERATOR || role == ROLE_AUDITOR;
                     case READ_LOG -> role == ROLE_AUDITOR;
                     case ADMINISTER -> false;

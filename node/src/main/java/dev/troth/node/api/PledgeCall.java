@@ -4,7 +4,10 @@ import dev.troth.core.view.PledgeView;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.protocol.ApiErrors;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -72,10 +75,23 @@ final class PledgeCall {
     /** Returns the refusal of this call, as opposed to that of an earlier withdrawal of the same pledge. */
     @Nullable
     ApiError getRefusal(PledgeView pledge) {
+        if (withdrawal && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN) {
+            return checkNotReplaced(pledge.toProto());
+        }
         boolean withdrawalRefused =
                 withdrawal && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED && !pledge.isChangePending();
         return withdrawalRefused || pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_REFUSED
                 ? pledge.getRefusal()
                 : null;
+    }
+
+    /** A replaced pledge has the status WITHDRAWN too, but its replacement still counts. */
+    private static @Nullable ApiError checkNotReplaced(Pledge pledge) {
+        return pledge.getReplacedBy().isEmpty()
+                ? null
+                : ApiErrors.create(
+                        ErrorCode.ERROR_CODE_INVALID_STATE,
+                        "pledge " + pledge.getId() + " was replaced by " + pledge.getReplacedBy()
+                                + "; withdraw that pledge instead");
     }
 }

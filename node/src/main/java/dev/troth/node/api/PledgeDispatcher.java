@@ -182,7 +182,7 @@ final class PledgeDispatcher {
     }
 
     private void onResults(List<Submission> submissions, List<CommandResult> results) {
-        Map<String, Map<Submission, ApiError>> errorsByUnknownRound = new LinkedHashMap<>();
+        Map<String, List<Submission>> submissionsByUnknownRound = new LinkedHashMap<>();
         for (int index = 0; index < submissions.size(); index++) {
             Submission submission = submissions.get(index);
             switch (results.get(index)) {
@@ -190,28 +190,29 @@ final class PledgeDispatcher {
                 case CommandResult.Refused(ApiError error)
                 when error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND
                         && submission.command().hasSubmitPledge() ->
-                    errorsByUnknownRound
+                    submissionsByUnknownRound
                             .computeIfAbsent(
-                                    submission.command().getSubmitPledge().getRoundId(), _ -> new LinkedHashMap<>())
-                            .put(submission, error);
+                                    submission.command().getSubmitPledge().getRoundId(), _ -> new ArrayList<>())
+                            .add(submission);
                 case CommandResult.Refused(ApiError error) -> fail(submission.call(), error);
                 default -> throw new InvariantViolation("a pledge command has the result " + results.get(index));
             }
         }
-        if (!errorsByUnknownRound.isEmpty()) {
-            awaitAnnouncements(submissions.getFirst().call().group, errorsByUnknownRound);
+        if (!submissionsByUnknownRound.isEmpty()) {
+            awaitAnnouncements(submissions.getFirst().call().group, submissionsByUnknownRound);
         }
     }
 
-    private void awaitAnnouncements(Group group, Map<String, Map<Submission, ApiError>> errorsByUnknownRound) {
+    private void awaitAnnouncements(Group group, Map<String, List<Submission>> submissionsByUnknownRound) {
         if (group.announcementDeadlineNanos == null) {
             group.announcementDeadlineNanos =
                     environment.getMonotonicNanos() + ApiLimits.ANNOUNCEMENT_TIMEOUT.toNanos();
         }
         long deadlineNanos = group.announcementDeadlineNanos;
-        errorsByUnknownRound.forEach((roundId, errors) -> roundWaiters.register(
-                List.of(roundId), deadlineNanos, () -> submit(List.copyOf(errors.keySet())), () -> {
-                    errors.forEach((submission, error) -> fail(submission.call(), error));
+        submissionsByUnknownRound.forEach((roundId, waiting) ->
+                roundWaiters.register(List.of(roundId), deadlineNanos, () -> submit(waiting), () -> {
+                    ApiError error = UnknownRounds.createError(replica.getOrganizationId(), roundId);
+                    waiting.forEach(submission -> fail(submission.call(), error));
                     flush();
                 }));
     }

@@ -4,14 +4,13 @@ import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
-import dev.troth.proto.ErrorCode;
 import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.SubmitPledgeRequest;
-import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The receiving side of one StreamPledges call. Call it serially. The transport applies flow control: it stops reading
@@ -38,14 +37,8 @@ public final class PledgeIntake {
         this.sink = new StreamingPledgeSink(output, bytes -> admission.release(caller.getTokenName(), bytes));
     }
 
-    /** Throws TOO_LARGE, and submits nothing, if the batch has too many pledges. */
+    /** The batch must cost less than one token's share, as each slice of {@code PledgeBatchSlices} does. */
     public void submit(PledgeBatch batch) {
-        if (batch.getPledgesCount() > ApiLimits.MAX_PLEDGES_PER_BATCH) {
-            throw ApiErrors.createException(
-                    ErrorCode.ERROR_CODE_TOO_LARGE,
-                    "pledges has " + batch.getPledgesCount() + " elements; the limit is "
-                            + ApiLimits.MAX_PLEDGES_PER_BATCH);
-        }
         if (batch.getPledgesCount() == 0) {
             return;
         }
@@ -55,7 +48,7 @@ public final class PledgeIntake {
         List<PledgeCall.Submission> submissions = new ArrayList<>(batch.getPledgesCount());
         for (SubmitPledgeRequest request : batch.getPledgesList()) {
             Command command = Command.newBuilder().setSubmitPledge(request).build();
-            long pledgeCostBytes = AdmissionControl.PLEDGE_COST + command.getSerializedSize();
+            long pledgeCostBytes = RequestCosts.estimatePledge(command);
             submissions.add(group.add(command, receivedCount++, pledgeCostBytes));
             costBytes += pledgeCostBytes;
         }
@@ -70,8 +63,13 @@ public final class PledgeIntake {
 
     /** Says that no batch follows. The stream ends after its last result. */
     public void finish() {
+        finish(null);
+    }
+
+    /** As {@link #finish()}. {@code error} follows the results, so that it applies only to pledges that lack one. */
+    public void finish(@Nullable ApiError error) {
         long resultCount = receivedCount;
-        executor.execute(() -> sink.endAfter(resultCount));
+        executor.execute(() -> sink.endAfter(resultCount, error));
     }
 
     private void refuse(long firstIndex, long endIndex, ApiError error) {

@@ -11,8 +11,8 @@ import dev.troth.proto.Receipt;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,16 +46,19 @@ final class ReceiptReader {
                 executor);
     }
 
-    /** Returns {@code view} unchanged if {@code location} is null. */
-    <T> CompletableFuture<T> attach(T view, @Nullable MessageLocation location, BiFunction<T, Receipt, T> setter) {
+    /** The result is empty if {@code location} is null. */
+    CompletableFuture<Optional<Receipt>> read(@Nullable MessageLocation location) {
         return location == null
-                ? CompletableFuture.completedFuture(view)
-                : readAll(List.of(location)).thenApply(receipts -> setter.apply(view, receipts.getFirst()));
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : readAll(List.of(location)).thenApply(receipts -> Optional.of(receipts.getFirst()));
     }
 
     CompletableFuture<Pledge> toPledge(PledgeView view) {
-        return attach(view.toProto().toBuilder(), view.getAnswerLocation(), Pledge.Builder::setReceipt)
-                .thenApply(Pledge.Builder::build);
+        return read(view.getAnswerLocation()).thenApply(receipt -> {
+            Pledge.Builder pledge = view.toProto().toBuilder();
+            receipt.ifPresent(pledge::setReceipt);
+            return pledge.build();
+        });
     }
 
     private Receipt readReceipt(MessageLocation location) {

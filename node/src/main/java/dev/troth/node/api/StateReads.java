@@ -1,7 +1,5 @@
 package dev.troth.node.api;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.Message;
 import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
@@ -17,6 +15,7 @@ import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Resource;
+import dev.troth.proto.Role;
 import dev.troth.proto.Round;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -24,6 +23,7 @@ import dev.troth.protocol.Identifiers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -69,11 +69,6 @@ final class StateReads {
         this.roundWaiters = roundWaiters;
     }
 
-    static ApiException createUnknownRoundError(String organizationId, String roundId) {
-        return ApiErrors.createException(
-                ErrorCode.ERROR_CODE_UNKNOWN_ROUND, "round_id " + roundId + " is unknown to " + organizationId);
-    }
-
     CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
         Parameters.requireName("name", request.getName());
         return read(
@@ -94,19 +89,13 @@ final class StateReads {
         return readPage(
                 limit,
                 ListResourcesResponse::getResourcesList,
-                pageSize -> read(
-                        caller,
-                        request.getStale(),
-                        queries -> queries.listResources(request.getAfter(), pageSize),
-                        (page, scope) -> {
-                            List<Resource> visible = requireNonNull(page).getResourcesList().stream()
-                                    .filter(resource -> scope.contains(resource.getId()))
-                                    .toList();
-                            return CompletableFuture.completedFuture(page.toBuilder()
-                                    .clearResources()
-                                    .addAllResources(visible)
-                                    .build());
-                        }));
+                pageSize -> replica.read(
+                                request.getStale(),
+                                queries -> caller.getRole() == Role.ROLE_AGENT
+                                        ? queries.listResourcesOfAgent(
+                                                caller.getSubject(), request.getAfter(), pageSize)
+                                        : queries.listResources(request.getAfter(), pageSize))
+                        .thenApplyAsync(Function.identity(), queryExecutor));
     }
 
     CompletableFuture<ListRoundsResponse> listRounds(ListRoundsRequest request) {
@@ -128,7 +117,9 @@ final class StateReads {
                 .thenComposeAsync(
                         part -> {
                             page.addAllRounds(part.getRoundsList()).setNextCursor(part.getNextCursor());
-                            if (page.getNextCursor().isEmpty() || page.getRoundsCount() == limit) {
+                            if (page.getNextCursor().isEmpty()
+                                    || page.getRoundsCount() == limit
+                                    || isTooLarge(page.getRoundsList())) {
                                 return CompletableFuture.completedFuture(page.build());
                             }
                             // A stale read cannot observe an earlier state than the first read did.
@@ -157,16 +148,17 @@ final class StateReads {
         });
     }
 
-    CompletableFuture<Round> getRound(Caller caller, GetRoundRequest request) {
+    CompletableFuture<Round> getRound(Caller caller, GetRoundRequest request, CompletionStage<?> callEnded) {
         String roundId = request.getRoundId();
         Parameters.requireId("round_id", roundId);
         int limit = Parameters.getLimit(request.getLimit(), ApiLimits.MAX_PAGE_SIZE);
         Duration wait = Parameters.getWait(request.getWaitMillis());
         // The first read sets the consistency. Later ones are local, and cannot observe an earlier state.
         return replica.read(request.getStale(), queries -> queries.getRoundSummary(roundId) != null)
-                .thenCompose(known -> known ? CompletableFuture.completedFuture(true) : waitForAnnouncement(roundId))
+                .thenCompose(known ->
+                        known ? CompletableFuture.completedFuture(true) : waitForAnnouncement(roundId, callEnded))
                 .thenCompose(known -> known && wait.isPositive()
-                        ? waitForRound(roundId, wait, round -> round.getOutcomeLocation() != null)
+                        ? waitForRound(roundId, wait, callEnded, round -> round.getOutcomeLocation() != null)
                         : CompletableFuture.completedFuture(false))
                 .thenCompose(_ -> readPage(limit, Round::getPledgesList, size -> readRound(caller, request, size)));
     }
@@ -176,33 +168,45 @@ final class StateReads {
         return toRound(view, new ResourceScope(null), queryExecutor);
     }
 
+    /** The pledges are decoded last, so that no uncharged page waits in the queue of another executor. */
     private CompletableFuture<Round> toRound(RoundView view, ResourceScope scope, Executor executor) {
-        return CompletableFuture.supplyAsync(() -> view.toProto(scope::contains).toBuilder(), executor)
-                .thenCompose(round -> receipts.attach(round, view.getOutcomeLocation(), Round.Builder::setReceipt))
-                .thenApply(Round.Builder::build);
+        return receipts.read(view.getOutcomeLocation())
+                .thenApplyAsync(
+                        receipt -> {
+                            Round round = view.toProto(scope::contains);
+                            if (scope.resourceIds() != null) {
+                                return AgentRounds.createView(round, receipt.orElse(null));
+                            }
+                            return receipt.map(found ->
+                                            round.toBuilder().setReceipt(found).build())
+                                    .orElse(round);
+                        },
+                        executor);
     }
 
     private CompletableFuture<Round> readRound(Caller caller, GetRoundRequest request, int limit) {
         String roundId = request.getRoundId();
         return read(caller, true, queries -> queries.getRound(roundId, request.getAfter(), limit), (view, scope) -> {
             if (view == null) {
-                throw createUnknownRoundError(replica.getOrganizationId(), roundId);
+                throw new ApiException(UnknownRounds.createError(replica.getOrganizationId(), roundId));
             }
             boolean isSmall = view.getVisitedPledgeCount() <= MAX_SMALL_VIEW_PLEDGE_COUNT;
             return toRound(view, scope, isSmall ? smallRoundExecutor : bulkExecutor);
         });
     }
 
-    private CompletableFuture<Boolean> waitForAnnouncement(String roundId) {
+    private CompletableFuture<Boolean> waitForAnnouncement(String roundId, CompletionStage<?> callEnded) {
         return Identifiers.getOrganizationId(roundId).equals(replica.getOrganizationId())
                 ? CompletableFuture.completedFuture(false)
-                : waitForRound(roundId, ApiLimits.ANNOUNCEMENT_TIMEOUT, _ -> true);
+                : waitForRound(roundId, ApiLimits.ANNOUNCEMENT_TIMEOUT, callEnded, _ -> true);
     }
 
-    private CompletableFuture<Boolean> waitForRound(String roundId, Duration timeout, Predicate<RoundView> condition) {
+    private CompletableFuture<Boolean> waitForRound(
+            String roundId, Duration timeout, CompletionStage<?> callEnded, Predicate<RoundView> condition) {
         return roundWaiters.waitUntil(
                 List.of(roundId),
                 timeout,
+                callEnded,
                 () -> replica.read(true, queries -> {
                     RoundView round = queries.getRoundSummary(roundId);
                     return round != null && condition.test(round);
@@ -223,15 +227,12 @@ final class StateReads {
     private <T> CompletableFuture<T> readPage(
             int limit, Function<T, List<? extends Message>> getItems, IntFunction<CompletableFuture<T>> reader) {
         return reader.apply(limit)
-                .thenComposeAsync(
-                        page -> {
-                            long bytes = getItems.apply(page).stream()
-                                    .mapToLong(Message::getSerializedSize)
-                                    .sum();
-                            return bytes > ApiLimits.MAX_PAGE_BYTES && limit > 1
-                                    ? readPage(limit / 2, getItems, reader)
-                                    : CompletableFuture.completedFuture(page);
-                        },
-                        queryExecutor);
+                .thenCompose(page -> limit > 1 && isTooLarge(getItems.apply(page))
+                        ? readPage(limit / 2, getItems, reader)
+                        : CompletableFuture.completedFuture(page));
+    }
+
+    private static boolean isTooLarge(List<? extends Message> items) {
+        return items.stream().mapToLong(Message::getSerializedSize).sum() > ApiLimits.MAX_PAGE_BYTES;
     }
 }

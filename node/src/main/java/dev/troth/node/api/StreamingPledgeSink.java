@@ -31,6 +31,7 @@ final class StreamingPledgeSink implements PledgeSink {
 
     private long sentCount;
     private long finalCount = Long.MAX_VALUE;
+    private @Nullable ApiError finalError;
 
     /** {@code releaseCost} runs once results have left the process, so a client that does not read gets 429s. */
     StreamingPledgeSink(ResponseStream<EncodedResults> output, LongConsumer releaseCost) {
@@ -75,7 +76,8 @@ final class StreamingPledgeSink implements PledgeSink {
     }
 
     /** Ends the stream once it has sent {@code resultCount} results. */
-    void endAfter(long resultCount) {
+    void endAfter(long resultCount, @Nullable ApiError error) {
+        finalError = error;
         finalCount = resultCount;
         flush();
     }
@@ -86,7 +88,10 @@ final class StreamingPledgeSink implements PledgeSink {
             long costBytes = batchCostBytes;
             expectedBatchBytes = Math.max(batch.getSize() * 5 / 4, expectedBatchBytes * 3 / 4);
             sentCount += batchResultCount;
-            var results = new EncodedResults(ByteBuffer.wrap(batch.getBuffer(), 0, batch.getSize()), batchResultCount);
+            var results = new EncodedResults(
+                    ByteBuffer.wrap(batch.getBuffer(), 0, batch.getSize()),
+                    batchResultCount,
+                    Math.max(0, batch.getBuffer().length - costBytes));
             Futures.runFinally(output.write(results), () -> releaseCost.accept(costBytes));
             batch = null;
             batchResultCount = 0;
@@ -94,7 +99,7 @@ final class StreamingPledgeSink implements PledgeSink {
             indexesByProof.clear();
         }
         if (sentCount == finalCount) {
-            output.end(null);
+            output.end(finalError);
         }
     }
 

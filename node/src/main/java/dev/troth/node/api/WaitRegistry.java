@@ -11,7 +11,9 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Requests that wait for a certified event about some key. Except for {@link #waitUntil}, use it on its executor. */
 final class WaitRegistry {
@@ -78,37 +80,55 @@ final class WaitRegistry {
         }
     }
 
-    /** Evaluates {@code condition} now and after each signal, until it holds or {@code timeout} elapses. */
+    /**
+     * Evaluates {@code condition} now and after each signal, until it holds or {@code timeout} elapses. The result
+     * fails if {@code callEnded} completes first.
+     */
     CompletableFuture<Boolean> waitUntil(
-            Collection<String> keys, Duration timeout, Supplier<CompletableFuture<Boolean>> condition) {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        long deadlineNanos = environment.getMonotonicNanos() + timeout.toNanos();
-        executor.execute(() -> evaluate(keys, deadlineNanos, condition, result));
-        return result;
+            Collection<String> keys,
+            Duration timeout,
+            CompletionStage<?> callEnded,
+            Supplier<CompletableFuture<Boolean>> condition) {
+        ConditionWait wait = new ConditionWait(keys, environment.getMonotonicNanos() + timeout.toNanos(), condition);
+        executor.execute(wait::evaluate);
+        Futures.runFinally(wait.result, () -> executor.execute(wait::cancelWaiter));
+        Futures.runFinally(callEnded, () -> wait.result.completeExceptionally(new ApiException(Futures.CANCELLED)));
+        return wait.result;
     }
 
-    private void evaluate(
-            Collection<String> keys,
-            long deadlineNanos,
-            Supplier<CompletableFuture<Boolean>> condition,
-            CompletableFuture<Boolean> result) {
-        if (result.isDone()) {
-            return;
+    private final class ConditionWait {
+        private final CompletableFuture<Boolean> result = new CompletableFuture<>();
+        private final Collection<String> keys;
+        private final long deadlineNanos;
+        private final Supplier<CompletableFuture<Boolean>> condition;
+        private @Nullable Waiter waiter;
+
+        ConditionWait(Collection<String> keys, long deadlineNanos, Supplier<CompletableFuture<Boolean>> condition) {
+            this.keys = keys;
+            this.deadlineNanos = deadlineNanos;
+            this.condition = condition;
         }
-        // Registering first means that an event cannot fall between the evaluation and the wait.
-        Waiter waiter = register(
-                keys,
-                deadlineNanos,
-                () -> evaluate(keys, deadlineNanos, condition, result),
-                () -> result.complete(false));
-        Futures.runFinally(result, () -> executor.execute(waiter::cancel));
-        Futures.onCompletion(
-                Futures.call(condition),
-                holds -> {
-                    if (holds) {
-                        result.complete(true);
-                    }
-                },
-                error -> result.completeExceptionally(new ApiException(error)));
+
+        void evaluate() {
+            if (result.isDone()) {
+                return;
+            }
+            // Registering first means that an event cannot fall between the evaluation and the wait.
+            waiter = register(keys, deadlineNanos, this::evaluate, () -> result.complete(false));
+            Futures.onCompletion(
+                    Futures.call(condition),
+                    holds -> {
+                        if (holds) {
+                            result.complete(true);
+                        }
+                    },
+                    error -> result.completeExceptionally(new ApiException(error)));
+        }
+
+        void cancelWaiter() {
+            if (waiter != null) {
+                waiter.cancel();
+            }
+        }
     }
 }

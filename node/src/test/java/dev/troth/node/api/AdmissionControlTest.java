@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class AdmissionControlTest {
-    private final AdmissionControl admission = new AdmissionControl(1_200);
+    private final AdmissionControl admission = new AdmissionControl("requests", 1_200);
 
     @Test
     void oneBusyTokenGetsHalfAndOthersAreStillAdmitted() {
@@ -48,8 +48,8 @@ class AdmissionControlTest {
     @Test
     void failedRequestReleasesItsCost() {
         CompletableFuture<String> pending = new CompletableFuture<>();
-        CompletableFuture<String> failedLater = admission.run("token", 100, () -> pending);
-        CompletableFuture<String> failedAtOnce = admission.run("token", 100, () -> {
+        CompletableFuture<String> failedLater = admission.run("token", 100, 0, () -> pending);
+        CompletableFuture<String> failedAtOnce = admission.run("token", 100, 0, () -> {
             throw new IllegalStateException();
         });
         assertThat(admission.getUsedBytes()).isEqualTo(100);
@@ -57,6 +57,17 @@ class AdmissionControlTest {
         pending.completeExceptionally(new IllegalStateException());
 
         assertThat(List.of(failedLater, failedAtOnce)).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(admission.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void cancelledRequestHoldsItsCostUntilItsWorkEnds() {
+        CompletableFuture<String> work = new CompletableFuture<>();
+        admission.run("token", 100, 0, () -> work).cancel(false);
+        assertThat(admission.getUsedBytes()).isEqualTo(100);
+
+        work.complete("done");
+
         assertThat(admission.getUsedBytes()).isZero();
     }
 

@@ -3,6 +3,7 @@ package dev.troth.node.api.feed;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.core.actor.WireWriter;
 import dev.troth.core.view.IssuedEffect;
+import dev.troth.proto.EffectNotice;
 import dev.troth.proto.StoredEffect;
 import dev.troth.proto.StoredEffects;
 import java.io.UncheckedIOException;
@@ -10,9 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Consecutive effects, serialized as {@code StoredEffects}. The same bytes serve in memory and as a row's value. */
+/** Consecutive entries, serialized as {@code StoredEffects}. The same bytes serve in memory and as a row's value. */
 final class EffectChunk {
-    static final int MAX_EFFECT_COUNT = 64;
+    static final int MAX_ENTRY_COUNT = 64;
 
     private final long lastSequence;
     private final byte[] bytes;
@@ -31,20 +32,23 @@ final class EffectChunk {
         return bytes;
     }
 
-    List<IssuedEffect> decodeEffects() {
-        List<IssuedEffect> effects = new ArrayList<>(MAX_EFFECT_COUNT);
+    List<FeedEntry> decodeEntries() {
+        List<FeedEntry> entries = new ArrayList<>(MAX_ENTRY_COUNT);
         StoredEffect round = StoredEffect.getDefaultInstance();
-        for (StoredEffect effect : parseEffects()) {
-            round = effect.hasWindow() ? effect : round;
-            effects.add(new IssuedEffect(
-                    round.getRoundId(),
-                    effect.getResourceId(),
-                    effect.getPledgeName(),
-                    effect.getKw(),
-                    round.getWindow(),
-                    effect.getLate()));
+        for (StoredEffect stored : parseEffects()) {
+            round = stored.hasWindow() ? stored : round;
+            entries.add(
+                    stored.hasNotice()
+                            ? new FeedEntry.OfNotice(stored.getNotice())
+                            : new FeedEntry.OfEffect(new IssuedEffect(
+                                    round.getRoundId(),
+                                    stored.getResourceId(),
+                                    stored.getPledgeName(),
+                                    stored.getKw(),
+                                    round.getWindow(),
+                                    stored.getLate())));
         }
-        return effects;
+        return entries;
     }
 
     private List<StoredEffect> parseEffects() {
@@ -74,7 +78,13 @@ final class EffectChunk {
             output.endMessage(mark);
         }
 
-        /** Returns a copy of the effects added since {@link #clear}. */
+        void add(EffectNotice notice) {
+            int mark = output.beginMessage(StoredEffects.EFFECTS_FIELD_NUMBER);
+            output.writeMessage(StoredEffect.NOTICE_FIELD_NUMBER, notice);
+            output.endMessage(mark);
+        }
+
+        /** Returns a copy of the entries added since {@link #clear}. */
         EffectChunk toChunk(long lastSequence) {
             return new EffectChunk(lastSequence, Arrays.copyOf(output.getBuffer(), output.getSize()));
         }

@@ -5,9 +5,8 @@ import dev.troth.core.store.StateReader;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.history.Projection;
-import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -15,14 +14,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every effect that this organization issued, numbered from 0 in log order, so a position means the same on every
- * replica. An effect is in memory from its block until its checkpoint is stored, and in the store from then on.
+ * Every effect and notice of this organization, numbered from 0 in log order, so a position means the same on every
+ * replica. An entry is in memory from its block until its checkpoint is stored, and in the store from then on.
  * Thread-safe.
  */
 public final class EffectFeed implements Projection {
-    /** The next read starts at {@code nextSequence}, which skips the effects that the filter left out. */
-    public record Page(List<Effect> effects, long nextSequence) {}
-
     /** An index lookup for one resource takes about as long as scanning this many effects. */
     private static final int SCANNED_EFFECTS_PER_RESOURCE = 16;
 
@@ -42,38 +38,45 @@ public final class EffectFeed implements Projection {
     }
 
     /**
-     * Returns the first {@code limit} effects in [{@code start}, {@code end}). It may read the disk.
+     * Adds the entries in [{@code start}, {@code end}) to {@code page} until it is full. It may read the disk.
      *
      * @param resourceIds null for every resource
+     * @return where the next read starts, which skips the entries that the filter left out
      */
-    public Page read(long start, long end, @Nullable Set<String> resourceIds, int limit) {
+    public long read(long start, long end, @Nullable Set<String> resourceIds, FeedPage page) {
         long count = Math.min(end, getCount());
         if (resourceIds == null) {
-            return scan(start, count, _ -> true, limit);
+            return scan(start, count, _ -> true, page);
         }
         // The index costs a lookup for each resource, however short the range. A scan for that long often makes it
         // unnecessary, and at worst doubles the time.
         long scanLength = (long) resourceIds.size() * SCANNED_EFFECTS_PER_RESOURCE;
-        long scanEnd = scanLength < EffectChunk.MAX_EFFECT_COUNT ? start : start + scanLength;
-        Page scanned = scan(start, Math.min(count, scanEnd), resourceIds::contains, limit);
-        int missingCount = limit - scanned.effects().size();
-        if (missingCount == 0 || scanned.nextSequence() >= count) {
-            return scanned;
+        long scanEnd = scanLength < EffectChunk.MAX_ENTRY_COUNT ? start : start + scanLength;
+        long next = scan(start, Math.min(count, scanEnd), resourceIds::contains, page);
+        Reader reader = new Reader();
+        // Notices take no part of the limit, so one selection may not fill the page.
+        for (int limit = page.getMissingEffectCount(); next < count && !page.isFull(); limit *= 2) {
+            List<Long> sequences = selectSequences(next, count, resourceIds, limit);
+            for (long sequence : sequences) {
+                page.add(reader.readEntry(sequence));
+                if (page.isFull()) {
+                    return sequence + 1;
+                }
+            }
+            next = sequences.size() == limit ? sequences.getLast() + 1 : count;
         }
-        List<Long> sequences = selectSequences(scanned.nextSequence(), count, resourceIds, missingCount);
-        List<Effect> effects = new ArrayList<>(scanned.effects());
-        effects.addAll(load(sequences));
-        return new Page(effects, sequences.size() == missingCount ? sequences.getLast() + 1 : count);
+        return next;
     }
 
     @Override
     public void onCertified(CertifiedBlock block) {
-        append(block.height(), block.output().effects());
+        append(block.height(), block.output().effects(), block.output().notices());
     }
 
-    synchronized void append(long blockHeight, List<IssuedEffect> effects) {
+    synchronized void append(long blockHeight, List<IssuedEffect> effects, List<EffectNotice> notices) {
         height = blockHeight;
         effects.forEach(segments.getLast()::add);
+        notices.forEach(segments.getLast()::add);
     }
 
     @Override
@@ -91,17 +94,16 @@ public final class EffectFeed implements Projection {
         }
     }
 
-    private Page scan(long start, long end, Predicate<String> resourceFilter, int limit) {
-        List<Effect> effects = new ArrayList<>();
+    private long scan(long start, long end, Predicate<String> resourceFilter, FeedPage page) {
         Reader reader = new Reader();
         long sequence = start;
-        for (; sequence < end && effects.size() < limit; sequence++) {
-            IssuedEffect effect = reader.readEffect(sequence);
-            if (resourceFilter.test(effect.resourceId())) {
-                effects.add(effect.toProto());
+        for (; sequence < end && !page.isFull(); sequence++) {
+            FeedEntry entry = reader.readEntry(sequence);
+            if (resourceFilter.test(entry.getResourceId())) {
+                page.add(entry);
             }
         }
-        return new Page(effects, sequence);
+        return sequence;
     }
 
     private List<Long> selectSequences(long start, long end, Set<String> resourceIds, int limit) {
@@ -117,13 +119,6 @@ public final class EffectFeed implements Projection {
                 .toList();
     }
 
-    private List<Effect> load(List<Long> sequences) {
-        Reader reader = new Reader();
-        return sequences.stream()
-                .map(sequence -> reader.readEffect(sequence).toProto())
-                .toList();
-    }
-
     private synchronized @Nullable EffectChunk findInMemory(long sequence) {
         for (EffectSegment segment : segments) {
             if (sequence >= segment.getFirstSequence() && sequence < segment.getEndSequence()) {
@@ -133,19 +128,19 @@ public final class EffectFeed implements Projection {
         return null;
     }
 
-    /** Reads effects in ascending order, and decodes each chunk once. */
+    /** Reads entries in ascending order, and decodes each chunk once. */
     private final class Reader {
-        private List<IssuedEffect> chunkEffects = List.of();
+        private List<FeedEntry> chunkEntries = List.of();
         private long chunkEndSequence;
 
-        IssuedEffect readEffect(long sequence) {
+        FeedEntry readEntry(long sequence) {
             if (sequence >= chunkEndSequence) {
                 EffectChunk found = findInMemory(sequence);
                 EffectChunk chunk = found != null ? found : rows.readChunk(sequence);
-                chunkEffects = chunk.decodeEffects();
+                chunkEntries = chunk.decodeEntries();
                 chunkEndSequence = chunk.getLastSequence() + 1;
             }
-            return chunkEffects.get(chunkEffects.size() - (int) (chunkEndSequence - sequence));
+            return chunkEntries.get(chunkEntries.size() - (int) (chunkEndSequence - sequence));
         }
     }
 }

@@ -18,7 +18,7 @@ import java.util.List;
  * </em> sequence number of its row, so one forward seek finds the row that covers a cursor.
  *
  * <pre>
- * 0x61                          the number of effects
+ * 0x61                          the number of entries
  * 0x62, last                    an {@link EffectChunk}
  * 0x63, resource id, 0, last    the resource's sequence numbers in one checkpoint interval, as varint deltas
  * </pre>
@@ -66,7 +66,7 @@ final class EffectRows {
         return count == null ? 0 : ByteBuffer.wrap(count).getLong();
     }
 
-    /** Returns the chunk that holds the stored effect {@code sequence}. */
+    /** Returns the chunk that holds the stored entry {@code sequence}. */
     EffectChunk readChunk(long sequence) {
         EncodedRow row = store.scan(getChunkKey(sequence), getChunkKey(Long.MAX_VALUE), 1)
                 .getFirst();

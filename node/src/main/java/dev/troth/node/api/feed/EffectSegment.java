@@ -2,6 +2,7 @@ package dev.troth.node.api.feed;
 
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.view.IssuedEffect;
+import dev.troth.proto.EffectNotice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The effects of one checkpoint interval, in memory, with their index by resource. The feed's lock
+/** The entries of one checkpoint interval, in memory, with their index by resource. The feed's lock
  * guards a growing segment; a closed one is thread-safe. */
 final class EffectSegment {
     /** A growable list of ascending offsets into the segment. */
@@ -31,12 +32,12 @@ final class EffectSegment {
     private final Map<String, Offsets> offsetsByResource = new LinkedHashMap<>();
 
     /**
-     * Of the last effects. Indexing each effect as it arrives misses the cache several times on the publish thread, so it
+     * Of the last entries. Indexing each as it arrives misses the cache several times on the publish thread, so it
      * waits for a reader or the checkpoint.
      */
     private final List<String> unindexedResourceIds = new ArrayList<>();
 
-    private int effectCount;
+    private int entryCount;
     private long checkpointHeight = Long.MAX_VALUE;
 
     EffectSegment(long firstSequence) {
@@ -48,7 +49,7 @@ final class EffectSegment {
     }
 
     long getEndSequence() {
-        return firstSequence + effectCount;
+        return firstSequence + entryCount;
     }
 
     /** Returns the height of the checkpoint that stores this segment, or {@link Long#MAX_VALUE} while it grows. */
@@ -57,23 +58,32 @@ final class EffectSegment {
     }
 
     void add(IssuedEffect effect) {
-        unindexedResourceIds.add(effect.resourceId());
-        effectCount++;
         lastChunk.add(effect);
-        if (effectCount % EffectChunk.MAX_EFFECT_COUNT == 0) {
+        countEntry(effect.resourceId());
+    }
+
+    void add(EffectNotice notice) {
+        lastChunk.add(notice);
+        countEntry(notice.getResource());
+    }
+
+    private void countEntry(String resourceId) {
+        unindexedResourceIds.add(resourceId);
+        entryCount++;
+        if (entryCount % EffectChunk.MAX_ENTRY_COUNT == 0) {
             fullChunks.add(lastChunk.toChunk(getEndSequence() - 1));
             lastChunk.clear();
         }
     }
 
-    /** No effect may be added after this call. */
+    /** No entry may be added after this call. */
     void close(long height) {
         checkpointHeight = height;
     }
 
-    /** Returns the chunk that holds the effect {@code sequence}. */
+    /** Returns the chunk that holds the entry {@code sequence}. */
     EffectChunk getChunk(long sequence) {
-        int index = Math.toIntExact((sequence - firstSequence) / EffectChunk.MAX_EFFECT_COUNT);
+        int index = Math.toIntExact((sequence - firstSequence) / EffectChunk.MAX_ENTRY_COUNT);
         return index < fullChunks.size() ? fullChunks.get(index) : lastChunk.toChunk(getEndSequence() - 1);
     }
 
@@ -91,10 +101,10 @@ final class EffectSegment {
     }
 
     void encodeRows(Consumer<EncodedRow> output) {
-        for (long sequence = firstSequence; sequence < getEndSequence(); sequence += EffectChunk.MAX_EFFECT_COUNT) {
+        for (long sequence = firstSequence; sequence < getEndSequence(); sequence += EffectChunk.MAX_ENTRY_COUNT) {
             output.accept(EffectRows.encodeChunk(getChunk(sequence)));
         }
-        if (effectCount > 0) {
+        if (entryCount > 0) {
             output.accept(EffectRows.encodeCount(getEndSequence()));
         }
         updateIndex()
@@ -106,7 +116,7 @@ final class EffectSegment {
     }
 
     private synchronized Map<String, Offsets> updateIndex() {
-        int offset = effectCount - unindexedResourceIds.size();
+        int offset = entryCount - unindexedResourceIds.size();
         for (String resourceId : unindexedResourceIds) {
             offsetsByResource.computeIfAbsent(resourceId, _ -> new Offsets()).add(offset++);
         }

@@ -1,2 +1,2 @@
-/** The durable effect feed: a projection of the organization's {@code effect_issued} events. */
+/** The durable effect feed: a projection of the organization's effects and notices. */
 package dev.troth.node.api.feed;

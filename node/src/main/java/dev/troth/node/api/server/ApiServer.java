@@ -100,7 +100,7 @@ public final class ApiServer implements AutoCloseable {
         return request -> {
             String contentType = request.getHeader(HttpHeaders.CONTENT_TYPE);
             if (contentType != null && contentType.startsWith("application/grpc")) {
-                grpc.handle(new MeteredRequest(request, service.createBodyAccount()));
+                grpc.handle(request);
             } else {
                 http.handle(request);
             }

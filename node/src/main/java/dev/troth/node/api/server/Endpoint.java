@@ -1,8 +1,10 @@
 package dev.troth.node.api.server;
 
 import com.google.protobuf.Message;
+import dev.troth.node.api.Futures;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.Caller;
+import dev.troth.protocol.ApiException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -13,13 +15,26 @@ record Endpoint<T extends Message>(Route route, T requestPrototype, Operation<T>
         CompletableFuture<? extends Message> call(TrothService service, Caller caller, T request);
     }
 
-    /** {@code request} is of the prototype's type. What it throws fails the future, and is timed like any refusal. */
-    CompletableFuture<Message> call(
-            TrothService service, PrometheusMetrics metrics, Caller caller, Supplier<Message> request) {
+    /**
+     * {@code request} is of the prototype's type. What it throws fails the future, and is timed like any refusal. The
+     * operation is cancelled if the client closes the call. The caller must write or release the result.
+     */
+    CompletableFuture<ResponseQueue.Reserved<Message>> call(
+            TrothService service,
+            PrometheusMetrics metrics,
+            Caller caller,
+            ResponseQueue responses,
+            Supplier<Message> request) {
         return metrics.time(route.rpc().getName(), () -> {
             @SuppressWarnings("unchecked")
             T typedRequest = (T) request.get();
-            return operation.call(service, caller, typedRequest).thenApply(Message.class::cast);
+            CompletableFuture<? extends Message> response = operation.call(service, caller, typedRequest);
+            Futures.runFinally(responses.getClosed(), () -> {
+                if (!response.isDone()) {
+                    response.completeExceptionally(new ApiException(Futures.CANCELLED));
+                }
+            });
+            return response.thenApply(responses::<Message>reserve);
         });
     }
 }

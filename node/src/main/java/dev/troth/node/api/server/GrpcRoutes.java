@@ -43,6 +43,7 @@ final class GrpcRoutes {
 
     private final GrpcServer server;
     private final TrothService service;
+    private final int maxRequestBytes;
 
     private GrpcRoutes(Vertx vertx, TrothService service, int maxRequestBytes) {
         GrpcServerOptions options = new GrpcServerOptions()
@@ -53,6 +54,7 @@ final class GrpcRoutes {
                 .removeEnabledFormat(WireFormat.JSON);
         this.server = GrpcServer.server(vertx, options);
         this.service = service;
+        this.maxRequestBytes = maxRequestBytes;
     }
 
     static Handler<HttpServerRequest> createHandler(Vertx vertx, TrothService service, PrometheusMetrics metrics) {
@@ -72,7 +74,11 @@ final class GrpcRoutes {
                 "ServerReflectionInfo",
                 GrpcRoutes::encodeMessage,
                 GrpcRoutes::reflect);
-        return request -> (request.path().startsWith("/grpc.") ? standard : troth).server.handle(request);
+        return request -> (request.path().startsWith("/grpc.") ? standard : troth).handleRequest(request);
+    }
+
+    private void handleRequest(HttpServerRequest request) {
+        server.handle(new MeteredRequest(request, service.getMemory().createBodyAccount(), maxRequestBytes));
     }
 
     private void addUnary(Endpoint<?> endpoint, PrometheusMetrics metrics) {
@@ -81,7 +87,9 @@ final class GrpcRoutes {
                 endpoint.route().rpc().getName(),
                 GrpcRoutes::encodeMessage,
                 (GrpcCall<Message> call, Caller caller) -> call.readSingle(
-                        parser, request -> call.reply(endpoint.call(service, metrics, caller, () -> request))));
+                        parser,
+                        request -> call.reply(
+                                endpoint.call(service, metrics, caller, call.getResponses(), () -> request))));
     }
 
     private void addStreams() {
@@ -109,8 +117,8 @@ final class GrpcRoutes {
                         ErrorCode.ERROR_CODE_NOT_FOUND, "unknown service " + InputErrors.quote(request.getService()));
             }
             ServingStatus status = service.isServing() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
-            call.reply(CompletableFuture.completedFuture(
-                    HealthCheckResponse.newBuilder().setStatus(status).build()));
+            call.reply(CompletableFuture.completedFuture(call.getResponses()
+                    .reserve(HealthCheckResponse.newBuilder().setStatus(status).build())));
         });
     }
 
@@ -118,10 +126,10 @@ final class GrpcRoutes {
     private static void reflect(GrpcCall<ServerReflectionResponse> call) {
         call.setWriteListener(_ -> call.setReading(true));
         call.readStream(
-                ServerReflectionRequest.parser(),
-                request -> {
+                bytes -> {
                     call.setReading(false);
-                    call.write(Reflection.answer(request));
+                    call.write(Reflection.answer(
+                            GrpcPayloads.parse(ServerReflectionRequest.parser(), bytes, 0, bytes.length)));
                 },
                 () -> call.end(null));
     }
@@ -139,7 +147,7 @@ final class GrpcRoutes {
             String serviceName, String methodName, Function<R, ByteBuffer> encoder, Consumer<GrpcCall<R>> handler) {
         ServiceMethod<Buffer, Buffer> method = ServiceMethod.server(
                 ServiceName.create(serviceName), methodName, GrpcMessageEncoder.IDENTITY, GrpcMessageDecoder.IDENTITY);
-        server.callHandler(method, request -> handler.accept(new GrpcCall<>(service, request, encoder)));
+        server.callHandler(method, request -> new GrpcCall<>(service, request, encoder).start(handler));
     }
 
     private static ByteBuffer encodeMessage(Message message) {

@@ -1,5 +1,6 @@
 package dev.troth.node.api.server;
 
+import dev.troth.node.api.Futures;
 import dev.troth.node.api.ResponseStream;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.BundleChunk;
@@ -19,13 +20,15 @@ final class HttpBundleStream implements ResponseStream<BundleChunk> {
 
     private final HttpCall call;
     private final HttpServerResponse response;
+    private final ResponseQueue responses;
     private final Context context = Vertx.currentContext();
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
-    HttpBundleStream(HttpCall call, HttpServerResponse response) {
+    HttpBundleStream(HttpCall call, HttpServerResponse response, ResponseQueue responses) {
         this.call = call;
         this.response = response;
-        response.closeHandler(_ -> closed.complete(true));
+        this.responses = responses;
+        Futures.runFinally(responses.getClosed(), () -> closed.complete(true));
     }
 
     @Override
@@ -34,7 +37,10 @@ final class HttpBundleStream implements ResponseStream<BundleChunk> {
             if (!response.headWritten()) {
                 call.setHead(200, CONTENT_TYPE).setChunked(true);
             }
-            return response.write(Buffer.buffer(chunk.getData().toByteArray()));
+            return responses.write(
+                    chunk.getData().size(),
+                    null,
+                    () -> response.write(Buffer.buffer(chunk.getData().toByteArray())));
         });
     }
 

@@ -3,6 +3,7 @@ package dev.troth.node.api.server;
 import com.google.protobuf.Message;
 import dev.troth.node.api.ApiLimits;
 import dev.troth.node.api.BodyAccount;
+import dev.troth.node.api.Charge;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
@@ -15,6 +16,7 @@ import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Json;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -26,6 +28,7 @@ import io.vertx.ext.web.handler.HttpException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One HTTP/JSON request. It runs on its connection's event loop. */
 final class HttpCall {
@@ -38,12 +41,14 @@ final class HttpCall {
     private final RoutingContext routing;
     private final HttpServerRequest request;
     private final Context context;
+    private final ResponseQueue responses;
 
     HttpCall(TrothService service, RoutingContext routing) {
         this.service = service;
         this.routing = routing;
         this.request = routing.request();
         this.context = routing.vertx().getOrCreateContext();
+        this.responses = new ResponseQueue(service.getMemory(), request);
     }
 
     void serve(Endpoint<?> endpoint, PrometheusMetrics metrics) {
@@ -56,6 +61,7 @@ final class HttpCall {
                                 service,
                                 metrics,
                                 caller,
+                                responses,
                                 () -> parseRequest(
                                                 route,
                                                 endpoint.requestPrototype().newBuilderForType(),
@@ -70,7 +76,8 @@ final class HttpCall {
             try {
                 ExportRoundRequest export = parseRequest(Endpoints.EXPORT_ROUND, ExportRoundRequest.newBuilder(), body)
                         .build();
-                BundleTransfer.start(service, caller, export, new HttpBundleStream(this, routing.response()));
+                BundleTransfer.start(
+                        service, caller, export, new HttpBundleStream(this, routing.response(), responses));
             } catch (RuntimeException e) {
                 sendError(Futures.toApiError(e));
             }
@@ -82,7 +89,7 @@ final class HttpCall {
                 context,
                 service.readMetrics(caller),
                 snapshot -> sendFromWorker(
-                        200, PrometheusMetrics.CONTENT_TYPE, () -> Buffer.buffer(metrics.scrape(snapshot))),
+                        200, PrometheusMetrics.CONTENT_TYPE, null, () -> Buffer.buffer(metrics.scrape(snapshot))),
                 this::sendError));
     }
 
@@ -90,10 +97,18 @@ final class HttpCall {
     private void authenticate(Consumer<Caller> continuation) {
         CompletableFuture<Caller> caller = Requests.authenticate(service, request.headers());
         if (caller.state() == CompletableFuture.State.SUCCESS) {
-            continuation.accept(caller.resultNow());
+            continueAs(caller.resultNow(), continuation);
         } else {
             request.pause();
-            Requests.continueOn(context, caller, continuation, this::sendError);
+            Requests.continueOn(
+                    context, caller, authenticated -> continueAs(authenticated, continuation), this::sendError);
+        }
+    }
+
+    private void continueAs(Caller caller, Consumer<Caller> continuation) {
+        responses.setCaller(caller);
+        if (!responses.getClosed().isDone()) {
+            continuation.accept(caller);
         }
     }
 
@@ -115,14 +130,22 @@ final class HttpCall {
     }
 
     void send(int status, String contentType, Buffer body) {
+        send(status, contentType, null, body);
+    }
+
+    private void send(int status, String contentType, @Nullable Charge reservation, Buffer body) {
         // Discards an unread body, so that the connection can carry the next request.
         if (!request.isEnded()) {
             request.handler(null).resume();
         }
-        if (!routing.response().closed()) {
-            // Vert.x omits the body of a HEAD response only on HTTP/1. On HTTP/2, a body is a protocol error.
-            setHead(status, contentType).end(request.method().equals(HttpMethod.HEAD) ? Buffer.buffer() : body);
-        }
+        // Vert.x omits the body of a HEAD response only on HTTP/1. On HTTP/2, a body is a protocol error.
+        Buffer sent = request.method().equals(HttpMethod.HEAD) ? Buffer.buffer() : body;
+        responses.write(
+                sent.length(),
+                reservation,
+                () -> routing.response().closed()
+                        ? Future.succeededFuture()
+                        : setHead(status, contentType).end(sent));
     }
 
     HttpServerResponse setHead(int status, String contentType) {
@@ -137,13 +160,14 @@ final class HttpCall {
     /** The body is JSON whatever its declared type, because {@code curl -d} declares a form. */
     private void readBody(Caller caller, Consumer<Buffer> continuation) {
         Buffer body = Buffer.buffer();
-        BodyAccount account = service.createBodyAccount();
+        BodyAccount account = service.getMemory().createBodyAccount();
         account.setCaller(caller);
         request.exceptionHandler(_ -> discardBody(account));
+        Futures.runFinally(responses.getClosed(), account::clear);
         request.handler(chunk -> {
             try {
                 if (body.length() + chunk.length() > ApiLimits.MAX_REQUEST_BYTES) {
-                    throw new ApiException(Requests.createTooLargeError());
+                    throw new ApiException(Requests.createTooLargeError(ApiLimits.MAX_REQUEST_BYTES));
                 }
                 account.addBytes(chunk.length());
                 body.appendBuffer(chunk);
@@ -189,19 +213,26 @@ final class HttpCall {
         }
     }
 
-    private void sendMessage(Route route, Message message) {
+    private void sendMessage(Route route, ResponseQueue.Reserved<Message> response) {
+        Message message = response.message();
         int status = route.waitsForHome() && isUnanswered(route, (Pledge) message) ? 202 : 200;
         if (message.getSerializedSize() <= MAX_INLINE_RESPONSE_BYTES) {
-            send(status, JSON_TYPE, toJson(message));
+            send(status, JSON_TYPE, response.charge(), toJson(message));
         } else {
-            sendFromWorker(status, JSON_TYPE, () -> toJson(message));
+            sendFromWorker(status, JSON_TYPE, response.charge(), () -> toJson(message));
         }
     }
 
-    private void sendFromWorker(int status, String contentType, Supplier<Buffer> encoder) {
-        context.executeBlocking(encoder::get, false)
-                .onSuccess(body -> send(status, contentType, body))
-                .onFailure(failure -> sendError(Futures.toApiError(failure)));
+    private void sendFromWorker(
+            int status, String contentType, @Nullable Charge reservation, Supplier<Buffer> encoder) {
+        context.executeBlocking(() -> responses.getClosed().isDone() ? Buffer.buffer() : encoder.get(), false)
+                .onSuccess(body -> send(status, contentType, reservation, body))
+                .onFailure(failure -> {
+                    if (reservation != null) {
+                        reservation.release();
+                    }
+                    sendError(Futures.toApiError(failure));
+                });
     }
 
     private static boolean isUnanswered(Route route, Pledge pledge) {
@@ -211,6 +242,8 @@ final class HttpCall {
     }
 
     private static Buffer toJson(Message message) {
-        return Buffer.buffer(Json.printUtf8(message)).appendByte((byte) '\n');
+        byte[] json = Json.printUtf8(message);
+        // Appending to a full buffer would grow it by more than the response is charged for.
+        return Buffer.buffer(json.length + 1).appendBytes(json).appendByte((byte) '\n');
     }
 }

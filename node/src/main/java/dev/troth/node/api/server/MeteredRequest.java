@@ -14,19 +14,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The HTTP/2 request under a gRPC call. The gRPC library buffers a message until it is complete and reports nothing
- * before then, so this class charges each chunk on its way there. Use it on its connection's event loop.
+ * before then, so this class charges and checks each chunk on its way there. Use it on its connection's event loop.
  */
 final class MeteredRequest extends HttpServerRequestWrapper {
     private static final long HTTP2_NO_ERROR = 0;
 
     private final BodyAccount account;
+    private final GrpcFrameChecker frames;
     private Consumer<ApiError> refusalHandler = _ -> {};
     private boolean discarding;
+    private long receivedBytes;
 
     /** Attaches the new object to the request's context, which is all that the library passes on to a call. */
-    MeteredRequest(HttpServerRequest request, BodyAccount account) {
+    MeteredRequest(HttpServerRequest request, BodyAccount account, int maxMessageBytes) {
         super((HttpServerRequestInternal) request);
         this.account = account;
+        this.frames = new GrpcFrameChecker(request.getHeader("grpc-encoding"), maxMessageBytes);
         ApiServer.METERED_REQUEST.put(context(), this);
     }
 
@@ -44,7 +47,11 @@ final class MeteredRequest extends HttpServerRequestWrapper {
         return account;
     }
 
-    /** {@code handler} is called when a chunk exceeds the token's share, and must end the call. */
+    long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    /** {@code handler} is called when a chunk exceeds the token's share or has an invalid prefix, and must end the call. */
     void setRefusalHandler(Consumer<ApiError> handler) {
         refusalHandler = handler;
     }
@@ -73,6 +80,12 @@ final class MeteredRequest extends HttpServerRequestWrapper {
             refusalHandler.accept(refusal.getError());
             return;
         }
-        handler.handle(chunk);
+        receivedBytes += chunk.length();
+        int validBytes = frames.checkChunk(chunk);
+        handler.handle(validBytes == chunk.length() ? chunk : chunk.getBuffer(0, validBytes));
+        ApiError error = frames.getError();
+        if (error != null) {
+            refusalHandler.accept(error);
+        }
     }
 }

@@ -1,8 +1,10 @@
 package dev.troth.node.api.server;
 
 import dev.troth.node.api.EncodedResults;
+import dev.troth.node.api.Futures;
 import dev.troth.node.api.PledgeIntake;
-import dev.troth.proto.PledgeBatch;
+import dev.troth.proto.ApiError;
+import org.jspecify.annotations.Nullable;
 
 /** Connects a StreamPledges call to the service, and stops reading while too many pledges lack a written result. */
 final class PledgeStreamCall {
@@ -11,6 +13,7 @@ final class PledgeStreamCall {
 
     private final GrpcCall<EncodedResults> call;
     private long outstandingCount;
+    private @Nullable ApiError inputError;
 
     PledgeStreamCall(GrpcCall<EncodedResults> call) {
         this.call = call;
@@ -18,13 +21,25 @@ final class PledgeStreamCall {
 
     void start(PledgeIntake intake) {
         call.setWriteListener(results -> addOutstanding(-results.resultCount()));
+        call.setUnchargedBytes(EncodedResults::unchargedBytes);
+        call.setErrorFilter(this::qualifyError);
+        call.setInputErrorHandler(error -> {
+            inputError = error;
+            intake.finish(error);
+        });
         call.readStream(
-                PledgeBatch.parser(),
-                batch -> {
-                    intake.submit(batch);
-                    addOutstanding(batch.getPledgesCount());
-                },
+                bytes -> PledgeBatchSlices.parse(bytes, slice -> {
+                    intake.submit(slice);
+                    addOutstanding(slice.getPledgesCount());
+                }),
                 intake::finish);
+    }
+
+    /** An input error follows every result. Any other error is definite only if no submitted pledge lacks its result. */
+    private ApiError qualifyError(ApiError error) {
+        return outstandingCount == 0 || error.equals(inputError)
+                ? error
+                : Futures.makeRetryable(error, "a pledge without a result may still take effect");
     }
 
     private void addOutstanding(int count) {

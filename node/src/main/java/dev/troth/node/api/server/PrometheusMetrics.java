@@ -1,9 +1,11 @@
 package dev.troth.node.api.server;
 
+import dev.troth.node.api.FeedCounts;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.MetricsSnapshot;
 import dev.troth.node.api.MetricsSnapshot.Overdue;
 import dev.troth.proto.ApiError;
+import dev.troth.proto.NoticeReason;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.ReplicaRole;
@@ -41,7 +43,8 @@ final class PrometheusMetrics {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<String, Timer> timersByOutcome = new ConcurrentHashMap<>();
     private final Map<MultiGauge, ToDoubleFunction<PeerStatus>> peerGauges = new LinkedHashMap<>();
-    private MetricsSnapshot snapshot = new MetricsSnapshot(ReplicaStatus.getDefaultInstance(), null, 0, 0, 0, 0, 0);
+    private MetricsSnapshot snapshot =
+            new MetricsSnapshot(ReplicaStatus.getDefaultInstance(), null, FeedCounts.NONE, 0, 0);
 
     <T> CompletableFuture<T> time(String method, Supplier<CompletableFuture<T>> call) {
         long startNanos = System.nanoTime();
@@ -50,7 +53,9 @@ final class PrometheusMetrics {
             ApiError error = failure == null ? null : Futures.toApiError(failure);
             String code = error == null
                     ? "OK"
-                    : JsonLayout.getEnumName(error.getCode().getValueDescriptor());
+                    : error.equals(Futures.CANCELLED)
+                            ? "CANCELLED"
+                            : JsonLayout.getEnumName(error.getCode().getValueDescriptor());
             getTimer(method, code).record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             if (error != null) {
                 throw new ApiException(error);
@@ -99,14 +104,22 @@ final class PrometheusMetrics {
                 "oldest.undecided.round.seconds", "Time since the earliest undecided deadline", Overdue::roundMillis);
         addOverdueGauge(
                 "oldest.hold.seconds", "Time since the earliest deadline that still holds escrow", Overdue::holdMillis);
-        addGauge("admitted.bytes", "Estimated memory of the requests in flight", MetricsSnapshot::admittedBytes);
+        addGauge(
+                "admitted.bytes",
+                "Estimated memory of the requests in flight and their unread responses",
+                MetricsSnapshot::admittedBytes);
         addCounter("admission.refusals", "Requests and pledge batches refused with 429", MetricsSnapshot::refusedCount);
-        addCounter("effects", "Effects issued", MetricsSnapshot::effectCount);
-        addCounter("late.effects", "Effects issued after their window began", MetricsSnapshot::lateEffectCount);
+        addCounter("effects", "Effects issued", current -> current.feed().effectCount());
+        addCounter(
+                "late.effects",
+                "Effects issued after their window began",
+                current -> current.feed().lateEffectCount());
         addGauge(
                 "last.late.effect.time.seconds",
                 "Block time of the last late effect",
-                current -> current.lastLateEffectMillis() / 1e3);
+                current -> current.feed().lastLateEffectMillis() / 1e3);
+        JsonLayout.listEnumValues(NoticeReason.getDescriptor())
+                .forEach(value -> addNoticeMeters(NoticeReason.valueOf(value)));
         addPeerGauge(
                 "reachable",
                 "1 if the peer is reachable, 0 if it is unreachable, NaN if that is unknown",
@@ -134,6 +147,26 @@ final class PrometheusMetrics {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
+    }
+
+    private void addNoticeMeters(NoticeReason reason) {
+        Tags tags = Tags.of("reason", JsonLayout.formatEnum(reason));
+        FunctionCounter.builder(
+                        "troth.notices",
+                        this,
+                        metrics ->
+                                metrics.snapshot.feed().getNoticeCount(reason).count())
+                .description("Notices in the effect feed")
+                .tags(tags)
+                .register(registry);
+        Gauge.builder(
+                        "troth.last.notice.time.seconds",
+                        this,
+                        metrics ->
+                                metrics.snapshot.feed().getNoticeCount(reason).lastMillis() / 1e3)
+                .description("Block time of the last notice")
+                .tags(tags)
+                .register(registry);
     }
 
     private void addStatusGauge(String name, String description, ToDoubleFunction<ReplicaStatus> value) {

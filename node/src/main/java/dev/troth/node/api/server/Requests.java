@@ -1,6 +1,5 @@
 package dev.troth.node.api.server;
 
-import dev.troth.node.api.ApiLimits;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.ResponseStream;
 import dev.troth.node.api.TrothService;
@@ -51,10 +50,9 @@ final class Requests {
         return BufferInternal.buffer(Unpooled.wrappedBuffer(bytes));
     }
 
-    static ApiError createTooLargeError() {
+    static ApiError createTooLargeError(int maxBytes) {
         return ApiErrors.create(
-                ErrorCode.ERROR_CODE_TOO_LARGE,
-                "the request body exceeds the limit of " + ApiLimits.MAX_REQUEST_BYTES + " bytes");
+                ErrorCode.ERROR_CODE_TOO_LARGE, "the request body exceeds the limit of " + maxBytes + " bytes");
     }
 
     /** Runs {@code write} on the event loop, unless the stream is closed by then. See {@link ResponseStream#write}. */
@@ -66,7 +64,11 @@ final class Requests {
             if (closed.isDone()) {
                 fail.run();
             } else {
-                write.get().onSuccess(_ -> written.complete(true)).onFailure(_ -> fail.run());
+                try {
+                    write.get().onSuccess(_ -> written.complete(true)).onFailure(_ -> fail.run());
+                } catch (RuntimeException e) {
+                    written.completeExceptionally(e);
+                }
             }
         });
         return written;

@@ -2,13 +2,18 @@ package dev.troth.node.api.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +38,7 @@ class EffectFeedTest {
         Random random = new Random(seed);
         MemoryStateStore replicaStore = new MemoryStateStore();
         EffectFeed feed = new EffectFeed(replicaStore);
-        List<Effect> issued = new ArrayList<>();
+        List<Message> issued = new ArrayList<>();
         TreeMap<Long, RowSource> unstoredByHeight = new TreeMap<>();
         Map<Long, Integer> countsByHeight = new HashMap<>();
         int storedCount = 0;
@@ -42,8 +47,13 @@ class EffectFeedTest {
             for (int remaining = random.nextInt(4) * random.nextInt(30); remaining > 0; remaining--) {
                 effects.add(createEffect(height + "-" + remaining, RESOURCES.get(random.nextInt(RESOURCES.size()))));
             }
-            feed.append(height, effects);
+            List<EffectNotice> notices = new ArrayList<>();
+            for (int remaining = random.nextInt(3) * random.nextInt(20); remaining > 0; remaining--) {
+                notices.add(createNotice(height + "-" + remaining, RESOURCES.get(random.nextInt(RESOURCES.size()))));
+            }
+            feed.append(height, effects, notices);
             effects.forEach(effect -> issued.add(effect.toProto()));
+            issued.addAll(notices);
             if (random.nextBoolean()) {
                 unstoredByHeight.put(height, feed.captureChanges());
                 countsByHeight.put(height, issued.size());
@@ -67,8 +77,18 @@ class EffectFeedTest {
 
     @Test
     void cursorAheadOfThisReplicaDoesNotMoveBackwards() {
-        assertThat(new EffectFeed(store).read(7, Long.MAX_VALUE, null, 10))
-                .isEqualTo(new EffectFeed.Page(List.of(), 7));
+        assertThat(new EffectFeed(store).read(7, Long.MAX_VALUE, null, new FeedPage(10)))
+                .isEqualTo(7);
+    }
+
+    @Test
+    void pageEndsAtItsLimitOfNotices() {
+        EffectFeed feed = new EffectFeed(store);
+        feed.append(1, List.of(), Collections.nCopies(FeedPage.MAX_NOTICE_COUNT + 1, createNotice("p", "org:a")));
+        FeedPage page = new FeedPage(1);
+
+        assertThat(feed.read(0, Long.MAX_VALUE, Set.of("org:a"), page)).isEqualTo(FeedPage.MAX_NOTICE_COUNT);
+        assertThat(page.toResponse("").getHasMore()).isTrue();
     }
 
     @Test
@@ -78,9 +98,10 @@ class EffectFeedTest {
                 1,
                 IntStream.range(0, 64_000)
                         .mapToObj(index -> createEffect("p" + index, "org:r" + index % 1_000))
-                        .toList());
+                        .toList(),
+                List.of());
 
-        assertThat(encode(feed.captureChanges())).hasSize(64_000 / EffectChunk.MAX_EFFECT_COUNT + 1_000 + 1);
+        assertThat(encode(feed.captureChanges())).hasSize(64_000 / EffectChunk.MAX_ENTRY_COUNT + 1_000 + 1);
     }
 
     @Test
@@ -89,24 +110,26 @@ class EffectFeedTest {
         List<IssuedEffect> effects = IntStream.range(0, 200)
                 .mapToObj(index -> createEffect("p" + index, "org:r" + 10 * index))
                 .toList();
-        feed.append(1, effects);
+        feed.append(1, effects, List.of());
         byte indexPrefix = 0x63;
         store.write(encode(feed.captureChanges()).stream()
                 .filter(row -> row.key()[0] != indexPrefix)
                 .toList());
 
-        EffectFeed.Page page = new EffectFeed(store).read(0, Long.MAX_VALUE, createResourceIds(1_000), 500);
+        FeedPage page = new FeedPage(500);
+        long next = new EffectFeed(store).read(0, Long.MAX_VALUE, createResourceIds(1_000), page);
 
-        assertThat(page)
-                .isEqualTo(new EffectFeed.Page(
-                        effects.stream().limit(100).map(IssuedEffect::toProto).toList(), 200));
+        assertThat(next).isEqualTo(200);
+        assertThat(page.toResponse("").getEffectsList())
+                .isEqualTo(
+                        effects.stream().limit(100).map(IssuedEffect::toProto).toList());
     }
 
     private static Set<String> createResourceIds(int count) {
         return IntStream.range(0, count).mapToObj(index -> "org:r" + index).collect(Collectors.toSet());
     }
 
-    private static void assertReadMatches(EffectFeed feed, List<Effect> issued, Random random) {
+    private static void assertReadMatches(EffectFeed feed, List<Message> issued, Random random) {
         // Resources without effects lengthen the scan that precedes the index lookups.
         Set<String> filter = random.nextInt(4) == 0
                 ? null
@@ -117,16 +140,34 @@ class EffectFeedTest {
         int start = random.nextInt(issued.size() + 1);
         int limit = 1 + random.nextInt(random.nextBoolean() ? 5 : 500);
         int end = random.nextBoolean() ? issued.size() : random.nextInt(start, issued.size() + 1);
-        List<Effect> expected = issued.subList(start, end).stream()
-                .filter(effect -> filter == null || filter.contains(effect.getResource()))
-                .limit(limit)
-                .toList();
+        ListEffectsResponse.Builder expected = ListEffectsResponse.newBuilder();
+        int expectedNext = start;
+        while (expectedNext < end && expected.getEffectsCount() < limit) {
+            switch (issued.get(expectedNext++)) {
+                case Effect effect
+                when filter == null || filter.contains(effect.getResource()) -> expected.addEffects(effect);
+                case EffectNotice notice
+                when filter == null || filter.contains(notice.getResource()) -> expected.addNotices(notice);
+                default -> {}
+            }
+        }
+        FeedPage page = new FeedPage(limit);
 
-        EffectFeed.Page page = feed.read(start, end, filter, limit);
+        long next = feed.read(start, end, filter, page);
 
-        assertThat(page.effects()).isEqualTo(expected);
-        assertThat(page.nextSequence())
-                .isEqualTo(expected.size() == limit ? issued.indexOf(expected.getLast()) + 1 : end);
+        assertThat(page.toResponse(""))
+                .isEqualTo(
+                        expected.setHasMore(expected.getEffectsCount() == limit).build());
+        assertThat(next).isEqualTo(expectedNext);
+    }
+
+    private static EffectNotice createNotice(String name, String resourceId) {
+        return EffectNotice.newBuilder()
+                .setEffectId("org:" + name)
+                .setResource(resourceId)
+                .setWindow(Window.newBuilder().setStartMillis(name.hashCode()))
+                .setReason(NoticeReason.NOTICE_REASON_CONDITION_LOST)
+                .build();
     }
 
     /** Runs of consecutive effects share a round. */

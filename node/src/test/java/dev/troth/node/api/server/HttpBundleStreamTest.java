@@ -3,6 +3,7 @@ package dev.troth.node.api.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.node.api.ApiMemory;
 import dev.troth.proto.ApiError;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClient;
@@ -42,7 +43,7 @@ class HttpBundleStreamTest {
     // The stream does not use its HttpCall once the response head is written.
     @SuppressWarnings("NullAway")
     private static void failAfterFirstChunk(HttpServerRequest request) {
-        var stream = new HttpBundleStream(null, request.response());
+        var stream = new HttpBundleStream(null, request.response(), new ResponseQueue(new ApiMemory(), request));
         request.response().setChunked(true).write("chunk").onComplete(_ -> stream.end(ApiError.getDefaultInstance()));
     }
 }

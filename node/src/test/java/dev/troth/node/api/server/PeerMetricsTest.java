@@ -2,6 +2,7 @@ package dev.troth.node.api.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.node.api.FeedCounts;
 import dev.troth.node.api.MetricsSnapshot;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.ReplicaStatus;
@@ -20,7 +21,8 @@ class PeerMetricsTest {
         status.addPeersBuilder().setOrganizationId("b").setReachability(Reachability.REACHABILITY_UNREACHABLE);
         status.addPeersBuilder().setOrganizationId("c").setReachability(Reachability.REACHABILITY_UNKNOWN);
 
-        String metrics = new PrometheusMetrics().scrape(new MetricsSnapshot(status.build(), null, 0, 0, 0, 0, 0));
+        String metrics =
+                new PrometheusMetrics().scrape(new MetricsSnapshot(status.build(), null, FeedCounts.NONE, 0, 0));
 
         assertThat(metrics)
                 .contains(

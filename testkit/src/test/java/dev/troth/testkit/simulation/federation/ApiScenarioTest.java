@@ -184,8 +184,8 @@ class ApiScenarioTest extends TwoOrganizationScenario {
                 .isTrue();
         MetricsSnapshot after = call(getReplica(0), service -> service.readMetrics(ADMIN));
         assertThat(after.overdue()).isEqualTo(new MetricsSnapshot.Overdue(0, 0));
-        assertThat(after.lateEffectCount()).isEqualTo(1);
-        assertThat(after.lastLateEffectMillis())
+        assertThat(after.feed().lateEffectCount()).isEqualTo(1);
+        assertThat(after.feed().lastLateEffectMillis())
                 .isBetween(
                         healedMillis - BlockMonitor.MAX_SKEW_MILLIS,
                         simulation.getWallMillis() + BlockMonitor.MAX_SKEW_MILLIS);

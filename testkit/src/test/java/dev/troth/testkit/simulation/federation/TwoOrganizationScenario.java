@@ -4,6 +4,7 @@ import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.ApiError;
@@ -36,7 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class TwoOrganizationScenario {
     static final String ROUND_ID = "org-1:round";
 
-    final RunContext context = new RunContext(1, getProfile(), _ -> {});
+    final RunContext context = new RunContext(1, getProfile(), getRules(), _ -> {});
     final Simulation simulation = context.getSimulation();
     final BlockMonitor monitor = new BlockMonitor(context);
     final SimulatedOrganization home;
@@ -54,6 +55,11 @@ abstract class TwoOrganizationScenario {
     /** The constructor calls this method. */
     Profile getProfile() {
         return Profile.VARIED;
+    }
+
+    /** The constructor calls this method. */
+    Rules getRules() {
+        return Rules.DEFAULT;
     }
 
     @BeforeEach

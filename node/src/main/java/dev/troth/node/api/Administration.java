@@ -1,0 +1,105 @@
+package dev.troth.node.api;
+
+import static dev.troth.node.api.RequestCosts.REQUEST_COST;
+
+import dev.troth.core.validation.Limits;
+import dev.troth.core.view.CommandResult;
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.node.replica.ReplicaService;
+import dev.troth.node.runtime.Environment;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
+import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.Organization;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.Token;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.TokenSecrets;
+import dev.troth.protocol.json.InputErrors;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The admin's commands: tokens, keys, membership and recovery. Thread-safe. */
+final class Administration {
+    private final Environment environment;
+    private final ReplicaService replica;
+    private final Supplier<List<SigningKey>> signingKeys;
+    private final AccessControl access;
+    private final CommandRunner commands;
+
+    Administration(
+            Environment environment,
+            ReplicaService replica,
+            Supplier<List<SigningKey>> signingKeys,
+            AccessControl access,
+            CommandRunner commands) {
+        this.environment = environment;
+        this.replica = replica;
+        this.signingKeys = signingKeys;
+        this.access = access;
+        this.commands = commands;
+    }
+
+    CompletableFuture<Token> createToken(Caller caller, CreateTokenRequest request) {
+        String secret =
+                request.getSecret().isEmpty() ? TokenSecrets.generate(environment.getRandom()) : request.getSecret();
+        return access.runCommand(
+                        caller,
+                        Permission.ADMINISTER,
+                        REQUEST_COST,
+                        () -> commands.submit(caller, TokenRegistrations.createCommand(request, secret)))
+                .thenApply(result -> ((CommandResult.OfToken) result)
+                        .token().toBuilder().setSecret(secret).build());
+    }
+
+    CompletableFuture<Token> revokeToken(Caller caller, RevokeTokenRequest request) {
+        return commands.execute(
+                        caller, Permission.ADMINISTER, Command.newBuilder().setRevokeToken(request))
+                .thenApply(result -> ((CommandResult.OfToken) result).token());
+    }
+
+    CompletableFuture<KeySet> changeKeySet(Caller caller, KeySet keySet) {
+        Command command = Command.newBuilder().setChangeKeySet(keySet).build();
+        return access.runCommand(caller, Permission.ADMINISTER, RequestCosts.estimateCommand(command), () -> {
+            commands.requireValid(command);
+            return replica.checkKeySet(keySet)
+                    .thenCompose(_ -> commands.submit(caller, command))
+                    .thenApply(_ -> keySet);
+        });
+    }
+
+    /** The state machine does not refuse this command from a revoked token, so a read checks the token first. */
+    CompletableFuture<Organization> addOrganization(Caller caller, Organization organization) {
+        return access.runRead(
+                        caller,
+                        Permission.ADMINISTER,
+                        REQUEST_COST + organization.getSerializedSize(),
+                        () -> replica.read(false, _ -> true))
+                .thenCompose(_ -> commands.execute(
+                        caller, Permission.ADMINISTER, Command.newBuilder().setAddOrganization(organization)))
+                .thenApply(_ -> organization);
+    }
+
+    CompletableFuture<ReplicaStatus> declareDiskIntact(Caller caller, DeclareDiskIntactRequest request) {
+        return access.runCommand(caller, Permission.ADMINISTER, REQUEST_COST, () -> {
+            String reason = request.getReason();
+            if (reason.isBlank() || reason.length() > Limits.MAX_TEXT_LENGTH) {
+                throw InputErrors.createMismatch("reason", "1 to " + Limits.MAX_TEXT_LENGTH + " characters", reason);
+            }
+            if (signingKeys.get().stream()
+                    .noneMatch(
+                            key -> SigningKey.isValidDiskIntact(key.getPublicKey(), reason, request.getSignature()))) {
+                throw ApiErrors.createException(
+                        ErrorCode.ERROR_CODE_PERMISSION_DENIED,
+                        "signature is not by a key in this replica's signing_key_directory; run"
+                                + " `troth replica declare-disk-intact` on its host");
+            }
+            return replica.declareDiskIntact(caller, reason).thenApply(_ -> replica.getStatus());
+        });
+    }
+}

@@ -1,0 +1,48 @@
+package dev.troth.node.api;
+
+import java.util.List;
+
+/**
+ * The pools that bound the API's memory. A call is charged to its token in one of them from its first byte until its
+ * response has left the process. They are separate so that a token that fills one still gets its refusals through the
+ * others. Thread-safe.
+ */
+public final class ApiMemory {
+    /** The part of the request pool that reads leave free, so that waiting polls cannot crowd out pledges. */
+    static final long COMMAND_RESERVE_BYTES = 32 << 20;
+
+    private static final long LARGE_RESPONSE_CAPACITY_BYTES = 128 << 20;
+
+    private final AdmissionControl bodies = new AdmissionControl("partial request bodies", 64 << 20);
+    private final AdmissionControl requests = new AdmissionControl("requests in flight", 128 << 20);
+    private final AdmissionControl smallResponses = new AdmissionControl("unread small responses", 64 << 20);
+    private final AdmissionControl largeResponses =
+            new AdmissionControl("unread responses", LARGE_RESPONSE_CAPACITY_BYTES);
+    private final List<AdmissionControl> pools = List.of(bodies, requests, smallResponses, largeResponses);
+
+    public BodyAccount createBodyAccount() {
+        return new BodyAccount(bodies);
+    }
+
+    /** Throws {@link ApiException} with OVERLOADED if the token would exceed its share. */
+    public Charge chargeSmallResponse(String tokenName, long bytes) {
+        return new Charge(smallResponses, tokenName, bytes);
+    }
+
+    /** As {@link #chargeSmallResponse}. The charge is capped, so that even the largest block can be read. */
+    public Charge chargeLargeResponse(String tokenName, long bytes) {
+        return new Charge(largeResponses, tokenName, Math.min(bytes, LARGE_RESPONSE_CAPACITY_BYTES / 3));
+    }
+
+    public long getUsedBytes() {
+        return pools.stream().mapToLong(AdmissionControl::getUsedBytes).sum();
+    }
+
+    long getRefusedCount() {
+        return pools.stream().mapToLong(AdmissionControl::getRefusedCount).sum();
+    }
+
+    AdmissionControl getRequestPool() {
+        return requests;
+    }
+}

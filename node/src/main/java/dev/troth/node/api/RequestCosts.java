@@ -1,0 +1,77 @@
+package dev.troth.node.api;
+
+import dev.troth.proto.Command;
+import dev.troth.proto.Condition;
+import dev.troth.proto.PledgeTerms;
+import java.util.List;
+
+/** Estimates of the peak heap, in bytes, that a request occupies from its admission until its response exists. */
+final class RequestCosts {
+    static final long REQUEST_COST = 8 << 10;
+
+    /** A resource with 1,000 intervals, holders and energy balances; or the federation. */
+    static final long VIEW_COST = 256 << 10;
+
+    static final long ARCHIVE_COST = 16 << 20;
+
+    /** One element of a listing, which shares its terms with the state. */
+    private static final long LISTED_ITEM_COST = 256;
+
+    /** One pledge in flight, without its serialized request. */
+    private static final long PLEDGE_COST = 1 << 10;
+
+    /** A condition that is a list is five objects, however short its encoding. */
+    private static final long CONDITION_NODE_COST = 160;
+
+    private static final long STRING_COST = 56;
+
+    /** The parsed command, and its encoding on the way to the leader. */
+    private static final long COST_PER_COMMAND_BYTE = 4;
+
+    private RequestCosts() {}
+
+    static long estimateListing(int limit) {
+        int itemCount = limit == 0 ? ApiLimits.DEFAULT_PAGE_SIZE : Math.clamp(limit, 0, ApiLimits.MAX_PAGE_SIZE);
+        return REQUEST_COST + itemCount * LISTED_ITEM_COST;
+    }
+
+    /** For a submission or a withdrawal, with its result on a stream. */
+    static long estimatePledge(Command command) {
+        PledgeTerms terms = command.getSubmitPledge().getTerms();
+        if (!terms.hasCondition()) {
+            return PLEDGE_COST + command.getSerializedSize();
+        }
+        return capCost(PLEDGE_COST
+                + COST_PER_COMMAND_BYTE * command.getSerializedSize()
+                + CONDITION_NODE_COST * countNodes(terms.getCondition()));
+    }
+
+    static long estimateUnaryPledge(Command command) {
+        return PLEDGE_COST + estimatePledge(command);
+    }
+
+    static long estimateCommand(Command command) {
+        int stringCount = command.getPutResource().getTerms().getAgentsCount()
+                + command.getOpenRound().getTerms().getAudienceCount();
+        return capCost(REQUEST_COST + COST_PER_COMMAND_BYTE * command.getSerializedSize() + STRING_COST * stringCount);
+    }
+
+    /** Only an invalid command costs more. It must be admitted, so that its caller gets 413 instead of 429. */
+    private static long capCost(long costBytes) {
+        return Math.min(costBytes, 8L * ApiLimits.MAX_MESSAGE_BYTES);
+    }
+
+    private static int countNodes(Condition condition) {
+        List<Condition> children = switch (condition.getKindCase()) {
+            case ALL_OF -> condition.getAllOf().getConditionsList();
+            case ANY_OF -> condition.getAnyOf().getConditionsList();
+            case AT_LEAST -> condition.getAtLeast().getConditionsList();
+            default -> List.of();
+        };
+        int nodeCount = 1;
+        for (Condition child : children) {
+            nodeCount += countNodes(child);
+        }
+        return nodeCount;
+    }
+}

@@ -1,0 +1,23 @@
+package dev.troth.node.api;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.Identifiers;
+
+/** The errors for a round that this organization does not know. Only the round's home knows that it does not exist. */
+final class UnknownRounds {
+    private UnknownRounds() {}
+
+    static ApiError createError(String organizationId, String roundId) {
+        ApiError error = ApiErrors.create(
+                ErrorCode.ERROR_CODE_UNKNOWN_ROUND, "round_id " + roundId + " is unknown to " + organizationId);
+        String homeId = Identifiers.getOrganizationId(roundId);
+        return homeId.equals(organizationId)
+                ? error
+                : Futures.makeRetryable(
+                        error,
+                        "its announcement by " + homeId + " is late, or it does not exist, or its audience lacks "
+                                + organizationId);
+    }
+}

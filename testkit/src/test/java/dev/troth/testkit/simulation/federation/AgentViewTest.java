@@ -1,0 +1,105 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.troth.proto.Caller;
+import dev.troth.proto.Condition;
+import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.ListResourcesRequest;
+import dev.troth.proto.ListResourcesResponse;
+import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.Round;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.Window;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An agent sees no other agent's resources or pledges. */
+class AgentViewTest extends AgentScenario {
+    @BeforeEach
+    void createResources() {
+        setAgents("a-smelter", FIRST);
+        setAgents("b-battery", SECOND);
+        setAgents("c-smelter", FIRST);
+    }
+
+    @Test
+    void receiptWithAnotherAgentsConditionIsWithheld() {
+        openRound(Duration.ofSeconds(3));
+        submit(
+                ROUND_ID,
+                "unmet",
+                createTerms("a-smelter", 7).setCondition(Condition.newBuilder().setTotalAtLeastKw(812_345)));
+        submit(ROUND_ID, "plain", createTerms("b-battery", 5));
+
+        Round other = waitForOutcome(SECOND);
+
+        assertThat(other.toString()).doesNotContain("812345", "unmet", "smelter");
+        assertThat(other.getReceiptWithheld()).isTrue();
+        assertThat(List.of(waitForOutcome(FIRST), waitForOutcome(ADMIN)))
+                .allSatisfy(round -> assertThat(round.getReceipt().toString()).contains("812345"))
+                .noneMatch(Round::getReceiptWithheld);
+    }
+
+    @Test
+    void receiptWithAnotherAgentsCalledAmountIsWithheld() {
+        long deadlineMillis = simulation.getWallMillis() + 3_000;
+        var request = OpenRoundRequest.newBuilder()
+                .setName("round")
+                .setTerms(RoundTerms.newBuilder()
+                        .setTargetKw(30)
+                        .setCapKw(30)
+                        .setDeadlineMillis(deadlineMillis)
+                        .setWindow(Window.newBuilder()
+                                .setStartMillis(deadlineMillis + 60_000)
+                                .setEndMillis(deadlineMillis + 120_000)))
+                .build();
+        call(home.findLeader(), service -> service.openRound(ADMIN, request));
+        submit(ROUND_ID, "partial", createTerms("a-smelter", 100).setMinKw(1));
+
+        assertThat(waitForOutcome(FIRST).getPledges(0).getCommittedKw()).isEqualTo(30);
+        assertThat(waitForOutcome(FIRST).hasReceipt()).isTrue();
+        assertThat(waitForOutcome(SECOND).hasReceipt()).isFalse();
+    }
+
+    @Test
+    void viewSaysThatItIsFilteredAndKeepsAReceiptWithoutTerms() {
+        openRound(Duration.ofSeconds(3));
+        submit(ROUND_ID, "large", createTerms("a-smelter", 7));
+        submit(ROUND_ID, "small", createTerms("b-battery", 5));
+
+        Round round = waitForOutcome(SECOND);
+
+        assertThat(round.getPledgesList()).extracting(Pledge::getId).containsExactly("org-2:small");
+        assertThat(List.of(round.getPledgesFiltered(), round.hasReceipt())).containsOnly(true);
+        assertThat(waitForOutcome(ADMIN).getPledgesFiltered()).isFalse();
+    }
+
+    @Test
+    void cursorOfAListingNamesNoResourceOfAnotherAgent() {
+        var request = ListResourcesRequest.newBuilder().setLimit(1);
+
+        var first = call(getReplica(0), service -> service.listResources(FIRST, request.build()));
+        var last = call(
+                getReplica(0),
+                service -> service.listResources(
+                        FIRST, request.setAfter(first.getNextCursor()).build()));
+
+        assertThat(List.of(first, last))
+                .extracting(page -> page.getResources(0).getId(), ListResourcesResponse::getNextCursor)
+                .containsExactly(tuple("org-2:a-smelter", "a-smelter"), tuple("org-2:c-smelter", ""));
+    }
+
+    private Round waitForOutcome(Caller caller) {
+        var request = GetRoundRequest.newBuilder()
+                .setRoundId(ROUND_ID)
+                .setWaitMillis(20_000)
+                .build();
+        return call(getReplica(1), service -> service.getRound(caller, request));
+    }
+}
