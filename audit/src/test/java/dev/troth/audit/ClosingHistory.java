@@ -141,16 +141,6 @@ final class ClosingHistory extends ScriptedHistory {
         skipTo(deadlineOffsetMillis + 4_000);
     }
 
-    private void skipTo(long offsetMillis) {
-        timeMillis = START_MILLIS + offsetMillis;
-        deliverMessages();
-    }
-
-    private void openRound(ScriptedOrganization home, String roundId, RoundTerms.Builder terms) {
-        execute(home, createRound(roundId, terms));
-        deliverMessages();
-    }
-
     private static RoundTerms.Builder createRoundTerms(
             long targetKw, long deadlineOffsetMillis, int startHour, int endHour) {
         return RoundTerms.newBuilder()

@@ -17,6 +17,7 @@ public final class Fixtures {
     public static final Path BUNDLE_FILE = DIRECTORY.resolve("evening-peak.bundle");
     public static final Path PLEDGE_FILE = DIRECTORY.resolve("pledge.json");
     static final Path CLOSING_DIRECTORY = DIRECTORY.resolveSibling("rules-1-closing");
+    static final Path DELIVERY_DIRECTORY = DIRECTORY.resolveSibling("rules-2");
 
     private Fixtures() {}
 
@@ -52,6 +53,13 @@ public final class Fixtures {
         if (Files.notExists(CLOSING_DIRECTORY)) {
             writeHistory(
                     CLOSING_DIRECTORY, ClosingHistory.run(), ClosingHistory.CAPPED_ROUND, ClosingHistory.PARKED_ROUND);
+        }
+        if (Files.notExists(DELIVERY_DIRECTORY)) {
+            writeHistory(
+                    DELIVERY_DIRECTORY,
+                    DeliveryHistory.run(),
+                    DeliveryHistory.DECLINED_ROUND,
+                    DeliveryHistory.STALE_ROUND);
         }
     }
 

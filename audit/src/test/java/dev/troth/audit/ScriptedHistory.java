@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleExporter;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.proto.Command;
@@ -41,10 +42,16 @@ public abstract class ScriptedHistory {
     final Set<ScriptedOrganization> isolated = new HashSet<>();
 
     final List<ScriptedOrganization> organizations = new ArrayList<>(List.of(a, b, c));
+    private final Rules initialRules;
     private final Consumer<ScriptedOrganization> afterBlock;
     long timeMillis = START_MILLIS;
 
     ScriptedHistory(Consumer<ScriptedOrganization> afterBlock) {
+        this(Rules.VERSION_1, afterBlock);
+    }
+
+    ScriptedHistory(Rules initialRules, Consumer<ScriptedOrganization> afterBlock) {
+        this.initialRules = initialRules;
         this.afterBlock = afterBlock;
     }
 
@@ -55,6 +62,7 @@ public abstract class ScriptedHistory {
     public Federation getFederation() {
         return Federation.newBuilder()
                 .setId("fixture")
+                .setRulesVersion(initialRules.encode())
                 .addAllOrganizations(organizations.stream()
                         .map(ScriptedOrganization::getPublicPart)
                         .toList())
@@ -103,6 +111,16 @@ public abstract class ScriptedHistory {
                 }
             }
         }
+    }
+
+    void skipTo(long offsetMillis) {
+        timeMillis = START_MILLIS + offsetMillis;
+        deliverMessages();
+    }
+
+    void openRound(ScriptedOrganization home, String roundId, RoundTerms.Builder terms) {
+        execute(home, createRound(roundId, terms));
+        deliverMessages();
     }
 
     static Command.Builder createResource(String name) {

@@ -30,6 +30,8 @@ public enum Check {
     CAP,
     /** Committed, held and locked energy never exceeds a budget. */
     ENERGY,
+    /** An agent's terms stay within those that an admin has set. */
+    CEILING,
     /** A receipt verifies offline and proves the answer that it came with. */
     RECEIPTS,
     /** Every round that is due is decided, applied everywhere and settled. */

@@ -36,15 +36,13 @@ final class EffectModel {
     /** The pledges for which the feed must hold a notice. */
     final Set<LocalPledge> notified = new HashSet<>();
 
-    private final String organizationId;
     private final Map<String, Participation> participations;
     private final Violations violations;
 
     /** The rounds in which the current block issued an effect or delivered a Notice. */
     private final Set<Participation> changedRounds = new HashSet<>();
 
-    EffectModel(String organizationId, Map<String, Participation> participations, Violations violations) {
-        this.organizationId = organizationId;
+    EffectModel(Map<String, Participation> participations, Violations violations) {
         this.participations = participations;
         this.violations = violations;
     }

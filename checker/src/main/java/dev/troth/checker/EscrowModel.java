@@ -1,5 +1,6 @@
 package dev.troth.checker;
 
+import static dev.troth.checker.Check.CEILING;
 import static dev.troth.checker.Check.CORRECT_ANSWERS;
 import static dev.troth.checker.Check.DECLINES;
 import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
@@ -18,6 +19,8 @@ import dev.troth.proto.LockState;
 import dev.troth.proto.PledgeAnswered;
 import dev.troth.proto.PledgeResolved;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.ResourcePut;
+import dev.troth.proto.Role;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
@@ -47,17 +50,8 @@ final class EscrowModel {
 
     void apply(String resourceId, EscrowEvent event, BlockContext block) throws InvalidProtocolBufferException {
         switch (event.getKindCase()) {
-            case RESOURCE_PUT -> {
-                ResourceModel resource = resources.computeIfAbsent(resourceId, ResourceModel::new);
-                resource.setTerms(event.getResourcePut().getTerms());
-                Window future = Window.newBuilder()
-                        .setStartMillis(block.getTimeMillis())
-                        .setEndMillis(Long.MAX_VALUE)
-                        .build();
-                resource.declined.forEach(pledge -> resource.claim(pledge.window, -pledge.claimedKw));
-                checkLimits(resource, future, "a change of terms");
-                resource.declined.forEach(pledge -> resource.claim(pledge.window, pledge.claimedKw));
-            }
+            case RESOURCE_PUT ->
+                applyPut(resources.computeIfAbsent(resourceId, ResourceModel::new), event.getResourcePut(), block);
             case RECORDED -> applyRecorded(resourceId, event, block);
             case REFUSED -> {
                 LocalPledge pledge =
@@ -65,9 +59,35 @@ final class EscrowModel {
                 pledge.status = PLEDGE_STATUS_REFUSED;
                 pledge.refusalCode = event.getRefused().getRefusal().getCode();
             }
-            case RESOURCE_PUT_REFUSED, CONDITION_LOST, NOTICE_ISSUED, RESOURCE_STATE, PLEDGE_STATE, KIND_NOT_SET -> {}
+            case RESOURCE_PUT_REFUSED,
+                    CONDITION_LOST,
+                    NOTICE_ISSUED,
+                    RESOURCE_STATE,
+                    PLEDGE_STATE,
+                    COMMITMENTS_PRUNED,
+                    KIND_NOT_SET -> {}
             default -> applyToExistingPledge(resourceId, event, block);
         }
+    }
+
+    private void applyPut(ResourceModel resource, ResourcePut put, BlockContext block) {
+        resource.applyPut(put);
+        boolean bounded =
+                block.getVersion().includesVersion2() && put.getCaller().getRole() != Role.ROLE_ADMIN;
+        if ((bounded && !put.getKeepsCeiling()) || resource.exceedsCeiling()) {
+            violations.add(
+                    CEILING,
+                    "a put of %s by %s exceeds or moves its ceiling",
+                    resource.id,
+                    put.getCaller().getSubject());
+        }
+        Window future = Window.newBuilder()
+                .setStartMillis(block.getTimeMillis())
+                .setEndMillis(Long.MAX_VALUE)
+                .build();
+        resource.declined.forEach(pledge -> resource.claim(pledge.window, -pledge.claimedKw));
+        checkLimits(resource, future, "a change of terms");
+        resource.declined.forEach(pledge -> resource.claim(pledge.window, pledge.claimedKw));
     }
 
     private void applyToExistingPledge(String resourceId, EscrowEvent event, BlockContext block)

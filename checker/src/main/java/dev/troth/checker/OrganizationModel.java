@@ -46,7 +46,7 @@ final class OrganizationModel {
         this.id = id;
         this.faultyIds = faultyIds;
         this.violations = violations;
-        this.effects = new EffectModel(id, participations, violations);
+        this.effects = new EffectModel(participations, violations);
         this.escrow = new EscrowModel(id, participations, effects, violations);
     }
 

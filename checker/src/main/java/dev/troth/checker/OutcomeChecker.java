@@ -146,7 +146,7 @@ final class OutcomeChecker {
         // In general the selection is a bounded search. Without conditions or missing votes it is locally minimal.
         if (committedKw > terms.getCapKw()
                 && offers.stream().noneMatch(offer -> offer.getTerms().hasCondition())
-                && committed.stream().allMatch(index -> solver.isReady(round.pledges.get(index)))
+                && committed.stream().allMatch(index -> solver.canCarry(round.pledges.get(index)))
                 && committed.stream().anyMatch(index -> isReducible(index, committedKw))) {
             violations.add(CAP, "round %s called %d kW, needlessly above its cap_kw", round.id, committedKw);
         }
@@ -154,7 +154,7 @@ final class OutcomeChecker {
 
     /** A later pass may replace the first only if the first misses the cap, and only with a smaller total. */
     private void checkMeritOrder(BitSet holding, long committedKw) {
-        var firstPass = new MeritOrderOracle(terms, offers, oracle, holding, solver.select(solver::isReady));
+        var firstPass = new MeritOrderOracle(terms, offers, oracle, holding, solver.select(solver::canCarry));
         if (firstPass.getTotalKw() > terms.getCapKw() && committedKw < firstPass.getTotalKw()) {
             return;
         }

@@ -2,6 +2,7 @@ package dev.troth.checker;
 
 import dev.troth.proto.CapacityStep;
 import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 import java.math.BigInteger;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The capacity of one resource and the claims on it, as of the event that the checker has reached. */
 final class ResourceModel {
@@ -26,17 +28,41 @@ final class ResourceModel {
     private final StepFunction claimedKw = new StepFunction();
     private StepFunction scheduleOffsetKw = new StepFunction();
     private ResourceTerms terms = ResourceTerms.getDefaultInstance();
+    private ResourceTerms ceiling = terms;
+
+    /** Those of the terms and of the ceiling. */
+    private List<EnergyBudget> budgets = List.of();
 
     ResourceModel(String id) {
         this.id = id;
     }
 
-    void setTerms(ResourceTerms newTerms) {
-        terms = newTerms;
-        scheduleOffsetKw = new StepFunction();
-        for (CapacityStep step : newTerms.getScheduleList()) {
-            scheduleOffsetKw.add(step.getWindow(), step.getCapacityKw() - newTerms.getCapacityKw());
+    void applyPut(ResourcePut put) {
+        terms = put.getTerms();
+        if (!put.getKeepsCeiling()) {
+            ceiling = put.hasCeiling() ? put.getCeiling() : terms;
         }
+        budgets = Stream.concat(terms.getEnergyBudgetsList().stream(), ceiling.getEnergyBudgetsList().stream())
+                .distinct()
+                .toList();
+        scheduleOffsetKw = new StepFunction();
+        for (CapacityStep step : terms.getScheduleList()) {
+            scheduleOffsetKw.add(step.getWindow(), step.getCapacityKw() - terms.getCapacityKw());
+        }
+    }
+
+    boolean exceedsCeiling() {
+        StepFunction headroomKw = new StepFunction();
+        ceiling.getScheduleList()
+                .forEach(step -> headroomKw.add(step.getWindow(), step.getCapacityKw() - ceiling.getCapacityKw()));
+        terms.getScheduleList()
+                .forEach(step -> headroomKw.add(step.getWindow(), terms.getCapacityKw() - step.getCapacityKw()));
+        for (long time = 0; time != Long.MAX_VALUE; time = headroomKw.getNextStepMillis(time)) {
+            if (terms.getCapacityKw() > ceiling.getCapacityKw() + headroomKw.getValue(time)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Adds to the power that is committed, held firm or locked. A negative amount releases. */
@@ -59,7 +85,7 @@ final class ResourceModel {
 
     /** Tests each budget whose period has a claim within {@code window}. A budget may be set below what is already spent. */
     boolean exceedsEnergy(Window window) {
-        for (EnergyBudget budget : terms.getEnergyBudgetsList()) {
+        for (EnergyBudget budget : budgets) {
             Window period = budget.getPeriod();
             BigInteger limit = BigInteger.valueOf(budget.getEnergyKwh()).multiply(MILLIS_PER_HOUR);
             if (isClaimed(period, window) && claimedKw.integrate(period).compareTo(limit) > 0) {

@@ -28,12 +28,10 @@ final class SupportChecker {
 
     /** Checks the step after which the round can only finalize: its first precommit, or else its decision. */
     void checkCarryingIsConfirmed(String step) {
-        ConfirmationModel model = confirmations;
-        if (model == null) {
+        if (confirmations == null) {
             return;
         }
-        BitSet carrying =
-                solver.solveOffered(pledge -> solver.isReady(pledge) && !model.isSilent(pledge.organizationId));
+        BitSet carrying = solver.solveOffered(solver::canCarry);
         BitSet confirmed = solver.solveOffered(pledge -> solver.isReady(pledge) && isFresh(pledge));
         long confirmedKw = solver.conditions.getTotalKw(confirmed);
         if (confirmedKw < round.terms.getTargetKw()) {

@@ -3,7 +3,6 @@ package dev.troth.audit.crosslog;
 import dev.troth.audit.replay.ArchiveReplay;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.VerificationException;
-import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
@@ -36,20 +35,7 @@ public final class CrossLogAudit {
             List<String> missingOrganizationIds,
             List<Violation> violations) {}
 
-    private record Entry(OrganizationLog log, ChainState end, LongFunction<ArchivedBlock> readBlock) {
-        /** Returns the height up to which this organization has received the blocks of {@code senderId}. */
-        long getReceivedHeight(String senderId) {
-            if (senderId.equals(log.organizationId)) {
-                return end.getHeight();
-            }
-            Certificate certificate = end.getInboxState().getLastCertificate(senderId);
-            return certificate == null
-                    ? 0
-                    : Certificates.getTrustedHeader(certificate).getHeight();
-        }
-    }
-
-    private final SortedMap<String, Entry> entries = new TreeMap<>();
+    private final SortedMap<String, AuditedLog> entries = new TreeMap<>();
     private final List<Violation> violations = new ArrayList<>();
     private long decidedRoundCount;
     private long effectCount;
@@ -58,17 +44,18 @@ public final class CrossLogAudit {
     /** Adds an organization whose archive {@link ArchiveReplay} has replayed up to {@code end}. */
     public void addLog(OrganizationLog log, ChainState end, LongFunction<ArchivedBlock> readBlock)
             throws VerificationException {
-        if (entries.put(log.organizationId, new Entry(log, end, readBlock)) != null) {
+        if (entries.put(log.organizationId, new AuditedLog(log, end, readBlock)) != null) {
             throw new VerificationException("two archives belong to " + log.organizationId);
         }
     }
 
     /** Call it once, after adding the logs. */
     public Report check(Federation federation) {
-        for (Entry entry : entries.values()) {
+        for (AuditedLog entry : entries.values()) {
             violations.addAll(entry.log().violations);
             entries.values().forEach(sender -> checkSameLog(sender, entry));
             entry.log().homeRounds.forEach((roundId, round) -> checkRoundOfHome(roundId, round));
+            new DeclineAudit(entries, entry, violations).checkRounds();
             entry.log().appliedOutcomes.forEach((roundId, summary) -> checkAppliedOutcome(entry, roundId, summary));
             entry.log().pledges.forEach((pledgeId, pledge) -> checkPledgeOfOwner(entry, pledgeId, pledge));
         }
@@ -80,7 +67,7 @@ public final class CrossLogAudit {
     }
 
     /** One header suffices: it covers the stream's hash chain, and so every message that the receiver has accepted. */
-    private void checkSameLog(Entry sender, Entry receiver) {
+    private void checkSameLog(AuditedLog sender, AuditedLog receiver) {
         String senderId = sender.log().organizationId;
         Certificate accepted = receiver.end().getInboxState().getLastCertificate(senderId);
         long height = receiver.getReceivedHeight(senderId);
@@ -109,9 +96,9 @@ public final class CrossLogAudit {
         }
         HomeRound.Decision decision = round.decisions.getFirst();
         String homeId = Identifiers.getOrganizationId(roundId);
-        Map<String, Entry> receivers = new HashMap<>();
+        Map<String, AuditedLog> receivers = new HashMap<>();
         for (String memberId : round.audience) {
-            Entry member = entries.get(memberId);
+            AuditedLog member = entries.get(memberId);
             if (member == null || member.getReceivedHeight(homeId) < decision.height()) {
                 pendingCount++;
                 continue;
@@ -124,7 +111,7 @@ public final class CrossLogAudit {
             }
         }
         decision.pledges().forEach((pledgeId, expected) -> {
-            Entry owner = receivers.get(Identifiers.getOrganizationId(pledgeId));
+            AuditedLog owner = receivers.get(Identifiers.getOrganizationId(pledgeId));
             if (owner != null && expected.committedKw() > 0) {
                 checkEffect(owner, roundId, round, pledgeId, expected);
             }
@@ -132,7 +119,7 @@ public final class CrossLogAudit {
     }
 
     private void checkEffect(
-            Entry owner, String roundId, HomeRound round, String pledgeId, HomeRound.Resolution expected) {
+            AuditedLog owner, String roundId, HomeRound round, String pledgeId, HomeRound.Resolution expected) {
         OrganizationLog.LocalPledge pledge = owner.log().pledges.get(pledgeId);
         boolean due = !expected.deferred()
                 || owner.getReceivedHeight(Identifiers.getOrganizationId(roundId))
@@ -141,7 +128,7 @@ public final class CrossLogAudit {
                 || !pledge.roundId.equals(roundId)
                 || pledge.resolution == null
                 || pledge.resolution.getCommittedKw() != expected.committedKw()
-                || (due && pledge.issuedKw != expected.committedKw())) {
+                || (due && pledge.issuedKw != expected.committedKw() && pledge.cancelledHeight == 0)) {
             report(
                     Promise.ATOMIC_EFFECTS,
                     "round " + roundId + " committed " + expected.committedKw() + " kW of pledge " + pledgeId
@@ -152,7 +139,7 @@ public final class CrossLogAudit {
     }
 
     /** From a member's side: what it applied is what the home decided. */
-    private void checkAppliedOutcome(Entry member, String roundId, OutcomeSummary applied) {
+    private void checkAppliedOutcome(AuditedLog member, String roundId, OutcomeSummary applied) {
         HomeRound.Decision decision = findDecision(roundId);
         if (decision == null && isAheadOfHome(member, roundId)) {
             pendingCount++;
@@ -165,7 +152,7 @@ public final class CrossLogAudit {
     }
 
     /** From an owner's side: each commitment and effect is one that the home decided. */
-    private void checkPledgeOfOwner(Entry owner, String pledgeId, OrganizationLog.LocalPledge pledge) {
+    private void checkPledgeOfOwner(AuditedLog owner, String pledgeId, OrganizationLog.LocalPledge pledge) {
         long loggedKw = Math.max(pledge.issuedKw, pledge.resolution == null ? 0 : pledge.resolution.getCommittedKw());
         HomeRound.Decision decision = findDecision(pledge.roundId);
         if (loggedKw == 0 || (decision == null && isAheadOfHome(owner, pledge.roundId))) {
@@ -182,15 +169,15 @@ public final class CrossLogAudit {
     }
 
     private HomeRound.@Nullable Decision findDecision(String roundId) {
-        Entry home = entries.get(Identifiers.getOrganizationId(roundId));
+        AuditedLog home = entries.get(Identifiers.getOrganizationId(roundId));
         HomeRound round = home == null ? null : home.log().homeRounds.get(roundId);
         return round == null || round.decisions.isEmpty() ? null : round.decisions.getFirst();
     }
 
-    private boolean isAheadOfHome(Entry member, String roundId) {
+    private boolean isAheadOfHome(AuditedLog member, String roundId) {
         String homeId = Identifiers.getOrganizationId(roundId);
-        Entry home = entries.get(homeId);
-        return home == null || member.getReceivedHeight(homeId) > home.end().getHeight();
+        AuditedLog home = entries.get(homeId);
+        return home == null || member.isAheadOf(home);
     }
 
     private void report(Promise promise, String description) {

@@ -1,7 +1,10 @@
 package dev.troth.audit.crosslog;
 
 import dev.troth.audit.PledgeOutcome;
+import dev.troth.core.actor.EffectResponses;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Dispositions;
+import dev.troth.proto.Notice;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundEvent;
@@ -23,7 +26,11 @@ final class HomeRound {
 
     private record AcceptedOffer(String pledgeId, long kw) {}
 
+    /** {@code height} is that of the home's block that sent it. */
+    record SentNotice(long remainingKw, List<String> lostPledgeIds, long height) {}
+
     final List<String> audience;
+    final Rules rules;
 
     /** A pledge's number is its index plus 1. */
     private final List<AcceptedOffer> offers = new ArrayList<>();
@@ -33,7 +40,14 @@ final class HomeRound {
     /** The height of the home's block that activated a deferred effect, by pledge id. */
     final Map<String, Long> activationHeights = new HashMap<>();
 
+    /** The height of the home's block that logged a decline or an expiry, by pledge id. */
+    final Map<String, Long> cancellationHeights = new LinkedHashMap<>();
+
+    final List<SentNotice> notices = new ArrayList<>();
+    boolean settled;
+
     HomeRound(RoundOpened opened) {
+        rules = Rules.decode(opened.getRulesVersion());
         audience = opened.getAudienceList();
     }
 
@@ -50,6 +64,16 @@ final class HomeRound {
                     resolvePledges(event.getDecided().getDispositions())));
         } else if (event.hasActivated()) {
             event.getActivated().getNumbersList().forEach(number -> activationHeights.put(getPledgeId(number), height));
+        } else if (EffectResponses.isCancelling(event.getEffectReported().getResponse())) {
+            cancellationHeights.put(getPledgeId(event.getEffectReported().getNumber()), height);
+        } else if (event.hasNoticeSent()) {
+            Notice notice = event.getNoticeSent();
+            notices.add(new SentNotice(
+                    notice.getRemainingKw(),
+                    notice.getLostNumbersList().stream().map(this::getPledgeId).toList(),
+                    height));
+        } else if (event.hasSettled()) {
+            settled = true;
         }
     }
 

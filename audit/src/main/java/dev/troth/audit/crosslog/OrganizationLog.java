@@ -1,18 +1,24 @@
 package dev.troth.audit.crosslog;
 
-import dev.troth.proto.EffectResponse;
+import dev.troth.core.actor.EffectResponses;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
+import dev.troth.proto.Escrow;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeResolved;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The facts of one organization's log that the cross-log audit compares. */
@@ -21,6 +27,7 @@ public final class OrganizationLog {
     static final class LocalPledge {
         final String roundId;
         final Window window;
+        final long kw;
 
         @Nullable
         PledgeResolved resolution;
@@ -28,11 +35,19 @@ public final class OrganizationLog {
         /** The kW of the effect that the agent was given, or 0. */
         long issuedKw;
 
-        boolean declined;
+        /** The kW that the pledge holds, has locked or has committed. */
+        long claimedKw;
 
-        LocalPledge(String roundId, Window window) {
+        /** The height of the block in which the pledge was declined or expired, or 0. */
+        long cancelledHeight;
+
+        boolean conditionLost;
+
+        LocalPledge(String roundId, Window window, PledgeTerms terms) {
             this.roundId = roundId;
             this.window = window;
+            kw = terms.getKw();
+            claimedKw = terms.getEscrow() == Escrow.ESCROW_SHARED ? 0 : kw;
         }
     }
 
@@ -42,8 +57,13 @@ public final class OrganizationLog {
     final Map<String, HomeRound> homeRounds = new LinkedHashMap<>();
     final Map<String, OutcomeSummary> appliedOutcomes = new LinkedHashMap<>();
     final Map<String, LocalPledge> pledges = new LinkedHashMap<>();
+
+    /** The {@code remaining_kw} of each Notice that was received, by round id. */
+    final Map<String, List<Long>> noticeAmountsKw = new HashMap<>();
+
     final List<Violation> violations = new ArrayList<>();
     private final Map<String, Window> windowsByRound = new HashMap<>();
+    private final Set<String> expiringRoundIds = new HashSet<>();
     private final Map<String, ResourceCommitments> resources = new HashMap<>();
 
     /** Takes the events of a replay, in order. */
@@ -57,61 +77,108 @@ public final class OrganizationLog {
             Objects.requireNonNull(homeRounds.get(actorId)).applyEvent(event.getRound(), event.getHeight());
         } else if (event.getParticipation().hasAnnounced()) {
             windowsByRound.put(actorId, event.getParticipation().getAnnounced().getWindow());
+            if (Rules.decode(event.getParticipation().getRulesVersion()).has(Feature.WINDOW_EXPIRY)) {
+                expiringRoundIds.add(actorId);
+            }
+        } else if (event.getParticipation().hasNoticeReceived()) {
+            noticeAmountsKw
+                    .computeIfAbsent(actorId, _ -> new ArrayList<>())
+                    .add(event.getParticipation().getNoticeReceived().getRemainingKw());
         } else if (event.getParticipation().hasOutcomeApplied()) {
             if (appliedOutcomes.put(actorId, event.getParticipation().getOutcomeApplied()) != null) {
                 violations.add(new Violation(
                         Promise.ONE_OUTCOME, organizationId + " applied two outcomes of round " + actorId));
             }
         } else if (event.hasEscrow()) {
-            addEscrowEvent(actorId, event.getEscrow(), event.getTimeMillis());
+            addEscrowEvent(event);
         }
     }
 
-    private void addEscrowEvent(String resourceId, EscrowEvent event, long timeMillis) {
-        ResourceCommitments resource = resources.computeIfAbsent(resourceId, _ -> new ResourceCommitments());
+    private void addEscrowEvent(Event logged) {
+        EscrowEvent event = logged.getEscrow();
+        String resourceId = logged.getActorId();
         String pledgeId = Identifiers.join(organizationId, event.getPledgeName());
         switch (event.getKindCase()) {
-            case RESOURCE_PUT -> resource.changeTerms(event.getResourcePut().getTerms(), timeMillis);
-            case RECORDED ->
+            case RESOURCE_PUT -> getResource(resourceId).changeTerms(event.getResourcePut(), logged.getTimeMillis());
+            case RECORDED -> {
+                Window window = Objects.requireNonNull(windowsByRound.get(event.getRoundId()));
                 pledges.put(
                         pledgeId,
                         new LocalPledge(
-                                event.getRoundId(), Objects.requireNonNull(windowsByRound.get(event.getRoundId()))));
-            case RESOLVED -> resolvePledge(pledgeId, event.getResolved(), resourceId, resource);
-            case EFFECT_ISSUED ->
-                getPledge(pledgeId).issuedKw += event.getEffectIssued().getKw();
-            case EFFECT_RESPONDED -> {
-                // Declining lets the owner lower the capacity, so the commitment no longer counts against it.
+                                event.getRoundId(), window, event.getRecorded().getTerms()));
+            }
+            case LOCK_CHANGED -> {
                 LocalPledge pledge = getPledge(pledgeId);
-                if (event.getEffectResponded().getResponse() == EffectResponse.EFFECT_RESPONSE_DECLINED
-                        && !pledge.declined) {
-                    pledge.declined = true;
-                    resource.add(
-                            pledge.window,
-                            -Objects.requireNonNull(pledge.resolution).getCommittedKw());
+                pledge.claimedKw = switch (event.getLockChanged().getState()) {
+                    case LOCK_STATE_LOCKED, LOCK_STATE_RECALLED, LOCK_STATE_PRECOMMITTED -> pledge.kw;
+                    default -> 0;
+                };
+            }
+            case RESOLVED -> resolvePledge(pledgeId, event.getResolved(), resourceId);
+            case EFFECT_ISSUED -> issueEffect(pledgeId, event.getEffectIssued().getKw(), logged.getTimeMillis());
+            case EFFECT_RESPONDED -> {
+                if (EffectResponses.isCancelling(event.getEffectResponded().getResponse())) {
+                    cancelPledge(pledgeId, resourceId, logged.getHeight());
                 }
             }
+            case CONDITION_LOST -> getPledge(pledgeId).conditionLost = true;
             default -> {}
         }
     }
 
-    private void resolvePledge(
-            String pledgeId, PledgeResolved resolution, String resourceId, ResourceCommitments resource) {
+    private void resolvePledge(String pledgeId, PledgeResolved resolution, String resourceId) {
         LocalPledge pledge = getPledge(pledgeId);
         if (pledge.resolution != null) {
             violations.add(new Violation(Promise.ATOMIC_EFFECTS, "pledge " + pledgeId + " was resolved twice"));
         }
         pledge.resolution = resolution;
-        if (resolution.getCommittedKw() > 0) {
-            resource.add(pledge.window, resolution.getCommittedKw());
-            String excess = resource.findExcess(pledge.window);
-            if (excess != null) {
-                violations.add(new Violation(
-                        Promise.NO_DOUBLE_COUNT,
-                        "with pledge " + pledgeId + " to round " + pledge.roundId + ", resource " + resourceId
-                                + " has committed " + excess));
-            }
+        if (pledge.cancelledHeight == 0) {
+            pledge.claimedKw = resolution.getCommittedKw();
+            consumeCapacity(pledgeId, resourceId);
         }
+    }
+
+    /** A decline before the outcome consumes what the pledge holds, whatever the outcome. */
+    private void cancelPledge(String pledgeId, String resourceId, long height) {
+        LocalPledge pledge = getPledge(pledgeId);
+        if (pledge.cancelledHeight == 0) {
+            pledge.cancelledHeight = height;
+            if (pledge.resolution == null) {
+                consumeCapacity(pledgeId, resourceId);
+            }
+            getResource(resourceId).markDeclined(pledge.window, pledge.claimedKw);
+        }
+    }
+
+    private void consumeCapacity(String pledgeId, String resourceId) {
+        LocalPledge pledge = getPledge(pledgeId);
+        if (pledge.claimedKw == 0) {
+            return;
+        }
+        getResource(resourceId).add(pledge.window, pledge.claimedKw);
+        String excess = getResource(resourceId).findExcess(pledge.window);
+        if (excess != null) {
+            violations.add(new Violation(
+                    Promise.NO_DOUBLE_COUNT,
+                    "with pledge " + pledgeId + " to round " + pledge.roundId + ", resource " + resourceId
+                            + " has committed " + excess));
+        }
+    }
+
+    private void issueEffect(String pledgeId, long kw, long timeMillis) {
+        LocalPledge pledge = getPledge(pledgeId);
+        pledge.issuedKw += kw;
+        boolean expired = expiringRoundIds.contains(pledge.roundId) && timeMillis >= pledge.window.getEndMillis();
+        if (expired || pledge.cancelledHeight != 0 || pledge.conditionLost) {
+            violations.add(new Violation(
+                    Promise.ATOMIC_EFFECTS,
+                    "the effect of pledge " + pledgeId + " was issued after "
+                            + (expired ? "its window had ended" : "it was cancelled")));
+        }
+    }
+
+    private ResourceCommitments getResource(String resourceId) {
+        return resources.computeIfAbsent(resourceId, _ -> new ResourceCommitments());
     }
 
     private LocalPledge getPledge(String pledgeId) {

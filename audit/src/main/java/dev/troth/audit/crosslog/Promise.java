@@ -12,5 +12,8 @@ public enum Promise {
     ATOMIC_EFFECTS,
 
     /** Promise 4: no power or energy counts toward two finalized rounds. */
-    NO_DOUBLE_COUNT
+    NO_DOUBLE_COUNT,
+
+    /** Since rules version 2: a decline or an expiry reaches the home, and its notice reaches the whole audience. */
+    ANNOUNCED_DECLINES
 }

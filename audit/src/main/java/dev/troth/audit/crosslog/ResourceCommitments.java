@@ -2,15 +2,18 @@ package dev.troth.audit.crosslog;
 
 import dev.troth.proto.CapacityStep;
 import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.json.Times;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,13 +25,31 @@ final class ResourceCommitments {
 
     private record TermsChange(ResourceTerms terms, long timeMillis) {}
 
+    private record Declined(Window window, long kw) {}
+
     /** A step function: the committed kW from each key to the next. */
     private final NavigableMap<Long, Long> committedKw = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
     private final List<TermsChange> changes = new ArrayList<>();
 
-    void changeTerms(ResourceTerms terms, long timeMillis) {
-        changes.add(new TermsChange(terms, timeMillis));
+    /** The commitments that were declined since the terms last changed. */
+    private final List<Declined> declined = new ArrayList<>();
+
+    /** The terms that an admin has set. Its energy budgets stay in force beside an agent's. */
+    private ResourceTerms ceiling = ResourceTerms.getDefaultInstance();
+
+    /** A declined commitment stays consumed, but new terms need not cover it. */
+    void changeTerms(ResourcePut put, long timeMillis) {
+        changes.add(new TermsChange(put.getTerms(), timeMillis));
+        if (!put.getKeepsCeiling()) {
+            ceiling = put.hasCeiling() ? put.getCeiling() : put.getTerms();
+        }
+        declined.forEach(commitment -> add(commitment.window(), -commitment.kw()));
+        declined.clear();
+    }
+
+    void markDeclined(Window window, long kw) {
+        declined.add(new Declined(window, kw));
     }
 
     void add(Window window, long kw) {
@@ -45,7 +66,10 @@ final class ResourceCommitments {
     }
 
     private @Nullable String findEnergyExcess(Window window) {
-        for (EnergyBudget budget : changes.getLast().terms().getEnergyBudgetsList()) {
+        Set<EnergyBudget> budgets =
+                new LinkedHashSet<>(changes.getLast().terms().getEnergyBudgetsList());
+        budgets.addAll(ceiling.getEnergyBudgetsList());
+        for (EnergyBudget budget : budgets) {
             Window period = budget.getPeriod();
             if (period.getStartMillis() < window.getEndMillis() && window.getStartMillis() < period.getEndMillis()) {
                 BigInteger energyKwh = sumEnergyKwh(period);

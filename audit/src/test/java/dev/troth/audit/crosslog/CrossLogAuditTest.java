@@ -3,47 +3,22 @@ package dev.troth.audit.crosslog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.audit.ScriptedFederation;
-import dev.troth.audit.ScriptedOrganization;
-import dev.troth.audit.replay.ArchiveReplay;
-import dev.troth.core.store.MemoryStateStore;
-import dev.troth.ledger.VerificationException;
-import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Disposition;
-import dev.troth.proto.Event;
 import dev.troth.proto.RoundStatus;
 import dev.troth.protocol.json.Times;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
-/** Each fault is planted in the events that one organization's replay reports. */
-class CrossLogAuditTest {
+class CrossLogAuditTest extends AuditScenario {
     private static final ScriptedFederation HISTORY = ScriptedFederation.run();
 
-    private final Map<String, Integer> lastHeights = new HashMap<>();
-    private final Map<String, Consumer<Event.Builder>> faults = new HashMap<>();
-    private final Map<String, LongFunction<ArchivedBlock>> otherArchives = new HashMap<>();
+    CrossLogAuditTest() {
+        super(HISTORY);
+    }
 
     @Test
     void provesACorrectHistory() throws Exception {
         assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(4, 5, 0, List.of(), List.of()));
-    }
-
-    @Test
-    void findsNoViolationWhereverOneArchiveEnds() throws Exception {
-        long pendingCount = 0;
-        for (ScriptedOrganization organization : HISTORY.getOrganizations()) {
-            for (int height = 1; height <= organization.getBlocks().size(); height++) {
-                lastHeights.put(organization.getId(), height);
-                CrossLogAudit.Report report = runAudit();
-                assertThat(report.violations()).isEmpty();
-                pendingCount += report.pendingCount();
-            }
-        }
-        assertThat(pendingCount).isPositive();
     }
 
     @Test
@@ -144,37 +119,5 @@ class CrossLogAuditTest {
         CrossLogAudit.Report report = runAudit();
         assertThat(report.missingOrganizationIds()).containsExactly("a");
         assertThat(report.violations()).isEmpty();
-    }
-
-    private void assertViolation(Promise promise, String description) throws VerificationException {
-        assertThat(runAudit().violations()).singleElement().satisfies(violation -> {
-            assertThat(violation.promise()).isEqualTo(promise);
-            assertThat(violation.description()).contains(description);
-        });
-    }
-
-    private CrossLogAudit.Report runAudit() throws VerificationException {
-        CrossLogAudit audit = new CrossLogAudit();
-        for (ScriptedOrganization organization : HISTORY.getOrganizations()) {
-            String id = organization.getId();
-            OrganizationLog log = new OrganizationLog();
-            int lastHeight =
-                    lastHeights.getOrDefault(id, organization.getBlocks().size());
-            if (lastHeight == 0) {
-                continue;
-            }
-            ArchiveReplay.Result result = ArchiveReplay.replay(
-                    HISTORY.getFederation(),
-                    organization::readBlock,
-                    lastHeight,
-                    new MemoryStateStore(),
-                    block -> block.getOutput().events().list().forEach(logged -> {
-                        Event.Builder event = logged.toBuilder();
-                        faults.getOrDefault(id, _ -> {}).accept(event);
-                        log.addEvent(event.build());
-                    }));
-            audit.addLog(log, result.chainState(), otherArchives.getOrDefault(id, organization::readBlock));
-        }
-        return audit.check(HISTORY.getFederation());
     }
 }

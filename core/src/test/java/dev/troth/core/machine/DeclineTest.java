@@ -18,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.troth.core.rules.Rules;
+import dev.troth.ledger.VerificationException;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.Pledge;
 import dev.troth.protocol.Identifiers;
@@ -40,9 +41,10 @@ class DeclineTest extends Scenario {
     }
 
     @AfterEach
-    void checkSettlementAfterHealing() {
+    void checkSettlementAfterHealing() throws VerificationException {
         federation.runUntil(HEAL + 600_000);
         assertThat(getRound(ROUND).getSettled()).isTrue();
+        Promises.checkAll(federation);
     }
 
     @Test

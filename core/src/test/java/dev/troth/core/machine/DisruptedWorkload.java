@@ -5,7 +5,6 @@ import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.createFirm;
-import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createPut;
 import static dev.troth.core.machine.Requests.createResourceTerms;
 import static dev.troth.core.machine.Requests.createResponse;
@@ -180,7 +179,7 @@ final class DisruptedWorkload {
                 .setConfirmFirmPledges(!drawChance(8))
                 .setDecideByMillis(drawChance(5) ? deadlineMillis + random.nextInt(1, 4_000) : 0);
         terms.setCapKw(drawChance(20) ? terms.getTargetKw() + UNIT_KW * random.nextInt(3) : 0);
-        federation.execute(Identifiers.getOrganizationId(roundId), OPERATOR, createOpen(roundId, terms));
+        federation.openRound(roundId, terms);
         return roundId;
     }
 

@@ -7,7 +7,6 @@ import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createCancel;
 import static dev.troth.core.machine.Requests.createFirm;
-import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createPut;
 import static dev.troth.core.machine.Requests.createResourceTerms;
 import static dev.troth.core.machine.Requests.createResponse;
@@ -18,8 +17,10 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
+import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.PledgeTerms;
@@ -145,6 +146,12 @@ final class IrregularWorkload {
     }
 
     private void putResource(String resourceId) {
+        Rules rules = federation.getOwner(resourceId).rules;
+        if (rules.has(Feature.LOGGED_PRUNING) && random.nextInt(4) == 0) {
+            periodsByResource.put(resourceId, drawDisjointWindows(random.nextInt(7)));
+        }
+        Caller caller =
+                rules.has(Feature.RESOURCE_CEILING) && !submissions.isEmpty() && random.nextBoolean() ? AGENT : ADMIN;
         ResourceTerms.Builder terms = createResourceTerms(drawKw(4 * MAX_PLEDGE_UNITS, Limits.MAX_PLEDGE_KW))
                 .setProduct(random.nextInt(6) == 0 ? "line" : "")
                 .setZone(choose(ZONES));
@@ -158,7 +165,15 @@ final class IrregularWorkload {
                     .setPeriod(period)
                     .setEnergyKwh(Math.min(Limits.MAX_ENERGY_KWH, random.nextInt(50) * unitKw * unitMillis / HOUR));
         }
-        federation.execute(Identifiers.getOrganizationId(resourceId), ADMIN, createPut(resourceId, terms));
+        if (caller.equals(AGENT)) {
+            ResourceTerms current = federation
+                    .getOwner(resourceId)
+                    .query(queries ->
+                            queries.getResource(Identifiers.getName(resourceId)).toProto())
+                    .getTerms();
+            terms.setProduct(current.getProduct()).setZone(current.getZone());
+        }
+        federation.execute(Identifiers.getOrganizationId(resourceId), caller, createPut(resourceId, terms));
     }
 
     private String openRound(long deadlineMillis) {
@@ -172,7 +187,7 @@ final class IrregularWorkload {
                 .setConfirmFirmPledges(random.nextInt(8) != 0)
                 .setDecideByMillis(random.nextInt(6) == 0 ? deadlineMillis + random.nextInt(1, 400) : 0);
         terms.setCapKw(random.nextBoolean() ? terms.getTargetKw() + random.nextInt(3) * unitKw : 0);
-        federation.execute(Identifiers.getOrganizationId(roundId), OPERATOR, createOpen(roundId, terms));
+        federation.openRound(roundId, terms);
         return roundId;
     }
 

@@ -7,7 +7,6 @@ import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createCancel;
 import static dev.troth.core.machine.Requests.createFirm;
-import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createPut;
 import static dev.troth.core.machine.Requests.createResourceTerms;
 import static dev.troth.core.machine.Requests.createResponse;
@@ -144,7 +143,7 @@ final class RandomWorkload {
                 .setConfirmFirmPledges(random.nextInt(8) != 0)
                 .setDecideByMillis(random.nextInt(8) == 0 ? deadlineMillis + 5_000 : 0);
         terms.setCapKw(random.nextInt(6) == 0 ? terms.getTargetKw() + 10 : 0);
-        federation.execute(Identifiers.getOrganizationId(roundId), OPERATOR, createOpen(roundId, terms));
+        federation.openRound(roundId, terms);
     }
 
     private PledgeTerms createTerms(String roundId) {

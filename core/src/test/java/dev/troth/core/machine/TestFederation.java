@@ -1,9 +1,12 @@
 package dev.troth.core.machine;
 
+import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.START;
+import static dev.troth.core.machine.Requests.createOpen;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.EscrowLimits;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
@@ -15,6 +18,7 @@ import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
+import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -86,6 +90,15 @@ final class TestFederation {
 
     Collection<TestOrganization> getOrganizations() {
         return organizations.values();
+    }
+
+    /** Once the home tracks versions, leaves out {@link #SCRIPTED}, which never upgrades and would hold the round back. */
+    void openRound(String roundId, RoundTerms.Builder terms) {
+        TestOrganization home = getOwner(roundId);
+        if (home.rules.has(Feature.ROUND_VERSIONS)) {
+            terms.addAllAudience(organizations.keySet());
+        }
+        execute(home.id, OPERATOR, createOpen(roundId, terms));
     }
 
     /** Delays every message to or from the organization, including those in flight. */

@@ -42,7 +42,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
-
 /**
  * One organization as two state machines that execute the same blocks. The first never restarts and its store lags by
  * one checkpoint; the second is loaded from its store after every checkpoint. Any difference between them fails the test.

@@ -1,0 +1,162 @@
+package dev.troth.audit;
+
+import dev.troth.core.rules.Rules;
+import dev.troth.proto.Command;
+import dev.troth.proto.Condition;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.Window;
+import java.util.List;
+
+/**
+ * A deterministic history under rules version 2, in which plants fail to deliver. Each step has its own time, and asserts
+ * no result, so that a build with a planted bug can write the history too.
+ */
+public final class DeliveryHistory extends ScriptedHistory {
+    public static final String DECLINED_ROUND = "a:declined";
+    public static final String STALE_ROUND = "a:stale";
+
+    private DeliveryHistory() {
+        super(Rules.VERSION_2, _ -> {});
+    }
+
+    public static DeliveryHistory run() {
+        DeliveryHistory history = new DeliveryHistory();
+        for (ScriptedOrganization organization : history.organizations) {
+            organization.start(history.getFederation(), history.timeMillis);
+            history.execute(organization, createResource("plant"));
+        }
+        history.declineAfterSettlement();
+        history.declineWhileClosing();
+        history.finalizeAfterStaleVote();
+        history.declineDeferredEffects();
+        history.outlastWindows();
+        history.setBudgetAfterPruning();
+        return history;
+    }
+
+    /** The decline of the line costs its dependent its condition, and the round its target. */
+    private void declineAfterSettlement() {
+        openRound(a, DECLINED_ROUND, createRoundTerms(50, 10_000, createWindow(2, 3)));
+        submit(b, createPledge(DECLINED_ROUND, "line", createTerms("b:plant", 30)));
+        submit(b, createPledge(DECLINED_ROUND, "large", createTerms("b:plant", 20)));
+        submit(
+                b,
+                createPledge(DECLINED_ROUND, "shrunk", createTerms("b:plant", 1).setReplaces("b:large")));
+        submit(c, createPledge(DECLINED_ROUND, "dependent", createDependent("c:plant", 20, "b:line")));
+        submit(c, createPledge(DECLINED_ROUND, "unmet", createDependent("c:plant", 20, "b:large")));
+        submit(a, createPledge(DECLINED_ROUND, "unconditional", createTerms("a:plant", 10)));
+        skipTo(10_000);
+        submit(b, createDecline("b:line"));
+    }
+
+    /** The round leaves the pledge out, and its capacity stays consumed. */
+    private void declineWhileClosing() {
+        openRound(a, "a:tripped", createRoundTerms(10, 20_000, createWindow(3, 4)));
+        openRound(a, "a:after-trip", createRoundTerms(10, 21_000, createWindow(3, 4)));
+        submit(b, createPledge("a:tripped", "tripped", createTerms("b:plant", 100)));
+        submit(c, createPledge("a:tripped", "reserve", createTerms("c:plant", 10)));
+        timeMillis = START_MILLIS + 20_000;
+        submit(b, createDecline("b:tripped"));
+        submit(b, createPledge("a:after-trip", "after-trip", createTerms("b:plant", 100)));
+        skipTo(21_000);
+    }
+
+    /** By the time that c votes, the vote of b is stale, and b lets the Confirm time out. */
+    private void finalizeAfterStaleVote() {
+        openRound(
+                a, STALE_ROUND, createRoundTerms(20, 30_000, createWindow(4, 5)).setGraceMillis(20_000));
+        submit(b, createPledge(STALE_ROUND, "early", createTerms("b:plant", 10)));
+        submit(c, createPledge(STALE_ROUND, "slow", createDependent("c:plant", 10, "b:early")));
+        isolateUntil(c, 44_000);
+        isolateUntil(b, 70_000);
+        skipTo(70_000);
+    }
+
+    /** Three effects wait for b. One is activated, one is declined, and one rests on the declined one. */
+    private void declineDeferredEffects() {
+        openRound(a, "a:deferred", createRoundTerms(10, 80_000, createWindow(5, 6)));
+        submit(a, createPledge("a:deferred", "carrier", createTerms("a:plant", 10)));
+        submit(b, createPledge("a:deferred", "absent", createTerms("b:plant", 10)));
+        submit(c, createPledge("a:deferred", "activated", createDependent("c:plant", 10, "b:absent")));
+        submit(c, createPledge("a:deferred", "waiting", createDependent("c:plant", 10, "b:absent")));
+        submit(a, createPledge("a:deferred", "cancelled", createDependent("a:plant", 10, "c:waiting")));
+        isolateUntil(b, 82_000);
+        isolated.add(b);
+        submit(c, createDecline("c:waiting"));
+        isolated.clear();
+        skipTo(83_000);
+    }
+
+    /** One round needs b and expires. The other finalizes without it, and its effect at b expires. */
+    private void outlastWindows() {
+        openRound(a, "a:expired", createRoundTerms(10, 90_000, createShortWindow(90_000, 91_000)));
+        openRound(a, "a:too-late", createRoundTerms(10, 90_000, createShortWindow(90_000, 91_000)));
+        submit(b, createPledge("a:expired", "needed", createTerms("b:plant", 10)));
+        submit(b, createPledge("a:too-late", "expired", createTerms("b:plant", 10)));
+        submit(c, createPledge("a:too-late", "punctual", createTerms("c:plant", 10)));
+        isolateUntil(b, 92_000);
+        skipTo(92_000);
+    }
+
+    /** The first commitment is 100 kWh, so the budget of 120 kWh leaves no room for the second. */
+    private void setBudgetAfterPruning() {
+        Command.Builder storage = createResource("storage");
+        ResourceTerms.Builder terms =
+                storage.getPutResourceBuilder().getTermsBuilder().setCapacityKw(36_000);
+        submit(c, storage);
+        openRound(a, "a:first-use", createRoundTerms(1, 100_000, createShortWindow(101_000, 111_000)));
+        submit(c, createPledge("a:first-use", "first-use", createTerms("c:storage", 36_000)));
+        skipTo(100_000);
+        skipTo(300_000);
+        terms.addEnergyBudgetsBuilder().setPeriod(createWindow(0, 1)).setEnergyKwh(120);
+        submit(c, storage);
+        openRound(a, "a:second-use", createRoundTerms(1, 310_000, createShortWindow(311_000, 321_000)));
+        submit(c, createPledge("a:second-use", "second-use", createTerms("c:storage", 36_000)));
+        skipTo(310_000);
+    }
+
+    /** Small steps keep the home from taking the wait for its own outage. It delivers nothing after the last. */
+    private void isolateUntil(ScriptedOrganization absent, long offsetMillis) {
+        isolated.add(absent);
+        while (timeMillis + 500 < START_MILLIS + offsetMillis) {
+            skipTo(timeMillis + 400 - START_MILLIS);
+        }
+        isolated.clear();
+    }
+
+    private void submit(ScriptedOrganization organization, Command.Builder command) {
+        timeMillis += 10;
+        organization.executeCommands(List.of(command.build()), timeMillis);
+        deliverMessages();
+    }
+
+    private static RoundTerms.Builder createRoundTerms(long targetKw, long deadlineOffsetMillis, Window window) {
+        return RoundTerms.newBuilder()
+                .setTargetKw(targetKw)
+                .setDeadlineMillis(START_MILLIS + deadlineOffsetMillis)
+                .setGraceMillis(300)
+                .setWindow(window);
+    }
+
+    private static Window createShortWindow(long startOffsetMillis, long endOffsetMillis) {
+        return Window.newBuilder()
+                .setStartMillis(START_MILLIS + startOffsetMillis)
+                .setEndMillis(START_MILLIS + endOffsetMillis)
+                .build();
+    }
+
+    private static PledgeTerms.Builder createDependent(String resourceId, long kw, String requiredId) {
+        return createTerms(resourceId, kw).setCondition(Condition.newBuilder().setRequiresPledge(requiredId));
+    }
+
+    private static Command.Builder createDecline(String pledgeId) {
+        return Command.newBuilder()
+                .setRespondToEffect(RespondToEffectRequest.newBuilder()
+                        .setEffectId(pledgeId)
+                        .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED));
+    }
+}

@@ -1,0 +1,75 @@
+package dev.troth.audit.crosslog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.audit.ScriptedHistory;
+import dev.troth.audit.ScriptedOrganization;
+import dev.troth.audit.replay.ArchiveReplay;
+import dev.troth.core.store.MemoryStateStore;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Event;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+
+/** Audits one scripted history. Each fault is planted in the events that one organization's replay reports. */
+abstract class AuditScenario {
+    final Map<String, Integer> lastHeights = new HashMap<>();
+    final Map<String, Consumer<Event.Builder>> faults = new HashMap<>();
+    final Map<String, LongFunction<ArchivedBlock>> otherArchives = new HashMap<>();
+
+    private final ScriptedHistory history;
+
+    AuditScenario(ScriptedHistory history) {
+        this.history = history;
+    }
+
+    @Test
+    void findsNoViolationWhereverOneArchiveEnds() throws Exception {
+        long pendingCount = 0;
+        for (ScriptedOrganization organization : history.getOrganizations()) {
+            for (int height = 1; height <= organization.getBlocks().size(); height++) {
+                lastHeights.put(organization.getId(), height);
+                CrossLogAudit.Report report = runAudit();
+                assertThat(report.violations()).isEmpty();
+                pendingCount += report.pendingCount();
+            }
+        }
+        assertThat(pendingCount).isPositive();
+    }
+
+    void assertViolation(Promise promise, String description) throws VerificationException {
+        assertThat(runAudit().violations()).singleElement().satisfies(violation -> {
+            assertThat(violation.promise()).isEqualTo(promise);
+            assertThat(violation.description()).contains(description);
+        });
+    }
+
+    CrossLogAudit.Report runAudit() throws VerificationException {
+        CrossLogAudit audit = new CrossLogAudit();
+        for (ScriptedOrganization organization : history.getOrganizations()) {
+            String id = organization.getId();
+            OrganizationLog log = new OrganizationLog();
+            int lastHeight =
+                    lastHeights.getOrDefault(id, organization.getBlocks().size());
+            if (lastHeight == 0) {
+                continue;
+            }
+            ArchiveReplay.Result result = ArchiveReplay.replay(
+                    history.getFederation(),
+                    organization::readBlock,
+                    lastHeight,
+                    new MemoryStateStore(),
+                    block -> block.getOutput().events().list().forEach(logged -> {
+                        Event.Builder event = logged.toBuilder();
+                        faults.getOrDefault(id, _ -> {}).accept(event);
+                        log.addEvent(event.build());
+                    }));
+            audit.addLog(log, result.chainState(), otherArchives.getOrDefault(id, organization::readBlock));
+        }
+        return audit.check(history.getFederation());
+    }
+}

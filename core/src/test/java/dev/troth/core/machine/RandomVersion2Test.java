@@ -1,0 +1,216 @@
+package dev.troth.core.machine;
+
+import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.checker.Check;
+import dev.troth.checker.CheckReport;
+import dev.troth.checker.HistoryChecker;
+import dev.troth.core.rules.Rules;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.EffectReport;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.Event;
+import dev.troth.proto.NoticeReason;
+import dev.troth.proto.ParticipationEvent;
+import dev.troth.proto.RoundEvent;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Runs the random workloads under rules version 2, and with organizations that upgrade at different heights or never. Set
+ * {@code -Dtroth.core.seeds} for a longer run, and {@code -Dtroth.core.seed} to repeat one seed.
+ */
+class RandomVersion2Test {
+    private static final int SEED_COUNT = Math.max(150, Integer.getInteger("troth.core.seeds", 0));
+    private static final Long SELECTED_SEED = Long.getLong("troth.core.seed");
+
+    /** About the number of blocks that one organization executes in a workload. */
+    private static final int MAX_UPGRADE_HEIGHT = 150;
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsThePromisesUnderContention(Rules initialRules) {
+        checkSeeds(seed -> {
+            RandomWorkload workload = new RandomWorkload(seed, initialRules);
+            runWithUpgrades(seed, workload.federation, workload::run);
+            workload.federation.getOrganizations().forEach(Promises::checkCapacity);
+            return workload.federation;
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsThePromisesAcrossEnergyPeriodsAndAtTheLimits(Rules initialRules) {
+        checkSeeds(seed -> {
+            IrregularWorkload workload = new IrregularWorkload(seed, initialRules);
+            return runWithUpgrades(seed, workload.federation, workload::run);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsThePromisesWhenPlantsFailToDeliver(Rules initialRules) {
+        Set<Object> observed = checkSeeds(seed -> {
+            DisruptedWorkload workload = new DisruptedWorkload(seed, initialRules);
+            return runWithUpgrades(seed, workload.federation, workload::run);
+        });
+
+        if (initialRules == Rules.NEWEST) {
+            assertThat(observed)
+                    .as("the workload reaches every kind of event")
+                    .containsAll(
+                            EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.NOTICE_SENT))
+                    .containsAll(
+                            listValuesExcept(EscrowEvent.KindCase.RESOURCE_STATE, EscrowEvent.KindCase.PLEDGE_STATE))
+                    .containsAll(listValuesExcept(ParticipationEvent.KindCase.STATE))
+                    .containsAll(listValuesExcept(Disposition.UNRECOGNIZED))
+                    .containsAll(listValuesExcept(EffectResponse.UNRECOGNIZED))
+                    .containsAll(listValuesExcept(NoticeReason.UNRECOGNIZED))
+                    .contains(ABORT_REASON_EXPIRED)
+                    .contains((Object[]) DeclinePhase.values());
+        } else {
+            assertThat(observed)
+                    .contains(
+                            EscrowEvent.KindCase.RESOURCE_STATE,
+                            EscrowEvent.KindCase.PLEDGE_STATE,
+                            ParticipationEvent.KindCase.STATE,
+                            RoundEvent.KindCase.NOTICE_SENT);
+        }
+    }
+
+    @Test
+    void neverThrowsWhenPeersAreFaulty() {
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            RandomWorkload contended = new RandomWorkload(seed, Rules.NEWEST);
+            DisruptedWorkload disrupted = new DisruptedWorkload(seed, Rules.NEWEST);
+            contended.federation.corruptBatches(new MessageMutator(seed)::mutateBatch);
+            disrupted.federation.corruptBatches(new MessageMutator(seed)::mutateBatch);
+            try {
+                contended.run();
+                contended.federation.getOrganizations().forEach(Promises::checkCapacity);
+                disrupted.run();
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed=" + seed, e);
+            }
+        }
+    }
+
+    @Test
+    void version1FailsTheMission() {
+        List<String> details = new ArrayList<>();
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            DisruptedWorkload workload = new DisruptedWorkload(seed, Rules.VERSION_1);
+            workload.run();
+            CheckReport report = Promises.checkHistory(workload.federation, HistoryChecker::withMissionInVersion1);
+            assertThat(report.violations())
+                    .as("seed=%d", seed)
+                    .allMatch(violation -> violation.check() == Check.MISSION);
+            report.violations().forEach(violation -> details.add(violation.detail()));
+        }
+
+        assertThat(details)
+                .anyMatch(detail -> detail.endsWith("its condition rests on a pledge that was silent"))
+                .anyMatch(detail -> detail.endsWith("its condition rests on a pledge that will not be delivered"))
+                .anyMatch(detail -> detail.contains("the target of") && detail.endsWith("was silent"))
+                .anyMatch(detail -> detail.contains("the target of") && detail.endsWith("will not be delivered"));
+    }
+
+    /** How far a round had come at its home when a decline arrived. */
+    private enum DeclinePhase {
+        CLOSING,
+        PRECOMMITTED,
+        DECIDED,
+        DEFERRED,
+        SETTLED
+    }
+
+    private static TestFederation runWithUpgrades(long seed, TestFederation federation, Runnable workload) {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (TestOrganization organization : federation.getOrganizations()) {
+            organization.upgradeHeight =
+                    random.nextInt(10) == 0 ? Long.MAX_VALUE : random.nextInt(2, MAX_UPGRADE_HEIGHT);
+        }
+        workload.run();
+        return federation;
+    }
+
+    /** Returns the kinds of events that the seeds reached. */
+    private static Set<Object> checkSeeds(LongFunction<TestFederation> runSeed) {
+        Set<Object> observed = ConcurrentHashMap.newKeySet();
+        (SELECTED_SEED == null ? LongStream.range(0, SEED_COUNT) : LongStream.of(SELECTED_SEED))
+                .parallel()
+                .forEach(seed -> {
+                    try {
+                        TestFederation federation = runSeed.apply(seed);
+                        Promises.checkAll(federation);
+                        federation
+                                .getOrganizations()
+                                .forEach(organization -> observeEvents(organization.events, observed));
+                    } catch (AssertionError | RuntimeException | VerificationException e) {
+                        throw new AssertionError("seed=" + seed, e);
+                    }
+                });
+        return observed;
+    }
+
+    private static void observeEvents(List<Event> events, Set<Object> observed) {
+        Map<String, DeclinePhase> phasesByRound = new HashMap<>();
+        Map<String, List<DispositionDetail>> detailsByRound = new HashMap<>();
+        for (Event event : events) {
+            RoundEvent round = event.getRound();
+            EscrowEvent escrow = event.getEscrow();
+            observed.addAll(List.of(
+                    round.getKindCase(),
+                    round.getDecided().getSummary().getAbortReason(),
+                    event.getParticipation().getKindCase(),
+                    escrow.getKindCase(),
+                    escrow.getResolved().getDisposition(),
+                    escrow.getEffectResponded().getResponse(),
+                    escrow.getNoticeIssued().getReason()));
+            String roundId = event.getActorId();
+            switch (round.getKindCase()) {
+                case ATTEMPT_STARTED -> phasesByRound.put(roundId, DeclinePhase.CLOSING);
+                case PRECOMMITTED -> phasesByRound.put(roundId, DeclinePhase.PRECOMMITTED);
+                case DECIDED -> {
+                    phasesByRound.put(roundId, DeclinePhase.DECIDED);
+                    detailsByRound.put(
+                            roundId, round.getDecided().getDispositions().getDetailsList());
+                }
+                case ACTIVATED -> detailsByRound.remove(roundId);
+                case SETTLED -> phasesByRound.put(roundId, DeclinePhase.SETTLED);
+                default -> {}
+            }
+            EffectReport report = round.getEffectReported();
+            if (report.getResponse() == EFFECT_RESPONSE_DECLINED && phasesByRound.containsKey(roundId)) {
+                boolean deferred = detailsByRound.getOrDefault(roundId, List.of()).stream()
+                        .anyMatch(detail -> detail.getDeferred() && detail.getNumber() == report.getNumber());
+                observed.add(deferred ? DeclinePhase.DEFERRED : phasesByRound.get(roundId));
+            }
+        }
+    }
+
+    @SafeVarargs
+    private static <E extends Enum<E>> Set<E> listValuesExcept(E first, E... others) {
+        Set<E> values = EnumSet.complementOf(EnumSet.of(first));
+        for (E other : others) {
+            values.remove(other);
+        }
+        return values;
+    }
+}
