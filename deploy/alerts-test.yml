@@ -47,3 +47,19 @@ tests:
       - {series: *outbox_b, values: 1x3}
     alert_rule_test:
       - {alertname: TrothOutboxLag, eval_time: 3m, exp_alerts: []}
+
+  - name: a peer with older rules alerts until it has activated ours
+    interval: 1m
+    input_series:
+      - {series: 'troth_rules_version{instance="a", organization="north"}', values: 2x120}
+      - {series: 'troth_peer_rules_version{instance="a", organization="north", peer="south"}', values: 1x100 2x20}
+      - {series: 'troth_peer_rules_version{instance="a", organization="north", peer="west"}', values: 2x120}
+    alert_rule_test:
+      - alertname: TrothPeerHasOldRules
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {organization: north, peer: south, severity: warning}
+            exp_annotations:
+              summary: south holds the rounds of north at rules version 1
+              description: A round whose audience includes that organization lacks the guarantees of later versions.
+      - {alertname: TrothPeerHasOldRules, eval_time: 2h, exp_alerts: []}

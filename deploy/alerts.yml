@@ -65,6 +65,16 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is {{ $value }} s from its organization's majority"
 
+      - alert: TrothPeerHasOldRules
+        expr: >
+          max by (organization, peer) (troth_peer_rules_version)
+          < on (organization) group_left max by (organization) (troth_rules_version)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} holds the rounds of {{ $labels.organization }} at rules version {{ $value }}"
+          description: "A round whose audience includes that organization lacks the guarantees of later versions."
+
       - alert: TrothPeerClockSkew
         expr: max by (organization, peer) (abs(troth_peer_clock_skew_seconds)) > 1
         for: 1m

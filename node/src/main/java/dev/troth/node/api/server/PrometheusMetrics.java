@@ -1,5 +1,6 @@
 package dev.troth.node.api.server;
 
+import dev.troth.node.Release;
 import dev.troth.node.api.FeedCounts;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.MetricsSnapshot;
@@ -95,6 +96,13 @@ final class PrometheusMetrics {
                 "leader",
                 "1 if the replica leads",
                 status -> status.getRole() == ReplicaRole.REPLICA_ROLE_LEADER ? 1 : 0);
+        Gauge.builder("troth.release", () -> 1)
+                .description("1, with the release that the replica runs as its label")
+                .tag("release", Release.VERSION)
+                .register(registry);
+        addStatusGauge("rules.version", "Rules version of the last certified block", ReplicaStatus::getRulesVersion);
+        addStatusGauge(
+                "max.rules.version", "Newest rules version that the replica allows", ReplicaStatus::getMaxRulesVersion);
         addStatusGauge("term", "Raft term", ReplicaStatus::getTerm);
         addStatusGauge("committed.height", "Last committed block", ReplicaStatus::getCommittedHeight);
         addStatusGauge("certified.height", "Last certified block", ReplicaStatus::getCertifiedHeight);
@@ -143,6 +151,7 @@ final class PrometheusMetrics {
                 "round.trip.seconds",
                 "Round-trip time to the peer",
                 peer -> peer.hasRoundTripMillis() ? peer.getRoundTripMillis() / 1e3 : Double.NaN);
+        addPeerGauge("rules.version", "Rules version of the last header from the peer", PeerStatus::getRulesVersion);
         addPeerGauge("conflicts", "Pairs of contradictory certificates", PeerStatus::getConflictsCount);
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
