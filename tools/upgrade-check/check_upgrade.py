@@ -22,7 +22,9 @@ LATE_ID = "org-04"
 # Is stopped for as long, which keeps one round closing and one effect deferred. It returns with the old release.
 STOPPED_ID = "org-05"
 
-OLD_ROUND, OPEN_ROUND, CLOSING_ROUND, DEFERRED_ROUND = (f"org-01:{name}" for name in ("old", "open", "closing", "deferred"))
+OLD_ROUND, OPEN_ROUND, CLOSING_ROUND, DEFERRED_ROUND = (
+    f"org-01:{name}" for name in ("old", "open", "closing", "deferred")
+)
 DEFERRED_PLEDGE = "org-02:dependent"
 MIXED_SECONDS = 10
 START_TIME = time.monotonic()
@@ -135,7 +137,9 @@ class UpgradeCheck:
         report_step(f"{organization_id} has activated the new rules")
 
     def create_backup(self, release: Release) -> None:
-        release.run_command("backup", "create", self.backup, "--dir", self.cluster.directory, "--organization", "org-01")
+        release.run_command(
+            "backup", "create", self.backup, "--dir", self.cluster.directory, "--organization", "org-01"
+        )
 
     def run_audit(self, release: Release) -> list[str]:
         """Returns the first line of each verdict on the old release's files. That of a replay has its last hashes."""
@@ -182,7 +186,9 @@ class UpgradeCheck:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_release", type=Path, help="a directory with the older release's `troth`")
-    parser.add_argument("--new-release", type=Path, default=Path(__file__).resolve().parents[2], help="default: this tree")
+    parser.add_argument(
+        "--new-release", type=Path, default=Path(__file__).resolve().parents[2], help="default: this tree"
+    )
     parser.add_argument("--base-port", default=os.environ.get("TROTH_BASE_PORT", "7400"), help="the first of 30 ports")
     parser.add_argument("--open-seconds", type=int, default=180, help="must outlast the upgrade of three organizations")
     options = parser.parse_args()

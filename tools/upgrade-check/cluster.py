@@ -45,7 +45,9 @@ class Release:
     def run_command(self, *arguments: object) -> str:
         """Returns the standard output, and requires exit status 0."""
         result = self.run_unchecked(*arguments)
-        require(result.returncode == 0, f"{result.args} exited with {result.returncode}: {result.stdout}{result.stderr}")
+        require(
+            result.returncode == 0, f"{result.args} exited with {result.returncode}: {result.stdout}{result.stderr}"
+        )
         return result.stdout
 
 

@@ -120,7 +120,9 @@ class Load:
         wait_until(lambda: self.cluster.read_round(record.id).get("settled"), f"{record.id} is settled")
         home_view = self.cluster.read_round(record.id)
         dispositions = {pledge["id"]: pledge.get("disposition") for pledge in home_view.get("pledges", [])}
-        require(sorted(dispositions) == sorted(record.accepted_ids), f"{record.id} lists other pledges than it accepted")
+        require(
+            sorted(dispositions) == sorted(record.accepted_ids), f"{record.id} lists other pledges than it accepted"
+        )
         for participant in {get_owner(pledge_id) for pledge_id in record.accepted_ids}:
             view = self.cluster.read_round(record.id, participant)
             require(

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -87,6 +88,13 @@ final class PackStore implements AutoCloseable {
         return Arrays.asList(values);
     }
 
+    /** Must not run during {@link #writeBatch}. */
+    void visitPacks(Consumer<byte[]> visitor) throws IOException {
+        for (long packNumber = 0; packNumber < packCount; packNumber++) {
+            visitor.accept(readPack(packNumber));
+        }
+    }
+
     @Override
     public void close() {
         index.close();
@@ -104,7 +112,7 @@ final class PackStore implements AutoCloseable {
         }
     }
 
-    static byte[] getPackKey(long packNumber) {
+    private static byte[] getPackKey(long packNumber) {
         return ByteBuffer.allocate(1 + Long.BYTES)
                 .put(KEY_PREFIX)
                 .putLong(packNumber)

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -118,11 +117,11 @@ public final class RocksStateStore implements StateStore {
     }
 
     @Override
-    public void visitPackedEntries(Consumer<EncodedRow> visitor) {
-        visitRows(
-                PackStore.getPackKey(0),
-                PackStore.getPackKey(Long.MAX_VALUE),
-                pack -> Packs.visitEntries(Objects.requireNonNull(pack.value()), visitor));
+    public synchronized void visitPackedEntries(Consumer<EncodedRow> visitor) {
+        runOperation("scan", () -> {
+            packs.visitPacks(pack -> Packs.visitEntries(pack, visitor));
+            return true;
+        });
     }
 
     @Override

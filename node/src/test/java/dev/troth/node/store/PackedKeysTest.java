@@ -50,6 +50,21 @@ class PackedKeysTest {
     }
 
     @Test
+    void visitsEachEntryOnceAndNoneOfTheStoresOwnKeys() {
+        List<String> ids = new ArrayList<>();
+        try (var store = new RocksStateStore(directory)) {
+            writeKeys(store, 0, 1_500);
+            writeKeys(store, 1_500, 2_000);
+            store.visitPackedEntries(entry -> ids.add(Table.getId(entry.key())));
+        }
+
+        assertThat(ids)
+                .isEqualTo(IntStream.range(0, 2_000)
+                        .mapToObj(number -> "key-" + number)
+                        .toList());
+    }
+
+    @Test
     void keepsTheNumberOfFilesLogarithmic() throws Exception {
         try (var store = new RocksStateStore(directory)) {
             for (int index = 0; index < 81; index++) {
