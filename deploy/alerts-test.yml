@@ -14,6 +14,33 @@ tests:
             exp_annotations: {summary: north told an agent to act after its window began}
       - {alertname: TrothLateEffects, eval_time: 40m, exp_alerts: []}
 
+  - name: a notice alerts for 15 minutes, at its owner by reason and at the round's home
+    interval: 10m
+    input_series:
+      - series: 'troth_last_notice_time_seconds{organization="north", reason="CONDITION_LOST"}'
+        values: 0 0 1190 1190 1190
+      - series: 'troth_last_notice_time_seconds{organization="north", reason="EXPIRED"}'
+        values: 0x4
+      - series: 'troth_last_round_notice_time_seconds{organization="south"}'
+        values: 0 0 1190 1190 1190
+    alert_rule_test:
+      - alertname: TrothEffectNotice
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {organization: north, reason: CONDITION_LOST, severity: critical}
+            exp_annotations:
+              summary: A committed effect of north has a CONDITION_LOST notice
+              description: GET /v1/effects lists it under notices.
+      - alertname: TrothRoundLostCapacity
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {organization: south, severity: critical}
+            exp_annotations:
+              summary: A finalized round of south will deliver less than it committed
+              description: GET /v1/rounds?decided=true shows its remaining_kw.
+      - {alertname: TrothEffectNotice, eval_time: 40m, exp_alerts: []}
+      - {alertname: TrothRoundLostCapacity, eval_time: 40m, exp_alerts: []}
+
   - name: one unacknowledged message alerts, although an isolated replica has not seen it
     interval: 1m
     input_series:

@@ -90,6 +90,20 @@ groups:
         annotations:
           summary: "{{ $labels.organization }} told an agent to act after its window began"
 
+      - alert: TrothEffectNotice
+        expr: time() - max by (organization, reason) (troth_last_notice_time_seconds) < 15 * 60
+        labels: {severity: critical}
+        annotations:
+          summary: "A committed effect of {{ $labels.organization }} has a {{ $labels.reason }} notice"
+          description: "GET /v1/effects lists it under notices."
+
+      - alert: TrothRoundLostCapacity
+        expr: time() - max by (organization) (troth_last_round_notice_time_seconds) < 15 * 60
+        labels: {severity: critical}
+        annotations:
+          summary: "A finalized round of {{ $labels.organization }} will deliver less than it committed"
+          description: "GET /v1/rounds?decided=true shows its remaining_kw."
+
       - alert: TrothConflictingCertificates
         expr: max by (organization, peer) (troth_peer_conflicts) > 0
         labels: {severity: critical}

@@ -57,19 +57,13 @@ public final class ParticipationViews {
         for (int pageIndex = firstIndex / CAPACITY; pageIndex * CAPACITY < endIndex; pageIndex++) {
             pages.add(round.getPledges().capturePageForRead(pageIndex));
         }
-        return resourceFilter -> {
-            List<PledgePage> decoded = pages.stream().map(Supplier::get).toList();
-            List<Pledge> pledges = new ArrayList<>();
-            for (int index = firstIndex; index < endIndex; index++) {
-                PledgePage page = decoded.get(index / CAPACITY - firstIndex / CAPACITY);
-                String resourceId = resourceIds.apply((int) page.get(index % CAPACITY, PledgeField.RESOURCE_NUMBER));
-                PledgeSnapshot pledge = new PledgeSnapshot(roundId, resourceId, page, index % CAPACITY);
-                if (pledge.wasAccepted() && resourceFilter.test(resourceId)) {
-                    pledges.add(pledge.toProto());
-                }
-            }
-            return pledges;
-        };
+        return (resourceFilter, maxTermsBytes) ->
+                PledgeRange.readChunks(pages, CAPACITY, firstIndex, endIndex, maxTermsBytes, (page, index) -> {
+                    String resourceId =
+                            resourceIds.apply((int) page.get(index % CAPACITY, PledgeField.RESOURCE_NUMBER));
+                    PledgeSnapshot pledge = new PledgeSnapshot(roundId, resourceId, page, index % CAPACITY);
+                    return pledge.wasAccepted() && resourceFilter.test(resourceId) ? pledge.toProto() : null;
+                });
     }
 
     /**
@@ -85,11 +79,13 @@ public final class ParticipationViews {
             return listed;
         }
         PledgeRange own = capturePledges(resources, round, firstIndex, endIndex);
-        return resourceFilter -> {
-            Map<String, Pledge> issuedById = own.listPledges(resourceFilter).stream()
+        return (resourceFilter, maxTermsBytes) -> {
+            // These are a subsequence of the listed pledges, so the same limit ends them no earlier.
+            Map<String, Pledge> issuedById = own.listPledges(resourceFilter, maxTermsBytes).pledges().stream()
                     .filter(Pledge::getEffectIssued)
                     .collect(Collectors.toMap(Pledge::getId, Function.identity()));
-            return listed.listPledges(resourceFilter).stream()
+            PledgeRange.Page page = listed.listPledges(resourceFilter, maxTermsBytes);
+            List<Pledge> completed = page.pledges().stream()
                     .map(pledge -> {
                         Pledge issued = issuedById.get(pledge.getId());
                         return issued == null
@@ -100,6 +96,7 @@ public final class ParticipationViews {
                                         .build();
                     })
                     .toList();
+            return new PledgeRange.Page(completed, page.endIndex());
         };
     }
 }

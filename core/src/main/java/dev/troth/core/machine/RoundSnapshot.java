@@ -7,7 +7,6 @@ import dev.troth.core.round.RoundViews;
 import dev.troth.core.view.PledgeRange;
 import dev.troth.core.view.RoundView;
 import dev.troth.proto.MessageLocation;
-import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
 import java.util.List;
 import java.util.function.Predicate;
@@ -19,6 +18,7 @@ final class RoundSnapshot implements RoundView {
     private final Round view;
     private final PledgeRange pledges;
     private final UnaryOperator<Round> completion;
+    private final int storedPledgeCount;
     private final int visitedPledgeCount;
     private final @Nullable MessageLocation outcomeLocation;
     private final long lastEventHeight;
@@ -31,9 +31,10 @@ final class RoundSnapshot implements RoundView {
             RoundViews.describeRound(round, summary);
         }
         int count = round == null ? ParticipationViews.getOfferedCount(participation) : summary.getPledgeCount();
+        storedPledgeCount = count;
         int endIndex = firstIndex + Math.clamp(count - (long) firstIndex, 0, limit);
         if (endIndex == firstIndex) {
-            pledges = _ -> List.of();
+            pledges = (_, _) -> new PledgeRange.Page(List.of(), count);
         } else {
             pledges = round == null
                     ? ParticipationViews.capturePledges(actors.resources, participation, firstIndex, endIndex)
@@ -43,7 +44,6 @@ final class RoundSnapshot implements RoundView {
                             RoundViews.capturePledges(round, firstIndex, endIndex),
                             firstIndex + 1,
                             endIndex);
-            summary.setNextCursor(endIndex < count ? Integer.toString(endIndex) : "");
         }
         // Solving for every page would make reading a round quadratic in its size.
         if (round != null && limit > 0 && firstIndex == 0 && participation.getOutcome() == null) {
@@ -64,12 +64,16 @@ final class RoundSnapshot implements RoundView {
     }
 
     @Override
-    public Round toProto(Predicate<String> resourceFilter) {
-        List<Pledge> listed = pledges.listPledges(resourceFilter);
+    public Round toProto(Predicate<String> resourceFilter, long maxTermsBytes) {
+        PledgeRange.Page page = pledges.listPledges(resourceFilter, maxTermsBytes);
         Round completed = completion.apply(view);
-        return listed.isEmpty()
+        boolean isLast = page.endIndex() >= storedPledgeCount;
+        return isLast && page.pledges().isEmpty()
                 ? completed
-                : completed.toBuilder().addAllPledges(listed).build();
+                : completed.toBuilder()
+                        .addAllPledges(page.pledges())
+                        .setNextCursor(isLast ? "" : Integer.toString(page.endIndex()))
+                        .build();
     }
 
     @Override

@@ -49,17 +49,11 @@ final class AcceptedRange implements PledgeRange {
     }
 
     @Override
-    public List<Pledge> listPledges(Predicate<String> resourceFilter) {
-        List<PledgeChunk> decoded = chunks.stream().map(Supplier::get).toList();
-        List<Pledge> pledges = new ArrayList<>();
-        for (int index = firstIndex; index < endIndex; index++) {
-            PledgeChunk chunk = decoded.get(index / CAPACITY - firstIndex / CAPACITY);
+    public Page listPledges(Predicate<String> resourceFilter, long maxTermsBytes) {
+        return PledgeRange.readChunks(chunks, CAPACITY, firstIndex, endIndex, maxTermsBytes, (chunk, index) -> {
             Offer offer = chunk.parseOffer(index % CAPACITY);
-            if (resourceFilter.test(offer.getTerms().getResource())) {
-                pledges.add(describePledge(chunk, index, offer));
-            }
-        }
-        return pledges;
+            return resourceFilter.test(offer.getTerms().getResource()) ? describePledge(chunk, index, offer) : null;
+        });
     }
 
     private Pledge describePledge(PledgeChunk chunk, int index, Offer offer) {

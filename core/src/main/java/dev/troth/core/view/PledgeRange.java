@@ -1,12 +1,53 @@
 package dev.troth.core.view;
 
 import dev.troth.proto.Pledge;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable snapshot of consecutive pledges of a round, in their stored form. Any thread may use it. */
 @FunctionalInterface
 public interface PledgeRange {
-    /** Decodes the accepted pledges whose resource id passes {@code resourceFilter}. */
-    List<Pledge> listPledges(Predicate<String> resourceFilter);
+    /** The next page starts at {@code endIndex}. */
+    record Page(List<Pledge> pledges, int endIndex) {}
+
+    /**
+     * Decodes the accepted pledges whose resource id passes {@code resourceFilter}, and stops once their terms have
+     * {@code maxTermsBytes}.
+     */
+    Page listPledges(Predicate<String> resourceFilter, long maxTermsBytes);
+
+    /**
+     * Lists a range that is stored in chunks, and decodes only the chunks that it reaches.
+     *
+     * @param chunks from the one that holds {@code firstIndex}
+     * @param decoder takes a chunk and an index in the round, and returns null for a pledge that is left out
+     */
+    static <C> Page readChunks(
+            List<Supplier<C>> chunks,
+            int chunkCapacity,
+            int firstIndex,
+            int endIndex,
+            long maxTermsBytes,
+            BiFunction<C, Integer, @Nullable Pledge> decoder) {
+        List<Pledge> pledges = new ArrayList<>();
+        long termsBytes = 0;
+        C chunk = null;
+        int index = firstIndex;
+        for (; index < endIndex && termsBytes < maxTermsBytes; index++) {
+            if (chunk == null || index % chunkCapacity == 0) {
+                chunk = chunks.get(index / chunkCapacity - firstIndex / chunkCapacity)
+                        .get();
+            }
+            Pledge pledge = decoder.apply(chunk, index);
+            if (pledge != null) {
+                pledges.add(pledge);
+                termsBytes += pledge.getTerms().getSerializedSize();
+            }
+        }
+        return new Page(pledges, index);
+    }
 }

@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 /** An immutable snapshot of a round. Any thread may use it. */
 public interface RoundView {
     /**
-     * Returns every field except the receipt, and only the pledges whose resource id passes {@code resourceFilter}. This
-     * decodes the pledges and may run the solver, so call it off the fold thread.
+     * Returns every field except the receipt, and only the pledges whose resource id passes {@code resourceFilter}. The
+     * page ends early once their terms have {@code maxTermsBytes}. This decodes the pledges and may run the solver, so call it off the fold thread.
      */
-    Round toProto(Predicate<String> resourceFilter);
+    Round toProto(Predicate<String> resourceFilter, long maxTermsBytes);
 
     default Round toProto() {
-        return toProto(_ -> true);
+        return toProto(_ -> true, Long.MAX_VALUE);
     }
 
     /** Returns how many pledges {@link #toProto} decodes or solves, to which its time is proportional. */

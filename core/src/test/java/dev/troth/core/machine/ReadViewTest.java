@@ -72,7 +72,7 @@ class ReadViewTest extends Scenario {
         fillRound();
 
         for (RoundView view : captureViews("61", 7)) {
-            Round page = view.toProto(BATTERY::equals);
+            Round page = view.toProto(BATTERY::equals, Long.MAX_VALUE);
             assertThat(page.getPledgesList())
                     .extracting(Pledge::getId)
                     .containsExactly("east:p62", "east:p64", "east:p66");

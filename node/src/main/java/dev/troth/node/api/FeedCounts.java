@@ -12,10 +12,15 @@ import java.util.Map;
  *
  * @param lastLateEffectMillis the time of the last block with a late effect, or 0
  * @param notices has an entry for each reason that has occurred
+ * @param roundNotices those that this organization sent as a round's home, which reach its feed only if it has pledged
  */
 public record FeedCounts(
-        long effectCount, long lateEffectCount, long lastLateEffectMillis, Map<NoticeReason, NoticeCount> notices) {
-    public static final FeedCounts NONE = new FeedCounts(0, 0, 0, Map.of());
+        long effectCount,
+        long lateEffectCount,
+        long lastLateEffectMillis,
+        Map<NoticeReason, NoticeCount> notices,
+        NoticeCount roundNotices) {
+    public static final FeedCounts NONE = new FeedCounts(0, 0, 0, Map.of(), new NoticeCount(0, 0));
 
     /** {@code lastMillis} is the time of the last block with such a notice, or 0. */
     public record NoticeCount(long count, long lastMillis) {}
@@ -24,8 +29,8 @@ public record FeedCounts(
         return notices.getOrDefault(reason, new NoticeCount(0, 0));
     }
 
-    FeedCounts addBlock(BlockOutput output) {
-        if (output.effects().isEmpty() && output.notices().isEmpty()) {
+    FeedCounts addBlock(BlockOutput output, long roundNoticeCount) {
+        if (output.effects().isEmpty() && output.notices().isEmpty() && roundNoticeCount == 0) {
             return this;
         }
         long lateCount = output.effects().stream().filter(IssuedEffect::late).count();
@@ -40,6 +45,9 @@ public record FeedCounts(
                 effectCount + output.effects().size(),
                 lateEffectCount + lateCount,
                 lateCount > 0 ? output.timeMillis() : lastLateEffectMillis,
-                noticeCounts);
+                noticeCounts,
+                roundNoticeCount == 0
+                        ? roundNotices
+                        : new NoticeCount(roundNotices.count() + roundNoticeCount, output.timeMillis()));
     }
 }

@@ -1,12 +1,14 @@
 package dev.troth.node.api;
 
+import com.google.protobuf.Message;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.Round;
 import java.util.List;
 
-/** Estimates of the peak heap, in bytes, that a request occupies from its admission until its response exists. */
-final class RequestCosts {
+/** Estimates of the peak heap, in bytes, that a request or a response occupies. */
+public final class RequestCosts {
     static final long REQUEST_COST = 8 << 10;
 
     /** A resource with 1,000 intervals, holders and energy balances; or the federation. */
@@ -27,6 +29,9 @@ final class RequestCosts {
 
     /** The parsed command, and its encoding on the way to the leader. */
     private static final long COST_PER_COMMAND_BYTE = 4;
+
+    /** Apart from conditions, neither the objects of a response nor its JSON exceed its encoding by more. */
+    private static final long COST_PER_RESPONSE_BYTE = 8;
 
     private RequestCosts() {}
 
@@ -54,6 +59,16 @@ final class RequestCosts {
         int stringCount = command.getPutResource().getTerms().getAgentsCount()
                 + command.getOpenRound().getTerms().getAudienceCount();
         return capCost(REQUEST_COST + COST_PER_COMMAND_BYTE * command.getSerializedSize() + STRING_COST * stringCount);
+    }
+
+    /** For a response that is not yet encoded. */
+    public static long estimateResponse(Message response) {
+        long nodeCount = response instanceof Round round
+                ? round.getPledgesList().stream()
+                        .mapToLong(pledge -> countNodes(pledge.getTerms().getCondition()))
+                        .sum()
+                : 0;
+        return COST_PER_RESPONSE_BYTE * response.getSerializedSize() + CONDITION_NODE_COST * nodeCount;
     }
 
     /** Only an invalid command costs more. It must be admitted, so that its caller gets 413 instead of 429. */

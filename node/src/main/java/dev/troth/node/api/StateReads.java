@@ -41,6 +41,9 @@ final class StateReads {
     /** A view of this many pledges takes about 5 ms. */
     private static final int MAX_SMALL_VIEW_PLEDGE_COUNT = 4_000;
 
+    /** Decoded conditions can take 40 times as much. */
+    private static final int MAX_PAGE_TERMS_BYTES = 1 << 20;
+
     private record Scoped<T>(@Nullable T value, ResourceScope scope) {}
 
     private final ReplicaService replica;
@@ -160,7 +163,7 @@ final class StateReads {
                 .thenCompose(known -> known && wait.isPositive()
                         ? waitForRound(roundId, wait, callEnded, round -> round.getOutcomeLocation() != null)
                         : CompletableFuture.completedFuture(false))
-                .thenCompose(_ -> readPage(limit, Round::getPledgesList, size -> readRound(caller, request, size)));
+                .thenCompose(_ -> readRound(caller, request, limit));
     }
 
     /** Converts the result of a command. */
@@ -173,7 +176,7 @@ final class StateReads {
         return receipts.read(view.getOutcomeLocation())
                 .thenApplyAsync(
                         receipt -> {
-                            Round round = view.toProto(scope::contains);
+                            Round round = view.toProto(scope::contains, MAX_PAGE_TERMS_BYTES);
                             if (scope.resourceIds() != null) {
                                 return AgentRounds.createView(round, receipt.orElse(null));
                             }

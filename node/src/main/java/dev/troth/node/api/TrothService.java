@@ -50,6 +50,7 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
+import dev.troth.protocol.Identifiers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -279,15 +280,18 @@ public final class TrothService {
 
     private void onCertified(CertifiedBlock block) {
         pledges.onCertified(block);
+        effectReads.onCertified(block);
         BlockEvents events = block.output().events();
-        // Listing parses the events, and most replicas have no request that waits for one.
-        if (!roundWaiters.isEmpty() || outcomes.hasSubscribers()) {
-            List<Event> roundEvents = events.list(Event.KindCase.PARTICIPATION);
-            roundEvents.forEach(event -> roundWaiters.signal(event.getActorId()));
+        List<Event> roundEvents = events.list(Event.KindCase.PARTICIPATION);
+        roundEvents.forEach(event -> roundWaiters.signal(event.getActorId()));
+        if (outcomes.hasSubscribers()) {
             outcomes.publish(roundEvents);
         }
-        effectReads.onCertified(block);
-        feedCounts = feedCounts.addBlock(block.output());
+        long roundNoticeCount = roundEvents.stream()
+                .filter(event -> event.getParticipation().hasNoticeReceived()
+                        && Identifiers.getOrganizationId(event.getActorId()).equals(replica.getOrganizationId()))
+                .count();
+        feedCounts = feedCounts.addBlock(block.output(), roundNoticeCount);
         for (Event event : events.list(Event.KindCase.ORGANIZATION)) {
             if (event.getOrganization().hasTokenRevoked()) {
                 access.endRevokedCalls();

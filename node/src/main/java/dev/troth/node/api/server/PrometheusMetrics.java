@@ -126,6 +126,14 @@ final class PrometheusMetrics {
                 "last.late.effect.time.seconds",
                 "Block time of the last late effect",
                 current -> current.feed().lastLateEffectMillis() / 1e3);
+        addCounter(
+                "round.notices",
+                "Notices that this organization sent as a round's home",
+                current -> current.feed().roundNotices().count());
+        addGauge(
+                "last.round.notice.time.seconds",
+                "Block time of the last notice sent as a round's home",
+                current -> current.feed().roundNotices().lastMillis() / 1e3);
         JsonLayout.listEnumValues(NoticeReason.getDescriptor())
                 .forEach(value -> addNoticeMeters(NoticeReason.valueOf(value)));
         addPeerGauge(

@@ -3,6 +3,7 @@ package dev.troth.node.api.server;
 import com.google.protobuf.Message;
 import dev.troth.node.api.ApiMemory;
 import dev.troth.node.api.Charge;
+import dev.troth.node.api.RequestCosts;
 import dev.troth.proto.Caller;
 import dev.troth.protocol.ApiException;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class ResponseQueue {
     /** A larger message is charged as soon as it exists, and a caller at its share gets OVERLOADED instead. */
     private static final int MAX_SMALL_MESSAGE_BYTES = 8 << 10;
-
-    /** Neither the objects of a message nor its JSON are usually larger than this many times its encoding. */
-    private static final int COST_PER_MESSAGE_BYTE = 8;
 
     /** Headers, frames and promises. */
     private static final int WRITE_COST = 1 << 10;
@@ -78,12 +76,12 @@ final class ResponseQueue {
 
     /** Call it on the thread that built {@code message}. Throws {@link ApiException} with OVERLOADED. */
     <T extends Message> Reserved<T> reserve(T message) {
-        long messageBytes = message.getSerializedSize();
+
         return new Reserved<>(
                 message,
-                messageBytes <= MAX_SMALL_MESSAGE_BYTES
+                message.getSerializedSize() <= MAX_SMALL_MESSAGE_BYTES
                         ? null
-                        : memory.chargeLargeResponse(getAccountName(), COST_PER_MESSAGE_BYTE * messageBytes));
+                        : memory.chargeLargeResponse(getAccountName(), RequestCosts.estimateResponse(message)));
     }
 
     /**

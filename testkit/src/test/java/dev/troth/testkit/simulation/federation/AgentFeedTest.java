@@ -140,6 +140,13 @@ class AgentFeedTest extends AgentScenario {
                         .count())
                 .isEqualTo(1);
 
+        assertThat(List.of(home.findLeader(), getReplica(1)))
+                .extracting(replica -> call(replica, service -> service.readMetrics(ADMIN))
+                        .feed()
+                        .roundNotices()
+                        .count())
+                .containsExactly(1L, 0L);
+
         checkpointAndRestart();
         assertThat(readFeed(SECOND, cursor)).isEqualTo(page);
     }

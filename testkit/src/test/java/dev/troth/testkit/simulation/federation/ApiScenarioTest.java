@@ -10,12 +10,15 @@ import dev.troth.node.api.PledgeIntake;
 import dev.troth.node.api.ResponseStream;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.Condition;
+import dev.troth.proto.ConditionList;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.OutcomeBatch;
@@ -23,6 +26,7 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PledgeResult;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.Resource;
@@ -31,6 +35,7 @@ import dev.troth.proto.Role;
 import dev.troth.proto.Round;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.proto.ZoneTotal;
 import dev.troth.protocol.ApiException;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
@@ -127,6 +132,43 @@ class ApiScenarioTest extends TwoOrganizationScenario {
         assertThat(first.getRoundsList()).extracting(Round::getId).isEqualTo(expectedIds.subList(0, 250));
         assertThat(last.getRoundsList()).extracting(Round::getId).isEqualTo(expectedIds.subList(250, 260));
         assertThat(last.getNextCursor()).isEmpty();
+    }
+
+    @Test
+    void pageOfLargeConditionsEndsEarlyAtTheHomeAndAtTheOwner() {
+        openRound(Duration.ofHours(1));
+        var zoneTotal = Condition.newBuilder()
+                .setZoneTotalAtLeast(
+                        ZoneTotal.newBuilder().setZone("z".repeat(64)).setKw(1))
+                .build();
+        var terms = PledgeTerms.newBuilder()
+                .setResource("org-2:plant")
+                .setKw(1)
+                .setCondition(Condition.newBuilder()
+                        .setAnyOf(ConditionList.newBuilder().addAllConditions(Collections.nCopies(1_000, zoneTotal))));
+        List<String> expectedIds = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            var request = SubmitPledgeRequest.newBuilder()
+                    .setRoundId(ROUND_ID)
+                    .setName("p" + index)
+                    .setTerms(terms)
+                    .build();
+            expectedIds.add(call(getReplica(0), service -> service.submitPledge(ADMIN, request))
+                    .getId());
+        }
+
+        for (SimulatedReplica replica : List.of(home.findLeader(), getReplica(0))) {
+            var request = GetRoundRequest.newBuilder().setRoundId(ROUND_ID);
+            Round first = call(replica, service -> service.getRound(ADMIN, request.build()));
+            Round last = call(
+                    replica,
+                    service -> service.getRound(
+                            ADMIN, request.setAfter(first.getNextCursor()).build()));
+
+            assertThat(first.getPledgesList()).extracting(Pledge::getId).isEqualTo(expectedIds.subList(0, 15));
+            assertThat(last.getPledgesList()).extracting(Pledge::getId).isEqualTo(expectedIds.subList(15, 20));
+            assertThat(last.getNextCursor()).isEmpty();
+        }
     }
 
     @Test
