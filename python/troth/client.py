@@ -68,9 +68,16 @@ class Client:
         return cast(Resource, self._send_request(Request("PUT", _build_target("resources", name), "id", body)))
 
     def prepare_resource_update(self, name: str, changes: ResourceTerms) -> tuple[ResourceTerms, int]:
-        """Returns the resource's current terms with `changes` applied, and its version, to pass to `put_resource`."""
+        """Returns the resource's current terms with `changes` applied, and its version, to pass to `put_resource`.
+
+        An admin's changes apply to the ceiling, and an agent's to the terms in force.
+        """
         resource = self.get_resource(name)
-        terms = {key: value for key, value in resource.items() if key in ResourceTerms.__annotations__}
+        current: ResourceTerms = resource
+        if "ceiling" in resource:
+            status = self._send_request(Request("GET", _build_target("status"), "caller"))
+            current = resource["ceiling"] if status["caller"]["role"] == "ADMIN" else resource
+        terms = {key: value for key, value in current.items() if key in ResourceTerms.__annotations__}
         return cast(ResourceTerms, {**terms, **changes}), resource["version"]
 
     def get_resource(self, name: str) -> Resource:

@@ -94,6 +94,7 @@ class EnergyBalance(TypedDict):
 class Resource(ResourceTerms):
     id: str
     version: int
+    ceiling: NotRequired[ResourceTerms]
     escrow: NotRequired[list[EscrowInterval]]
     holders: NotRequired[list[EscrowHolder]]
     energy_balances: NotRequired[list[EnergyBalance]]

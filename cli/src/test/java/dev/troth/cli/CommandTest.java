@@ -198,12 +198,18 @@ class CommandTest {
     @ParameterizedTest
     @ValueSource(strings = {"", " --dry-run"})
     void importsNothingIfTheServerWouldRefuseARow(String option, @TempDir Path directory) throws IOException {
-        Path file = Files.writeString(directory.resolve("fleet.csv"), "name,capacity_mw\nvalid-row,5\npump,0\n");
+        String name = directory.getFileName().toString();
+        succeed("resource put org-01:" + name + " --capacity 5MW");
+        succeed("open org-01:" + name + " --target 5MW --deadline +10m --window +1h/1h");
+        succeed("pledge org-01:%s %s --resource org-01:%s --power 5MW".formatted(name, name, name));
+        Path file = Files.writeString(
+                directory.resolve("fleet.csv"), "name,capacity_mw\nvalid-row,5\npump,0\n" + name + ",4");
 
         Result result = run("resource import " + file + " --organization org-01" + option);
 
         assertThat(result.exitStatus()).isEqualTo(ExitStatus.FAILURE);
-        assertThat(result.err()).contains("nothing was imported", "pump: INVALID_ARGUMENT: capacity_kw");
+        assertThat(result.err())
+                .contains("nothing was imported", "pump: INVALID_ARGUMENT: capacity_kw", name + ": CAPACITY_IN_USE");
         assertThat(succeed("resource list --organization org-01")).doesNotContain("valid-row");
     }
 

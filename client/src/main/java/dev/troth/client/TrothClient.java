@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.BundleChunk;
 import dev.troth.proto.CancelRoundRequest;
+import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.ErrorCode;
@@ -34,6 +35,7 @@ import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.Role;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -115,11 +117,26 @@ public final class TrothClient implements AutoCloseable {
                         failure -> CallErrors.extractError(failure).getCode() == ErrorCode.ERROR_CODE_NOT_FOUND
                                 ? CompletableFuture.completedFuture(Resource.getDefaultInstance())
                                 : CompletableFuture.failedFuture(failure))
-                .thenApply(current -> {
+                .thenCompose(current -> fetchEditableTerms(current).thenApply(terms -> {
                     var request = PutResourceRequest.newBuilder().setName(name).setIfVersion(current.getVersion());
-                    change.accept(request.setTerms(current.getTerms()).getTermsBuilder());
+                    change.accept(request.setTerms(terms).getTermsBuilder());
                     return request.build();
-                });
+                }));
+    }
+
+    /** Returns the terms that this token's put replaces: the ceiling for an admin, and those in force for an agent. */
+    public CompletableFuture<ResourceTerms> fetchEditableTerms(Resource resource) {
+        return resource.hasCeiling()
+                ? getStatus()
+                        .thenApply(status -> status.getCaller().getRole() == Role.ROLE_ADMIN
+                                ? resource.getCeiling()
+                                : resource.getTerms())
+                : CompletableFuture.completedFuture(resource.getTerms());
+    }
+
+    /** Fails with the refusal that {@link #putResource} would get now, and changes nothing. */
+    public CompletableFuture<CheckResourceResponse> checkResource(PutResourceRequest request) {
+        return read(TrothGrpc.getCheckResourceMethod(), request);
     }
 
     public CompletableFuture<Resource> getResource(GetResourceRequest request) {

@@ -7,11 +7,10 @@ import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Text;
 import dev.troth.client.TrothClient;
 import dev.troth.client.UnknownResultException;
-import dev.troth.core.validation.Validation;
-import dev.troth.proto.ApiError;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceTerms;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.nio.file.Path;
@@ -62,30 +61,25 @@ final class ImportCommand extends ClientCommand {
         List<String> errors = new ArrayList<>();
         for (ResourceRow row : sheet.rows()) {
             Resource before = existing.getOrDefault(row.name(), Resource.getDefaultInstance());
+            ResourceTerms previousTerms = await(client.fetchEditableTerms(before));
             try {
-                var request = PutResourceRequest.newBuilder()
-                        .setName(row.name())
-                        .setTerms(row.applyTo(before.getTerms(), emptyCells))
-                        .setIfVersion(before.getVersion())
-                        .build();
-                ApiError invalid = Validation.validateCommand(
-                        dev.troth.proto.Command.newBuilder()
-                                .setPutResource(request)
-                                .build(),
-                        getOrganizationId());
-                if (invalid != null) {
-                    errors.add(row.name() + ": " + Text.formatError(invalid));
-                } else if (!request.getTerms().equals(before.getTerms())) {
-                    changes.add(request);
-                }
+                ResourceTerms terms = row.applyTo(previousTerms, emptyCells);
                 results.add(Resource.newBuilder()
                         .setId(Identifiers.join(getOrganizationId(), row.name()))
-                        .setTerms(request.getTerms())
+                        .setTerms(terms)
                         .build());
+                if (!terms.equals(previousTerms)) {
+                    changes.add(PutResourceRequest.newBuilder()
+                            .setName(row.name())
+                            .setTerms(terms)
+                            .setIfVersion(before.getVersion())
+                            .build());
+                }
             } catch (IllegalArgumentException e) {
                 errors.add(row.name() + ": " + e.getMessage());
             }
         }
+        errors.addAll(listRefusals(client, changes));
         if (!errors.isEmpty()) {
             throw new IllegalArgumentException(ResourceSheet.describeErrors(file.toString(), errors));
         }
@@ -96,6 +90,24 @@ final class ImportCommand extends ClientCommand {
             return ExitStatus.SUCCESS;
         }
         return putResources(client, changes, results.size() - changes.size());
+    }
+
+    private static List<String> listRefusals(TrothClient client, List<PutResourceRequest> requests) {
+        List<String> refusals = new ArrayList<>();
+        for (List<PutResourceRequest> batch : splitIntoBatches(requests)) {
+            var results = batch.stream().map(client::checkResource).toList();
+            for (int index = 0; index < batch.size(); index++) {
+                try {
+                    await(results.get(index));
+                } catch (ApiException e) {
+                    if (e.getError().getRetryable()) {
+                        throw e;
+                    }
+                    refusals.add(batch.get(index).getName() + ": " + Text.formatError(e.getError()));
+                }
+            }
+        }
+        return refusals;
     }
 
     /** Names each row that was not written. After an unknown result it sends no further batch. */

@@ -8,6 +8,8 @@ import dev.troth.cli.common.Text;
 import dev.troth.cli.common.TimeOptions;
 import dev.troth.client.TrothClient;
 import dev.troth.client.UnknownResultException;
+import dev.troth.core.validation.Defaults;
+import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.protocol.json.InputErrors;
@@ -76,12 +78,23 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
 
     @Override
     protected int execute(TrothClient client) {
-        PutResourceRequest request = await(client.prepareResourceUpdate(resolveOwnName(resource), this::applyOptions));
+        String name = resolveOwnName(resource);
+        var previousTerms = ResourceTerms.newBuilder();
+        PutResourceRequest request = await(client.prepareResourceUpdate(name, terms -> {
+            previousTerms.mergeFrom(terms.build());
+            applyOptions(terms);
+        }));
         if (request.getIfVersion() == 0 && capacityKw == null) {
             throw InputErrors.create(
                     "resource " + resolveId(resource) + " does not exist; give --capacity to create it");
         }
         long version = expectedVersion != null ? expectedVersion : request.getIfVersion();
+        boolean isUnchanged = Defaults.apply(request.getTerms()).equals(previousTerms.build());
+        if (isUnchanged && !setsLimits() && version == request.getIfVersion()) {
+            // An admin who puts the ceiling again lifts the limits that an agent has lowered.
+            return printResource(await(client.getResource(
+                    GetResourceRequest.newBuilder().setName(name).build())));
+        }
         try {
             return printResource(await(
                     client.putResource(request.toBuilder().setIfVersion(version).build())));
@@ -91,6 +104,14 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
                     + ", so that it cannot undo a later change");
             return ExitStatus.UNKNOWN_RESULT;
         }
+    }
+
+    private boolean setsLimits() {
+        return capacityKw != null
+                || !steps.isEmpty()
+                || !energyBudgets.isEmpty()
+                || clearedTerms.contains(OptionalTerm.STEPS)
+                || clearedTerms.contains(OptionalTerm.BUDGETS);
     }
 
     private void applyOptions(ResourceTerms.Builder terms) {

@@ -27,7 +27,11 @@ final class ResourceText {
             ResourceTerms terms = resource.getTerms();
             table.addRow(
                     resource.getId(),
-                    formatPower(terms.getCapacityKw()),
+                    formatPower(terms.getCapacityKw())
+                            + (resource.hasCeiling()
+                                    ? " (ceiling "
+                                            + formatPower(resource.getCeiling().getCapacityKw()) + ")"
+                                    : ""),
                     terms.getProduct(),
                     terms.getZone(),
                     String.join(",", terms.getAgentsList()));

@@ -66,8 +66,11 @@ class ExampleAgentTest {
     @ValueSource(strings = {"java", "python"})
     void keepsOnlyCurrentEffectAfterCursorIsCorrupted(String language, @TempDir Path directory) throws Exception {
         Process agent = startAgent(
-                cluster, language, RESOURCE_ID, adminToken, Files.write(directory.resolve("cursor"), new byte[] {0, -1
-                }));
+                cluster.getFederationFile(),
+                language,
+                RESOURCE_ID,
+                adminToken,
+                Files.write(directory.resolve("cursor"), new byte[] {0, -1}));
         try {
             assertThat(agent.inputReader()
                             .lines()
@@ -83,7 +86,8 @@ class ExampleAgentTest {
     @ParameterizedTest
     @ValueSource(strings = {"java", "python"})
     void reportsRefusedToken(String language, @TempDir Path directory) throws Exception {
-        Process agent = startAgent(cluster, language, RESOURCE_ID, "x".repeat(32), directory.resolve("cursor"));
+        Process agent = startAgent(
+                cluster.getFederationFile(), language, RESOURCE_ID, "x".repeat(32), directory.resolve("cursor"));
 
         assertThat(agent.inputReader().lines().toList()).anyMatch(line -> line.contains("token"));
         assertThat(agent.waitFor()).isEqualTo(1);
@@ -111,7 +115,7 @@ class ExampleAgentTest {
                 .isEqualTo(1);
     }
 
-    static Process startAgent(Cluster target, String language, String resourceId, String token, Path cursorFile)
+    static Process startAgent(Path federationFile, String language, String resourceId, String token, Path cursorFile)
             throws IOException {
         List<String> command = new ArrayList<>(
                 language.equals("python")
@@ -121,7 +125,7 @@ class ExampleAgentTest {
                                 "-cp",
                                 System.getProperty("java.class.path"),
                                 "../examples/java/BatteryAgent.java"));
-        command.addAll(List.of(target.getFederationFile().toString(), resourceId, cursorFile.toString()));
+        command.addAll(List.of(federationFile.toString(), resourceId, cursorFile.toString()));
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("TROTH_TOKEN", token);
         builder.environment().put("PYTHONPATH", "../python");

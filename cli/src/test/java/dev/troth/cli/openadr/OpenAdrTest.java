@@ -12,6 +12,7 @@ import dev.troth.cli.Main;
 import dev.troth.cli.openadr.TestVen.Response;
 import dev.troth.client.TrothClient;
 import dev.troth.client.TrothClientBuilder;
+import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterSpec;
@@ -56,7 +57,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class OpenAdrTest {
     private static final String ORGANIZATION = "org-01";
-    private static final List<String> RESOURCES = List.of("factory", "pump", "fleet", "idle");
+    private static final List<String> RESOURCES = List.of("factory", "pump", "fleet", "idle", "line", "kiln", "mill");
     /** More than one page of the feed. */
     private static final int FLEET_EFFECT_COUNT = 1001;
 
@@ -76,7 +77,7 @@ class OpenAdrTest {
     void clearRounds(@TempDir Path temporaryDirectory) throws Exception {
         directory = temporaryDirectory;
         ports = PortRange.reserve(1);
-        temporaryCluster = TemporaryCluster.create(new ClusterSpec(1, List.of(3)));
+        temporaryCluster = TemporaryCluster.create(new ClusterSpec(1, List.of(3)).withRules(Rules.VERSION_2));
         cluster = temporaryCluster.getCluster();
         cluster.start();
         admin = createClientBuilder().build();
@@ -99,6 +100,10 @@ class OpenAdrTest {
         await(admin.submitPledge(createPledge("aborting", "f4", "factory", 1_000)));
         await(admin.submitPledge(createPledge("first", "p1", "pump", 300)));
         await(admin.submitPledge(createPledge("evening", "p2", "pump", 200)));
+        await(admin.submitPledge(createPledge("evening", "l1", "line", 1)));
+        var dependent = createPledge("evening", "k1", "kiln", 1).toBuilder();
+        dependent.getTermsBuilder().getConditionBuilder().setRequiresPledge(toId("l1"));
+        await(admin.submitPledge(dependent.build()));
         IntStream.range(0, FLEET_EFFECT_COUNT)
                 .mapToObj(index -> admin.submitPledge(createPledge("first", "v" + index, "fleet", 1)))
                 .toList()
@@ -179,10 +184,7 @@ class OpenAdrTest {
         assertThat(distribution.listTexts("signalName")).startsWith("LOAD_DISPATCH", "SIMPLE");
         assertThat(distribution.listTexts("value")).containsExactly("300.0", "2.0", "0.0", "200.0", "2.0", "0.0");
 
-        await(admin.respondToEffect(RespondToEffectRequest.newBuilder()
-                .setEffectId(toId("p1"))
-                .setResponse(EFFECT_RESPONSE_DECLINED)
-                .build()));
+        declineEffect("p1");
         assertThat(ven.poll("pump").listTexts("eventStatus")).containsExactly("cancelled", "far");
 
         assertThat(ven.optOut("pump", "").getCode()).isEqualTo(451);
@@ -191,6 +193,36 @@ class OpenAdrTest {
                 <ei:modificationNumber>0</ei:modificationNumber></ei:qualifiedEventID>
                 """);
         assertThat(getResponse("evening", "p2")).isEqualTo(EFFECT_RESPONSE_DECLINED);
+    }
+
+    @Test
+    void cancelsAndDeclinesEventThatLosesItsCondition() throws Exception {
+        startServer("kiln", "");
+        assertThat(ven.poll("kiln").listTexts("eventStatus")).containsExactly("far");
+
+        declineEffect("l1");
+
+        assertThat(ven.poll("kiln").listTexts("eventStatus")).containsExactly("cancelled");
+        assertThat(getResponse("evening", "k1")).isEqualTo(EFFECT_RESPONSE_DECLINED);
+    }
+
+    /** One id exists only between the decline and the next effect, so the replay needs their order. */
+    @Test
+    void cancelsReplacedEventsAfterStateFileIsLost() throws Exception {
+        startServer("mill", "");
+        issueEffect("m1", 34_000);
+        issueEffect("m2", 30_000);
+        issueEffect("m3", 29_000);
+        declineEffect("m3");
+        List<String> heldIds = ven.poll("mill").listTexts("eventID");
+        issueEffect("joining", 32_000);
+        Files.delete(directory.resolve("vtn.json.state/mill.json"));
+        startServer("mill", "");
+
+        Response distribution = ven.poll("mill");
+
+        assertThat(distribution.listTexts("eventID")).containsAll(heldIds).hasSize(4);
+        assertThat(distribution.listTexts("eventStatus")).containsExactly("cancelled", "cancelled", "cancelled", "far");
     }
 
     @Test
@@ -380,6 +412,19 @@ class OpenAdrTest {
                 .setTerms(
                         PledgeTerms.newBuilder().setResource(toId(resourceName)).setKw(kw))
                 .build();
+    }
+
+    private void issueEffect(String name, long offsetSeconds) {
+        openRound(name, System.currentTimeMillis() + 4_000, offsetSeconds, 1);
+        await(admin.submitPledge(createPledge(name, name, "mill", 1)));
+        await(admin.awaitOutcome(toId(name)));
+    }
+
+    private void declineEffect(String name) {
+        await(admin.respondToEffect(RespondToEffectRequest.newBuilder()
+                .setEffectId(toId(name))
+                .setResponse(EFFECT_RESPONSE_DECLINED)
+                .build()));
     }
 
     private EffectResponse getResponse(String roundName, String pledgeName) {

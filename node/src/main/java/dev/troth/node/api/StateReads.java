@@ -1,10 +1,15 @@
 package dev.troth.node.api;
 
 import com.google.protobuf.Message;
+import dev.troth.core.validation.Defaults;
+import dev.troth.core.validation.Validation;
 import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.node.replica.ReplicaService;
+import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.CheckResourceResponse;
+import dev.troth.proto.Command;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
@@ -14,6 +19,7 @@ import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.Role;
 import dev.troth.proto.Round;
@@ -22,6 +28,7 @@ import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -84,6 +91,25 @@ final class StateReads {
                     scope.require(id, "resource " + id);
                     return CompletableFuture.supplyAsync(
                             resource::toProto, resource.isLarge() ? bulkExecutor : smallRoundExecutor);
+                });
+    }
+
+    CompletableFuture<CheckResourceResponse> checkResource(Caller caller, PutResourceRequest request) {
+        ApiError invalid = Validation.validateCommand(
+                Command.newBuilder().setPutResource(request).build(), replica.getOrganizationId());
+        if (invalid != null) {
+            throw new ApiException(invalid);
+        }
+        PutResourceRequest canonical = request.toBuilder()
+                .setTerms(Defaults.apply(request.getTerms()))
+                .setIfVersion(request.getIfVersion())
+                .build();
+        return replica.read(false, queries -> Optional.ofNullable(queries.checkPutResource(caller, canonical)))
+                .thenApply(refusal -> {
+                    if (refusal.isPresent()) {
+                        throw new ApiException(refusal.get());
+                    }
+                    return CheckResourceResponse.getDefaultInstance();
                 });
     }
 

@@ -17,6 +17,7 @@ import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.BundleChunk;
 import dev.troth.proto.Caller;
 import dev.troth.proto.CancelRoundRequest;
+import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.Command;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
@@ -132,6 +133,12 @@ public final class TrothService {
 
     public CompletableFuture<Resource> putResource(Caller caller, PutResourceRequest request) {
         return commands.putResource(caller, request);
+    }
+
+    public CompletableFuture<CheckResourceResponse> checkResource(Caller caller, PutResourceRequest request) {
+        long costBytes = REQUEST_COST + request.getSerializedSize();
+        return access.runRead(
+                caller, Permission.USE_RESOURCES, costBytes, () -> stateReads.checkResource(caller, request));
     }
 
     public CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {

@@ -39,6 +39,12 @@ final class Endpoints {
 
     static final List<Endpoint<?>> UNARY = List.of(
             create("PutResource", PUT, RESOURCE, PutResourceRequest.getDefaultInstance(), TrothService::putResource),
+            create(
+                    "CheckResource",
+                    POST,
+                    RESOURCE + "/check",
+                    PutResourceRequest.getDefaultInstance(),
+                    TrothService::checkResource),
             create("GetResource", GET, RESOURCE, GetResourceRequest.getDefaultInstance(), TrothService::getResource),
             create(
                     "ListResources",

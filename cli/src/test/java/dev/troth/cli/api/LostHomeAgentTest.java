@@ -1,0 +1,117 @@
+package dev.troth.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.node.deployment.ConfigFiles;
+import dev.troth.proto.Federation;
+import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.ListRoundsRequest;
+import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.Resource;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.TrothGrpc;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Java example agent against a scripted replica that lists many open rounds of a home which it cannot reach. */
+@Timeout(value = 3, unit = TimeUnit.MINUTES)
+class LostHomeAgentTest extends TrothGrpc.TrothImplBase {
+    private static final int LOST_ROUND_COUNT = 5_000;
+    private static final String HEALTHY_ROUND_ID = "own:round";
+
+    private final Set<String> attemptedLostRoundIds = ConcurrentHashMap.newKeySet();
+    private final CountDownLatch lostAttempts = new CountDownLatch(100);
+    private final CountDownLatch healthyAttempt = new CountDownLatch(1);
+
+    @Test
+    void retriesFewRoundsAtATimeAndServesOtherHomes(@TempDir Path directory) throws Exception {
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=replica")
+                .addSanIpAddress("127.0.0.1")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        Server server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                .sslContext(GrpcSslContexts.configure(SslContextBuilder.forServer(
+                                identity.getKeyPair().getPrivate(), identity.getCertificatePath()))
+                        .build())
+                .addService(this)
+                .build()
+                .start();
+        var federation = Federation.newBuilder();
+        federation.addOrganizationsBuilder().setId("lost");
+        federation
+                .addOrganizationsBuilder()
+                .setId("own")
+                .setCaCertificate(identity.getCertificatePEM())
+                .getKeySetBuilder()
+                .addMembersBuilder()
+                .setUrl("https://127.0.0.1:" + server.getPort());
+        Path federationFile = directory.resolve("federation.json");
+        ConfigFiles.writePublic(federationFile, federation);
+        Process agent = ExampleAgentTest.startAgent(
+                federationFile, "java", "own:battery", "secret", directory.resolve("cursor"));
+        try {
+            healthyAttempt.await();
+            lostAttempts.await();
+
+            // Four rounds share the attempts, and four more follow after each 30 s timeout.
+            assertThat(attemptedLostRoundIds).hasSizeLessThanOrEqualTo(24);
+        } finally {
+            agent.destroyForcibly().waitFor();
+            server.shutdownNow().awaitTermination();
+        }
+    }
+
+    @Override
+    public void getResource(GetResourceRequest request, StreamObserver<Resource> response) {
+        response.onNext(Resource.newBuilder().setId("own:battery").build());
+        response.onCompleted();
+    }
+
+    @Override
+    public void listRounds(ListRoundsRequest request, StreamObserver<ListRoundsResponse> response) {
+        var page = ListRoundsResponse.newBuilder();
+        for (int index = 0; index <= LOST_ROUND_COUNT; index++) {
+            page.addRoundsBuilder()
+                    .setId(index < LOST_ROUND_COUNT ? "lost:" + index : HEALTHY_ROUND_ID)
+                    .setStatus(RoundStatus.ROUND_STATUS_OPEN);
+        }
+        response.onNext(page.build());
+        response.onCompleted();
+    }
+
+    /** The long poll never returns. */
+    @Override
+    public void listEffects(ListEffectsRequest request, StreamObserver<ListEffectsResponse> response) {}
+
+    @Override
+    public void submitPledge(SubmitPledgeRequest request, StreamObserver<Pledge> response) {
+        if (request.getRoundId().equals(HEALTHY_ROUND_ID)) {
+            healthyAttempt.countDown();
+        } else {
+            attemptedLostRoundIds.add(request.getRoundId());
+            lostAttempts.countDown();
+        }
+        response.onError(Status.UNAVAILABLE.asRuntimeException());
+    }
+}

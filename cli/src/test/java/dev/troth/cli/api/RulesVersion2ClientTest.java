@@ -1,0 +1,109 @@
+package dev.troth.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.cli.CommandRunner;
+import dev.troth.core.rules.Rules;
+import dev.troth.node.deployment.Cluster;
+import dev.troth.node.deployment.ClusterSpec;
+import dev.troth.node.deployment.TemporaryCluster;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commands and the example agents, in scenarios that need rules version 2. */
+@Timeout(value = 3, unit = TimeUnit.MINUTES)
+class RulesVersion2ClientTest {
+    private static TemporaryCluster temporary;
+    private static Cluster cluster;
+    private static CommandRunner commands;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        temporary = TemporaryCluster.create(new ClusterSpec(2, List.of(3)).withRules(Rules.VERSION_2));
+        cluster = temporary.getCluster();
+        cluster.start();
+        commands = new CommandRunner(cluster.getDirectory());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        temporary.close();
+    }
+
+    /** A plant trips after its round has finalized. The language also names the round, both resources, both pledges and the agent. */
+    @ParameterizedTest
+    @ValueSource(strings = {"java", "python"})
+    void agentCancelsAnEffectThatLosesItsCondition(String language, @TempDir Path directory) throws Exception {
+        String plant = "org-01:" + language;
+        String line = "org-02:" + language;
+        String round = plant;
+        commands.succeed("resource put " + plant + " --capacity 850MW");
+        commands.succeed("resource put " + line + " --capacity 300MW --product line --agent " + language);
+        String token =
+                commands.succeed("token create " + line + " --role agent").strip();
+        commands.succeed("open " + round + " --target 800MW --deadline +10s --window +1h/1h");
+        commands.succeed("pledge %s %s --resource %s --power 850MW".formatted(round, plant, plant));
+        assertThat(commands.succeed("pledge %s %s --resource %s --power 300MW --if-resource %s=500MW --json"
+                        .formatted(round, line, line, plant)))
+                .contains("\"min_kw\":500000");
+        Process agent = ExampleAgentTest.startAgent(
+                cluster.getFederationFile(), language, line, token, directory.resolve("cursor"));
+        try (BufferedReader output = agent.inputReader()) {
+            assertThat(readNextAction(output)).contains("effect " + line + ": discharge 300000 kW");
+
+            commands.succeed("respond " + plant + " decline");
+
+            assertThat(readNextAction(output)).contains("effect " + line + ": cancel");
+            // The second one answers the notice of the agent's own decline.
+            assertThat(readNextAction(output)).contains("effect " + line + ": cancel");
+        } finally {
+            agent.destroyForcibly().waitFor();
+        }
+        assertThat(commands.succeed("show " + round + " --organization org-02"))
+                .contains("850 MW committed (0 MW remain, BELOW TARGET)", "CONDITION LOST; DECLINED");
+        assertThat(commands.succeed("rounds --decided --organization org-01")).contains("BELOW TARGET");
+        assertThat(commands.succeed("effects --resource " + line))
+                .containsSubsequence(
+                        "delivers 300 MW", "NOTICE about " + line, "condition no longer holds", "declined");
+        assertThat(commands.succeed("effects --json --resource " + line).lines().skip(1))
+                .hasSize(2)
+                .allMatch(entry -> entry.startsWith("{\"notice\":{"));
+    }
+
+    @Test
+    void editsKeepTheCeilingAndTheAgentsLowerCapacity(@TempDir Path directory) throws IOException {
+        String put = "resource put org-01:derated ";
+        commands.succeed(put + "--capacity 40MW --agent derater");
+        String asAgent = " --token-file "
+                + Files.writeString(
+                        directory.resolve("token"), commands.succeed("token create org-01:derater --role agent"));
+        Path sheet = Files.writeString(directory.resolve("fleet.csv"), "name,capacity_mw\nderated,40");
+        commands.succeed(put + "--capacity 5MW" + asAgent);
+
+        commands.succeed(put + "--step +1h/1h=1MW" + asAgent);
+        commands.succeed(put + "--zone north");
+        commands.succeed(put + "--zone north");
+        commands.succeed("resource import " + sheet + " --organization org-01");
+
+        assertThat(commands.succeed("resource show org-01:derated")).contains("5 MW (ceiling 40 MW)", "north");
+        assertThat(commands.succeed(put + "--capacity 40MW")).contains("40 MW").doesNotContain("ceiling");
+    }
+
+    private static String readNextAction(BufferedReader output) {
+        return output.lines()
+                .filter(line -> line.contains("effect org-"))
+                .findFirst()
+                .orElseThrow();
+    }
+}
