@@ -1,6 +1,7 @@
 package dev.troth.core.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.core.rules.Rules;
@@ -42,6 +43,15 @@ class EscrowRebuildTest {
                 .as("the workloads reach every kind of event")
                 .containsAll(EnumSet.complementOf(EnumSet.of(EscrowEvent.KindCase.KIND_NOT_SET)))
                 .contains((Object[]) ParticipationEvent.KindCase.values());
+    }
+
+    @Test
+    void rebuildsEachActorWhenPeersAreFaulty() {
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            RandomWorkload workload = new RandomWorkload(seed, Rules.NEWEST);
+            workload.federation.corruptBatches(new MessageMutator(seed)::mutateBatch);
+            assertThatCode(workload::run).as("seed=%d", seed).doesNotThrowAnyException();
+        }
     }
 
     /** Withholding an event plants the bug that a live actor changes without one. */
