@@ -35,7 +35,9 @@ locks) and whether the product matches. A pledge's position in its round's pages
 Activation logs every resource, every unfinished round and that round's pledges. Retired rounds are unbounded, yet an agent
 may still respond to one of their effects. Such a response is preceded by the pledge's state. A bit "state is logged" on each
 pledge would avoid repeating that for a second response, but would add 5 bytes to every stored pledge for good and rewrite
-every page at activation. The activation block is not split, so its length is proportional to the live pledges.
+every page at activation. The activation block is not split, so its length is proportional to the live pledges: with
+200,000 in 5,000 rounds it took 0.62 to 0.69 s in three runs on a loaded machine, and logged 16 MB. Logging each actor before its
+next event would spread that, but an idle actor's version 2 log would then stay empty.
 
 ## The checks, and what they found
 
@@ -46,6 +48,7 @@ pledge field and the resource's view with the live state. It runs at every versi
 | --- | --- |
 | The rebuild, before pruning was an event | That bug, at seed 0: the live resource had lost a commitment that its log still had |
 | The rebuild, with each of 18 kinds of event withheld | All 18 are detected. This is a test |
+| The rebuild, on 1,500 seeds of both workloads and with faulty peers | Nothing. An encoder that drops `other_product`, planted in a copy, fails it |
 | The twin machine | A decline before the outcome commits a round's pledges in different blocks, and the list of a window's rounds relied on a field that no row stores |
 | Checksums of events, messages and rows, against release 0.1.0 on 450 runs | The event for a firm vote, which version 1 omits, still marked the participation as changed. A checkpoint then wrote one more row, 10 times among 116,000 rows and batches, and the state digest differed |
 
