@@ -10,12 +10,21 @@ import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.core.view.CommandResult;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(Rules.class)
 class CancellationLimitTest extends Scenario {
+    CancellationLimitTest(Rules rules) {
+        super(rules);
+    }
+
     @Test
     void refusesFurtherCancellationsInABlockThatCancelledTenThousandPledges() {
         putResources(10_000, "east:fleet");

@@ -14,12 +14,15 @@ import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_ROUND_ABORTED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_CAPACITY_IN_USE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.ApiError;
@@ -33,9 +36,17 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(Rules.class)
 class CapacityTest extends Scenario {
     private static final String PLANT = "east:plant";
+
+    CapacityTest(Rules rules) {
+        super(rules);
+    }
 
     @BeforeEach
     void openRounds() {
@@ -242,7 +253,7 @@ class CapacityTest extends Scenario {
         federation.runUntil(healMillis + 500);
         federation.storeCheckpoints();
 
-        assertThat(getPledge("east:s").getDisposition()).isEqualTo(DISPOSITION_CAPACITY_TAKEN);
+        assertStalledPledgeIsNotCommitted();
         assertThat(countCommitmentRows()).isZero();
         openRound(
                 "home:retroactive",
@@ -266,7 +277,15 @@ class CapacityTest extends Scenario {
         assertThat(listEffects("east")).hasSize(2);
         assertThat(countCommitmentRows()).isOne();
         federation.runUntil(healMillis + 500);
-        assertThat(getPledge("east:s").getDisposition()).isEqualTo(DISPOSITION_CAPACITY_TAKEN);
+        assertStalledPledgeIsNotCommitted();
+    }
+
+    private void assertStalledPledgeIsNotCommitted() {
+        assertThat(getPledge("east:s").getDisposition())
+                .isEqualTo(
+                        initialRules.has(Feature.WINDOW_EXPIRY)
+                                ? DISPOSITION_ROUND_ABORTED
+                                : DISPOSITION_CAPACITY_TAKEN);
     }
 
     private int countCommitmentRows() {

@@ -33,6 +33,8 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.Command;
@@ -47,10 +49,18 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(Rules.class)
 class ClosingTest extends Scenario {
     private static final String ROUND = "home:peak";
     private static final long HEAL = DEADLINE + 60_000;
+
+    ClosingTest(Rules rules) {
+        super(rules);
+    }
 
     @BeforeEach
     void createResources() {
@@ -127,12 +137,12 @@ class ClosingTest extends Scenario {
     void skipsTheConfirmationOfFirmPledgesOnRequest() {
         openRound(ROUND, createRoundTerms(40).setConfirmFirmPledges(false));
         submitAccepted(ROUND, "p", createFirm("east:plant", 40));
-        federation.isolate("east", START + 2 * HOUR);
+        federation.isolate("east", START + 2 * HOUR - 1);
 
         federation.runUntil(DEADLINE);
 
         assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
-        federation.runUntil(START + 2 * HOUR);
+        federation.runUntil(START + 2 * HOUR - 1);
         assertThat(listEffects("east")).extracting(Effect::getLate).containsExactly(true);
     }
 
@@ -142,7 +152,7 @@ class ClosingTest extends Scenario {
 
         federation.runUntil(DEADLINE + 2_999);
         assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_CLOSING);
-        federation.runUntil(DEADLINE + 3_000);
+        federation.runUntil(DEADLINE + 3_000 + getConfirmationMillis());
 
         assertThat(getRound(ROUND).getPledgesList())
                 .extracting(Pledge::getDisposition)
@@ -158,7 +168,8 @@ class ClosingTest extends Scenario {
 
         federation.runUntil(DEADLINE + 10_000);
 
-        assertThat(getRound(ROUND).getDecidedAtMillis()).isEqualTo(DEADLINE + 5_000);
+        assertThat(getRound(ROUND).getDecidedAtMillis())
+                .isBetween(DEADLINE + 5_000, DEADLINE + 5_000 + getConfirmationMillis());
     }
 
     @Test
@@ -169,7 +180,8 @@ class ClosingTest extends Scenario {
 
         federation.runUntil(DEADLINE + 10_000);
 
-        assertThat(getRound(ROUND).getDecidedAtMillis()).isEqualTo(DEADLINE + 5_900);
+        assertThat(getRound(ROUND).getDecidedAtMillis())
+                .isBetween(DEADLINE + 5_900, DEADLINE + 5_900 + getConfirmationMillis());
     }
 
     @Test
@@ -402,6 +414,11 @@ class ClosingTest extends Scenario {
         submitAccepted("home:third", "third", createShared("west:plant", 40));
         federation.isolate("north", HEAL);
         federation.runUntil(DEADLINE + 500);
+    }
+
+    /** Returns the longest round trip if votes that are a grace period old need a confirmation, and otherwise 0. */
+    private long getConfirmationMillis() {
+        return initialRules.has(Feature.FRESH_CONFIRMATION) ? 70 : 0;
     }
 
     private void openRoundWithSilentSharedPledge() {

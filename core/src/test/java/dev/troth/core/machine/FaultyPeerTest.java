@@ -16,6 +16,10 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
+import dev.troth.core.validation.Defaults;
+import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.Announce;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Dispositions;
@@ -32,11 +36,19 @@ import dev.troth.proto.Votes;
 import dev.troth.proto.Withdraw;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Certified messages that break the protocol are logged and change nothing else. */
+@ParameterizedClass
+@EnumSource(Rules.class)
 class FaultyPeerTest extends Scenario {
     private static final String PLANT = "east:plant";
     private static final String SCRIPTED_ROUND = "scripted:r";
+
+    FaultyPeerTest(Rules rules) {
+        super(rules);
+    }
 
     @Test
     void refusesToCommitMoreThanItPledgedAndLocked() {
@@ -130,8 +142,11 @@ class FaultyPeerTest extends Scenario {
         federation.deliverScripted(receiver, message.setRoundName("r").build().toByteString());
     }
 
-    private static StreamMessage.Builder createOffer(String resourceId, long kw) {
+    private StreamMessage.Builder createOffer(String resourceId, long kw) {
+        ByteString termsHash = RoundHashes.hashTerms(
+                "home:r", Defaults.apply(createRoundTerms(10).build()));
         return StreamMessage.newBuilder()
+                .setTermsHash(initialRules.has(Feature.CERTIFIED_TERMS) ? termsHash : ByteString.EMPTY)
                 .setOffer(Offer.newBuilder()
                         .setName("p")
                         .setTerms(createFirm(resourceId, kw))
@@ -141,7 +156,10 @@ class FaultyPeerTest extends Scenario {
     private static StreamMessage.Builder createCommit(int number, long calledKw) {
         return StreamMessage.newBuilder()
                 .setOutcome(Outcome.newBuilder()
-                        .setSummary(OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_FINALIZED))
+                        .setSummary(OutcomeSummary.newBuilder()
+                                .setStatus(ROUND_STATUS_FINALIZED)
+                                .setCommittedKw(10)
+                                .setDecidedAtMillis(DEADLINE))
                         .setDispositions(Dispositions.newBuilder()
                                 .addNumbers(number)
                                 .addDispositions(DISPOSITION_COMMITTED)

@@ -24,6 +24,7 @@ import static dev.troth.proto.StreamControl.STREAM_CONTROL_END_OF_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.hash.Hashes;
@@ -43,8 +44,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(Rules.class)
 class OrganizationTest extends Scenario {
+    OrganizationTest(Rules rules) {
+        super(rules);
+    }
+
     @Test
     void refusesTheCommandsOfARevokedToken() {
         putResources(40, "home:plant");

@@ -37,6 +37,8 @@ import static dev.troth.proto.Role.ROLE_AGENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.CommandBatch;
@@ -52,10 +54,18 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(Rules.class)
 class PledgeTest extends Scenario {
     private static final String ROUND = "home:peak";
     private static final String PLANT = "east:plant";
+
+    PledgeTest(Rules rules) {
+        super(rules);
+    }
 
     @BeforeEach
     void openRound() {
@@ -216,7 +226,9 @@ class PledgeTest extends Scenario {
         federation.runFor(REPLY_MILLIS);
         assertThat(getHeldKw(PLANT)).isEqualTo(5);
         federation.runUntil(DEADLINE + 200);
-        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(15);
+        assertThat(getRound(ROUND).getCommittedKw())
+                .as("a smaller replacement meets the condition only without amounts")
+                .isEqualTo(initialRules.has(Feature.CONDITION_AMOUNTS) ? 0 : 15);
         assertThat(getPledge("east:p").getReplacedBy()).isEqualTo("east:larger");
     }
 
@@ -260,17 +272,16 @@ class PledgeTest extends Scenario {
         putResources(1_000_000, PLANT);
         openRound("west:other", createRoundTerms(10));
         ConditionList.Builder references = ConditionList.newBuilder();
-        IntStream.range(0, 1_000)
-                .forEach(_ -> references.addConditions(requirePledge("o".repeat(64) + ":" + "p".repeat(64))));
+        IntStream.range(0, 1_000).forEach(_ -> references.addConditions(requirePledge("west:" + "p".repeat(64))));
         PledgeTerms.Builder large =
                 createFirm(PLANT, 1).setCondition(Condition.newBuilder().setAnyOf(references));
         TestOrganization east = federation.getOrganization("east");
         CommandBatch batch = CommandBatch.newBuilder()
                 .setCaller(AGENT)
-                .addAllCommands(IntStream.range(0, 510)
+                .addAllCommands(IntStream.range(0, 920)
                         .mapToObj(index -> createSubmit(ROUND, "p" + index, large))
                         .toList())
-                .addCommands(createSubmit("west:other", "p509", createFirm(PLANT, 1)))
+                .addCommands(createSubmit("west:other", "p919", createFirm(PLANT, 1)))
                 .build();
 
         List<CommandResult> results = east.executeBlock(federation.getTimeMillis(), List.of(), List.of(batch), false)
@@ -278,8 +289,8 @@ class PledgeTest extends Scenario {
                 .getFirst();
 
         assertThat(results.getFirst()).isInstanceOf(CommandResult.OfPledge.class);
-        assertThat(getRefusal(results.get(509)).getCode()).isEqualTo(ERROR_CODE_OVERLOADED);
-        assertThat(getPledge("east:p509").getRoundId())
+        assertThat(getRefusal(results.get(919)).getCode()).isEqualTo(ERROR_CODE_OVERLOADED);
+        assertThat(getPledge("east:p919").getRoundId())
                 .as("the name stayed free, and so did the other home")
                 .isEqualTo("west:other");
     }

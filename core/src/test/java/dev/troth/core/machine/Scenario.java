@@ -33,10 +33,11 @@ abstract class Scenario {
     /** Longer than a round trip. */
     static final long REPLY_MILLIS = 100;
 
+    final Rules initialRules;
     final TestFederation federation;
 
     Scenario() {
-        this(Rules.VERSION_1);
+        this(Rules.NEWEST);
     }
 
     Scenario(Rules initialRules) {
@@ -44,6 +45,7 @@ abstract class Scenario {
     }
 
     Scenario(Rules initialRules, EscrowLimits limits) {
+        this.initialRules = initialRules;
         federation = new TestFederation(1, initialRules, limits, "home", "east", "west", "north");
     }
 

@@ -78,7 +78,7 @@ class JsonTest {
                 .isEqualTo(
                         "{\"status\":\"OPEN\",\"committed_kw\":0,\"pledged_kw\":0,\"pledge_count\":0,\"pledges\":[]}");
         assertThat(Json.print(ListEffectsResponse.getDefaultInstance()))
-                .isEqualTo("{\"effects\":[],\"next_cursor\":\"\"}");
+                .isEqualTo("{\"effects\":[],\"next_cursor\":\"\",\"notices\":[]}");
         assertThat(Json.print(ApiErrors.create(ErrorCode.ERROR_CODE_ID_CONFLICT, "m")))
                 .isEqualTo("{\"code\":\"ID_CONFLICT\",\"message\":\"m\",\"retryable\":false}");
     }
