@@ -13,7 +13,7 @@ public enum Rules {
     public static final Rules NEWEST = VERSION_2;
 
     /** The version of a new federation, unless its creator selects another. */
-    public static final Rules DEFAULT = VERSION_1;
+    public static final Rules DEFAULT = NEWEST;
 
     private final int version;
 
