@@ -3,6 +3,7 @@ package dev.troth.core.escrow;
 import dev.troth.core.validation.Limits;
 import dev.troth.core.view.ResourceView;
 import dev.troth.proto.CapacityStep;
+import dev.troth.proto.Escrow;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.EscrowInterval;
 import dev.troth.proto.PeriodEnergy;
@@ -81,7 +82,9 @@ final class ResourceSnapshot implements ResourceView {
         claims.forEach(claimed -> capacity.add(claimed.window, 0, 0, claimed.lockedKw));
         return summary.toBuilder()
                 .addAllEscrow(listIntervals(capacity))
-                .addAllHolders(holders)
+                .addAllHolders(holders.stream()
+                        .map(holder -> markExcess(holder, capacity))
+                        .toList())
                 .addAllEnergyBalances(capacity.listEnergyBalances(nowMillis))
                 .build();
     }
@@ -177,7 +180,15 @@ final class ResourceSnapshot implements ResourceView {
                 .setWindow(pledge.getWindow())
                 .setEscrow(pledge.getEscrow())
                 .setLocked(pledge.isLocked())
+                .setPending(pledge.isPending())
                 .build();
+    }
+
+    private static EscrowHolder markExcess(EscrowHolder holder, Capacity capacity) {
+        boolean exceedsCapacity = holder.getEscrow() == Escrow.ESCROW_SHARED
+                && !holder.getLocked()
+                && holder.getKw() > capacity.getUnreservedKw(holder.getWindow());
+        return exceedsCapacity ? holder.toBuilder().setExceedsCapacity(true).build() : holder;
     }
 
     /** Returns one holder per named round, and one without a round id for all the others. */

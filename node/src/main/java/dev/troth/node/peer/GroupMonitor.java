@@ -1,10 +1,14 @@
 package dev.troth.node.peer;
 
 import dev.troth.ledger.key.KeySets;
+import dev.troth.node.Release;
+import dev.troth.proto.GroupReport;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
+import dev.troth.proto.MemberStatus;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -18,22 +22,29 @@ final class GroupMonitor {
 
     private static final int MAX_LAG_TICKS = 2;
 
+    /** The only release whose reports do not name it. */
+    private static final String FIRST_RELEASE = "0.1.0";
+
+    private record Report(long tick, long certifiedHeight, String release) {}
+
     private final PeerContext context;
-    private final Map<String, Long> lastReportTicks = new HashMap<>();
+    private final Map<String, Report> lastReports = new HashMap<>();
     /** The greatest height that another member had reported, at each of the last ticks. */
     private final ArrayDeque<Long> groupHeights = new ArrayDeque<>();
 
     private long groupHeight;
     private long tickCount;
     private boolean current;
+    private volatile List<MemberStatus> memberStatuses = List.of();
 
     GroupMonitor(PeerContext context) {
         this.context = context;
     }
 
-    void onReport(String replicaId, long certifiedHeight) {
-        lastReportTicks.put(replicaId, tickCount);
-        groupHeight = Math.max(groupHeight, certifiedHeight);
+    void onReport(String replicaId, GroupReport report) {
+        String release = report.getRelease().isEmpty() ? FIRST_RELEASE : report.getRelease();
+        lastReports.put(replicaId, new Report(tickCount, report.getCertifiedHeight(), release));
+        groupHeight = Math.max(groupHeight, report.getCertifiedHeight());
     }
 
     void onTick() {
@@ -42,7 +53,11 @@ final class GroupMonitor {
         long requiredHeight =
                 groupHeights.size() > MAX_LAG_TICKS ? groupHeights.removeFirst() : groupHeights.getFirst();
         KeySet keySet = context.getKeySet();
-        long heardCount = keySet.getMembersList().stream().filter(this::isHeard).count();
+        lastReports.put(context.getReplicaId(), new Report(tickCount, context.getHeight(), Release.VERSION));
+        memberStatuses =
+                keySet.getMembersList().stream().map(this::describeMember).toList();
+        long heardCount =
+                memberStatuses.stream().filter(MemberStatus::getReporting).count();
         current = heardCount >= KeySets.getQuorum(keySet) && context.getHeight() >= requiredHeight;
     }
 
@@ -50,9 +65,19 @@ final class GroupMonitor {
         return current;
     }
 
-    private boolean isHeard(Member member) {
-        Long reportTick = lastReportTicks.get(member.getId());
-        return member.getId().equals(context.getReplicaId())
-                || (reportTick != null && tickCount - reportTick <= MAX_SILENT_TICKS);
+    /** Returns the members as of the last tick. Thread-safe. */
+    List<MemberStatus> getMemberStatuses() {
+        return memberStatuses;
+    }
+
+    private MemberStatus describeMember(Member member) {
+        MemberStatus.Builder status = MemberStatus.newBuilder().setReplicaId(member.getId());
+        Report report = lastReports.get(member.getId());
+        if (report != null) {
+            status.setReporting(tickCount - report.tick() <= MAX_SILENT_TICKS)
+                    .setRelease(report.release())
+                    .setCertifiedHeight(report.certifiedHeight());
+        }
+        return status.build();
     }
 }

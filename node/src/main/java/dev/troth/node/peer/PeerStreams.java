@@ -8,6 +8,7 @@ import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.ledger.stream.StreamHeads;
+import dev.troth.node.Release;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupLinks;
 import dev.troth.node.history.BlockHistory;
@@ -20,6 +21,7 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GroupReport;
 import dev.troth.proto.Member;
+import dev.troth.proto.MemberStatus;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Slice;
@@ -148,6 +150,10 @@ public final class PeerStreams implements Projection {
         return statuses.getStatuses();
     }
 
+    public List<MemberStatus> getMemberStatuses() {
+        return group.getMemberStatuses();
+    }
+
     @Override
     public void onCertified(CertifiedBlock block) {
         // The task captures only these three, so a queue of tasks keeps no block's inputs or events alive.
@@ -217,13 +223,14 @@ public final class PeerStreams implements Projection {
         GroupReport report = GroupReport.newBuilder()
                 .setCertifiedHeight(context.getHeight())
                 .addAllPeers(peerStatuses)
+                .setRelease(Release.VERSION)
                 .build();
         links.broadcast(GroupChannel.PEER_STATUS, report.toByteString());
     }
 
     private void onGroupReport(String senderId, ByteString message) {
         GroupReport report = Protobufs.parseTrusted(GroupReport.parser(), message, "report of " + senderId);
-        group.onReport(senderId, report.getCertifiedHeight());
+        group.onReport(senderId, report);
         if (report.getPeersCount() > 0 && receiver.get() == null) {
             statuses.update(report.getPeersList());
         }

@@ -242,8 +242,12 @@ public final class Replica implements ReplicaService {
 
     @Override
     public ReplicaStatus getStatus() {
-        return VersionStatus.addVersions(
-                        readiness.describe().addAllPeers(peers.getPeerStatuses()), config, history.getChainState())
+        ReplicaStatus.Builder status = readiness
+                .describe()
+                .addAllPeers(peers.getPeerStatuses())
+                .addAllMembers(peers.getMemberStatuses())
+                .setDamagedBlockCount(repair.getDamagedCount());
+        return VersionStatus.addVersions(status, config, history.getChainState())
                 .build();
     }
 

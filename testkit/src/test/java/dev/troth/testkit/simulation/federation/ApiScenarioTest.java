@@ -3,6 +3,7 @@ package dev.troth.testkit.simulation.federation;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.troth.node.api.EncodedResults;
 import dev.troth.node.api.MetricsSnapshot;
@@ -100,8 +101,8 @@ class ApiScenarioTest extends TwoOrganizationScenario {
                 service -> service.getResource(
                         ADMIN, GetResourceRequest.newBuilder().setName("plant").build()));
         assertThat(plant.getHoldersList())
-                .extracting(EscrowHolder::getPledgeId)
-                .containsExactlyInAnyOrder("org-2:withdrawn", "org-2:pending");
+                .extracting(EscrowHolder::getPledgeId, EscrowHolder::getPending)
+                .containsExactlyInAnyOrder(tuple("org-2:withdrawn", false), tuple("org-2:pending", true));
 
         simulation.getNetwork().heal();
         simulation.runFor(Duration.ofSeconds(10));
