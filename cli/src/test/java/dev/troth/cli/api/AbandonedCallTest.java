@@ -21,7 +21,9 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +115,27 @@ class AbandonedCallTest {
             waitUntil(() -> readAdmittedBytes(admin) == IDLE_BYTES);
         }
         assertThat(admin.get("/metrics").getText()).contains("code=\"CANCELLED\",method=\"ListEffects\"");
+    }
+
+    @Test
+    void connectionWithTooManyUnfinishedCallsIsClosed() throws InterruptedException {
+        HttpTestClient opener = createToken("unfinished", "AGENT");
+        var closedCount = new AtomicInteger();
+        // The first connection is within its share, and the second exceeds what that leaves.
+        try (var first = new RawClient(cluster, opener, HttpVersion.HTTP_2);
+                var second = new RawClient(cluster, opener, HttpVersion.HTTP_2)) {
+            for (RawClient client : List.of(first, second)) {
+                for (int count = 0; count < 9_000 && closedCount.get() == 0; count++) {
+                    HttpClientRequest request = client.createGrpcRequest("GetStatus");
+                    request.connection().closeHandler(_ -> closedCount.incrementAndGet());
+                    request.setChunked(true).writeHead().otherwiseEmpty().await();
+                }
+            }
+
+            waitUntil(() -> closedCount.get() > 0);
+            assertThat(closedCount).hasValue(1);
+            opener.get("/v1/status").assertOk();
+        }
     }
 
     private HttpTestClient createToken(String name, String role) {

@@ -16,12 +16,13 @@ import java.net.http.HttpClient;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A client that starts many large requests and finishes none. */
+/** A client whose request bodies would take too much memory. */
 @ExtendWith(SharedCluster.class)
 @Timeout(120)
 class PartialBodyTest {
@@ -71,6 +72,12 @@ class PartialBodyTest {
         }
 
         waitUntil(() -> readAdmittedBytes(admin) == IDLE_BYTES);
+    }
+
+    @Test
+    void bodyOfManyValuesIsRefusedUnparsed() {
+        admin.put("/v1/resources/dense", "{\"schedule\": [" + "{},".repeat(1_000_000) + "{}]}")
+                .assertError(413, "TOO_LARGE", "commas");
     }
 
     /** The body starts with the prefix of a gRPC message that is one byte longer than what follows. */

@@ -11,6 +11,9 @@ public final class ApiLimits {
      */
     public static final int MAX_MESSAGE_BYTES = 512 << 10;
 
+    /** Bounds the objects that parsing a JSON body creates. The largest valid request has about 57,000. */
+    public static final int MAX_JSON_SEPARATOR_COUNT = 250_000;
+
     public static final int MAX_PLEDGES_PER_BATCH = 10_000;
 
     /** A page ends early at this size, but always has one item. */

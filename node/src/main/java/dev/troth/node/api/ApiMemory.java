@@ -20,6 +20,14 @@ public final class ApiMemory {
             new AdmissionControl("unread responses", LARGE_RESPONSE_CAPACITY_BYTES);
     private final List<AdmissionControl> pools = List.of(bodies, requests, smallResponses, largeResponses);
 
+    /** Shared among connections, and not among tokens. */
+    private final AdmissionControl connections = new AdmissionControl("open streams", 96 << 20);
+
+    /** Throws {@link ApiException} with OVERLOADED if the connection would exceed its share. */
+    public Charge chargeConnection(String connectionName, long bytes) {
+        return new Charge(connections, connectionName, bytes);
+    }
+
     public BodyAccount createBodyAccount() {
         return new BodyAccount(bodies);
     }
@@ -34,12 +42,14 @@ public final class ApiMemory {
         return new Charge(largeResponses, tokenName, Math.min(bytes, LARGE_RESPONSE_CAPACITY_BYTES / 3));
     }
 
+    /** Returns what calls hold, without their connections. */
     public long getUsedBytes() {
         return pools.stream().mapToLong(AdmissionControl::getUsedBytes).sum();
     }
 
     long getRefusedCount() {
-        return pools.stream().mapToLong(AdmissionControl::getRefusedCount).sum();
+        return connections.getRefusedCount()
+                + pools.stream().mapToLong(AdmissionControl::getRefusedCount).sum();
     }
 
     AdmissionControl getRequestPool() {

@@ -1,5 +1,6 @@
 package dev.troth.node.api.server;
 
+import dev.troth.node.api.ApiMemory;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.protocol.HostPort;
@@ -59,7 +60,7 @@ public final class ApiServer implements AutoCloseable {
                         .setFileCachingEnabled(false)));
         PrometheusMetrics metrics = new PrometheusMetrics();
         Supplier<Deployable> listener = () -> _ -> vertx.createHttpServer(options)
-                .connectionHandler(ApiServer::configureConnection)
+                .connectionHandler(connection -> configureConnection(connection, service.getMemory()))
                 .requestHandler(createHandler(vertx, service, metrics))
                 .listen();
         try {
@@ -84,9 +85,11 @@ public final class ApiServer implements AutoCloseable {
      * Vert.x flushes each frame: three TLS records and system calls for one gRPC response. A block answers many calls of
      * a connection at once, so the flushes wait until the event loop has run its queued tasks.
      */
-    private static void configureConnection(HttpConnection connection) {
+    private static void configureConnection(HttpConnection connection, ApiMemory memory) {
         ChannelHandlerContext context = ((ConnectionBase) connection).channelHandlerContext();
+        ConnectionAccount account = ConnectionAccount.open(memory, context.channel());
         if (context.handler() instanceof Http2ConnectionHandler http2) {
+            http2.connection().addListener(account);
             context.pipeline()
                     .addBefore(context.name(), null, new FlushConsolidationHandler(MAX_DEFERRED_FLUSH_COUNT, true))
                     .addBefore(context.name(), null, new WritabilityRecheck(http2.connection()));

@@ -12,6 +12,7 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Json;
@@ -194,7 +195,9 @@ final class HttpCall {
             if (!route.hasBody()) {
                 throw InputErrors.create("a " + request.method() + " request has no body; use query parameters");
             }
-            Json.parse(body.getBytes(), builder);
+            byte[] json = body.getBytes();
+            requireFewValues(json);
+            Json.parse(json, builder);
         }
         MultiMap query = decodeQuery();
         if (route.hasBody() && !query.isEmpty()) {
@@ -203,6 +206,19 @@ final class HttpCall {
         routing.pathParams().forEach((name, value) -> Json.setParameter(builder, name, value));
         query.forEach((name, value) -> Json.setParameter(builder, name, value));
         return builder;
+    }
+
+    private static void requireFewValues(byte[] json) {
+        int separatorCount = 0;
+        for (byte value : json) {
+            separatorCount += value == ',' || value == '{' ? 1 : 0;
+        }
+        if (separatorCount > ApiLimits.MAX_JSON_SEPARATOR_COUNT) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_TOO_LARGE,
+                    "the request body has " + separatorCount + " commas and opening braces; the limit is "
+                            + ApiLimits.MAX_JSON_SEPARATOR_COUNT);
+        }
     }
 
     private MultiMap decodeQuery() {

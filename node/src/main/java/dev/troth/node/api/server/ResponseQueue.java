@@ -6,7 +6,6 @@ import dev.troth.node.api.Charge;
 import dev.troth.node.api.RequestCosts;
 import dev.troth.proto.Caller;
 import dev.troth.protocol.ApiException;
-import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -121,14 +120,7 @@ final class ResponseQueue {
         return name != null ? name : "host " + request.remoteAddress().hostAddress();
     }
 
-    /** Closes the socket itself. Every handler above it would first wait for the queued writes. */
     private void closeConnection() {
-        ChannelHandlerContext first = ((ConnectionBase) request.connection())
-                .channelHandlerContext()
-                .pipeline()
-                .firstContext();
-        if (first != null) {
-            var _ = first.close();
-        }
+        ConnectionAccount.closeSocket(((ConnectionBase) request.connection()).channel());
     }
 }
