@@ -1,12 +1,14 @@
 package dev.troth.audit;
 
 import dev.troth.core.rules.Rules;
+import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import java.util.List;
@@ -35,6 +37,7 @@ public final class DeliveryHistory extends ScriptedHistory {
         history.declineDeferredEffects();
         history.outlastWindows();
         history.setBudgetAfterPruning();
+        history.putAsAgent();
         return history;
     }
 
@@ -55,14 +58,17 @@ public final class DeliveryHistory extends ScriptedHistory {
 
     /** The round leaves the pledge out, and its capacity stays consumed. */
     private void declineWhileClosing() {
-        openRound(a, "a:tripped", createRoundTerms(10, 20_000, createWindow(3, 4)));
-        openRound(a, "a:after-trip", createRoundTerms(10, 21_000, createWindow(3, 4)));
+        openRound(
+                a,
+                "a:tripped",
+                createRoundTerms(10, 20_000, createWindow(3, 4)).setCapKw(200).setGraceMillis(2_000));
+        openRound(a, "a:after-trip", createRoundTerms(10, 22_000, createWindow(3, 4)));
         submit(b, createPledge("a:tripped", "tripped", createTerms("b:plant", 100)));
         submit(c, createPledge("a:tripped", "reserve", createTerms("c:plant", 10)));
-        timeMillis = START_MILLIS + 20_000;
+        isolateUntil(b, 20_600);
         submit(b, createDecline("b:tripped"));
         submit(b, createPledge("a:after-trip", "after-trip", createTerms("b:plant", 100)));
-        skipTo(21_000);
+        skipTo(22_000);
     }
 
     /** By the time that c votes, the vote of b is stale, and b lets the Confirm time out. */
@@ -117,6 +123,23 @@ public final class DeliveryHistory extends ScriptedHistory {
         openRound(a, "a:second-use", createRoundTerms(1, 310_000, createShortWindow(311_000, 321_000)));
         submit(c, createPledge("a:second-use", "second-use", createTerms("c:storage", 36_000)));
         skipTo(310_000);
+    }
+
+    /** The first put lowers the capacity, and the second exceeds the ceiling. */
+    private void putAsAgent() {
+        Caller agent = Caller.newBuilder()
+                .setTokenName("agent")
+                .setSubject("agent")
+                .setRole(Role.ROLE_AGENT)
+                .build();
+        Command.Builder fleet = createResource("fleet");
+        ResourceTerms.Builder terms =
+                fleet.getPutResourceBuilder().getTermsBuilder().addAgents(agent.getSubject());
+        submit(b, fleet);
+        for (long capacityKw : List.of(50L, 200L)) {
+            terms.setCapacityKw(capacityKw);
+            b.executeCommands(agent, List.of(fleet.build()), timeMillis);
+        }
     }
 
     /** Small steps keep the home from taking the wait for its own outage. It delivers nothing after the last. */

@@ -151,10 +151,14 @@ public final class ScriptedOrganization {
     }
 
     List<CommandResult> executeCommands(List<Command> commands, long timeMillis) {
+        return executeCommands(ADMIN, commands, timeMillis);
+    }
+
+    List<CommandResult> executeCommands(Caller caller, List<Command> commands, long timeMillis) {
         appendBlock(
                 Block.newBuilder()
                         .addCommandBatches(
-                                CommandBatch.newBuilder().setCaller(ADMIN).addAllCommands(commands)),
+                                CommandBatch.newBuilder().setCaller(caller).addAllCommands(commands)),
                 timeMillis);
         return lastBlock.getOutput().results().getFirst();
     }

@@ -13,6 +13,7 @@ import dev.troth.checker.Check;
 import dev.troth.checker.CheckReport;
 import dev.troth.checker.history.Observation;
 import dev.troth.checker.history.ReplicaLog;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.ArchivedBlock;
@@ -32,8 +33,10 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Each test plants one bug in a correct run, and expects the check that exists for it to fail. */
-class HistoryCheckerTest {
-    private final RecordedRun run = new RecordedRun();
+class HistoryCheckerTest extends CheckerScenario {
+    HistoryCheckerTest() {
+        super(Rules.VERSION_1);
+    }
 
     @Test
     void passesACorrectRun() {
@@ -400,12 +403,6 @@ class HistoryCheckerTest {
         });
     }
 
-    private void assertViolation(Check check, String detail) {
-        assertThat(run.createChecker().check(run.history, run.getLogs()).violations())
-                .anyMatch(violation ->
-                        violation.check() == check && violation.detail().contains(detail));
-    }
-
     private void recordAcknowledgement(SubmitPledgeRequest request, Receipt receipt) {
         run.history.record(
                 new Observation.PledgeReply("east", request, PLEDGE_STATUS_ACCEPTED, ERROR_CODE_UNSPECIFIED, receipt));
@@ -425,15 +422,7 @@ class HistoryCheckerTest {
                         .build()));
     }
 
-    private static Predicate<Event> matchEscrow(String pledgeName, Predicate<EscrowEvent> filter) {
-        return event -> event.getEscrow().getPledgeName().equals(pledgeName) && filter.test(event.getEscrow());
-    }
-
     private static Predicate<Event> matchLock(String pledgeName, LockState state) {
         return matchEscrow(pledgeName, event -> event.getLockChanged().getState() == state);
-    }
-
-    private static Predicate<Event> matchDecision(String roundId) {
-        return event -> event.getActorId().equals(roundId) && event.getRound().hasDecided();
     }
 }

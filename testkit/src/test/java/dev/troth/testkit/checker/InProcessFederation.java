@@ -5,6 +5,7 @@ import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.MemoryStateStore;
+import dev.troth.core.view.IssuedEffect;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.Slices;
@@ -17,6 +18,7 @@ import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Genesis;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.Member;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Organization;
@@ -57,10 +59,10 @@ final class InProcessFederation {
     private final Federation federation;
     private long timeMillis;
 
-    InProcessFederation(long startMillis, String... organizationIds) {
+    InProcessFederation(Rules rules, long startMillis, String... organizationIds) {
         timeMillis = startMillis;
         SplittableRandom random = new SplittableRandom(1);
-        Federation.Builder builder = Federation.newBuilder().setId("test").setRulesVersion(Rules.DEFAULT.encode());
+        Federation.Builder builder = Federation.newBuilder().setId("test").setRulesVersion(rules.encode());
         for (String id : organizationIds) {
             Node node = new Node();
             Stream.generate(() -> SigningKey.generate(random)).limit(3).forEach(node.keys::add);
@@ -91,6 +93,18 @@ final class InProcessFederation {
 
     List<ArchivedBlock> getBlocks(String organizationId) {
         return nodes.get(organizationId).blocks;
+    }
+
+    List<ListEffectsResponse> listFeedPages(String organizationId) {
+        return nodes.get(organizationId).sealedBlocks.stream()
+                .map(SealedBlock::getOutput)
+                .map(output -> ListEffectsResponse.newBuilder()
+                        .addAllEffects(output.effects().stream()
+                                .map(IssuedEffect::toProto)
+                                .toList())
+                        .addAllNotices(output.notices())
+                        .build())
+                .toList();
     }
 
     Receipt getReceipt(String organizationId, MessageLocation location) {

@@ -2,25 +2,38 @@ package dev.troth.testkit.checker;
 
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
+import com.google.protobuf.ByteString;
 import dev.troth.checker.HistoryChecker;
 import dev.troth.checker.history.History;
+import dev.troth.checker.history.Observation;
 import dev.troth.checker.history.ReplicaLog;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
+import dev.troth.ledger.PackedBytes;
+import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.event.BlockEvents;
+import dev.troth.ledger.stream.Batches;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
+import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.Event;
 import dev.troth.proto.EventRun;
 import dev.troth.proto.EventRuns;
+import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.StreamMessage;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
 import dev.troth.proto.WithdrawPledgeRequest;
@@ -36,7 +49,8 @@ import java.util.function.Predicate;
 
 /**
  * The logs of a correct run that uses every feature that the checker knows, and the means to plant bugs in them. All
- * rounds live at {@code home}. Organization {@code west} is paused while {@code home:outage} closes.
+ * rounds live at {@code home}. Organization {@code west} is paused while {@code home:outage} closes, and then
+ * declines {@code west:b} in version 2.
  */
 final class RecordedRun {
     static final long START_MILLIS = 1_800_000_000_000L;
@@ -52,11 +66,12 @@ final class RecordedRun {
     final History history = new History();
     final List<ReplicaLog> otherReplicas = new ArrayList<>();
 
-    private final InProcessFederation federation = new InProcessFederation(START_MILLIS, "home", "east", "west");
+    private final InProcessFederation federation;
     private final Map<String, SubmitPledgeRequest> requestsById = new HashMap<>();
     private final Map<String, List<ArchivedBlock>> logs = new TreeMap<>();
 
-    RecordedRun() {
+    RecordedRun(Rules rules) {
+        federation = new InProcessFederation(rules, START_MILLIS, "home", "east", "west");
         List.of("home:plant", "east:plant", "west:plant").forEach(id -> putResource(id, createResource(1_000)));
         putResource("east:contended", createResource(40));
         putResource(
@@ -75,6 +90,10 @@ final class RecordedRun {
         federation.pause("west");
         federation.advanceTo(OUTAGE_DEADLINE_MILLIS + 4_000);
         federation.resume("west");
+        if (rules.has(Feature.ANNOUNCED_DECLINES)) {
+            declinePledge("west:b");
+            recordFailedDeliveries();
+        }
         List.of("home", "east", "west").forEach(id -> logs.put(id, new ArrayList<>(federation.getBlocks(id))));
     }
 
@@ -92,6 +111,40 @@ final class RecordedRun {
     /** The list may be changed. */
     List<ArchivedBlock> getBlocks(String organizationId) {
         return logs.get(organizationId);
+    }
+
+    /** Records that a client read the whole feed, with each notice replaced by what {@code edit} returns for it. */
+    void recordFeed(String organizationId, Function<EffectNotice, List<EffectNotice>> edit) {
+        List<ListEffectsResponse> pages = federation.listFeedPages(organizationId).stream()
+                .map(page -> page.toBuilder()
+                        .clearNotices()
+                        .addAllNotices(page.getNoticesList().stream()
+                                .map(edit)
+                                .flatMap(List::stream)
+                                .toList())
+                        .build())
+                .toList();
+        history.record(new Observation.EffectFeedRead(organizationId, pages, /* complete= */ true));
+    }
+
+    /** Edits each matching message in the sender's log. Its receiver's log keeps the original. */
+    void editMessages(String organizationId, Predicate<StreamMessage> filter, Consumer<StreamMessage.Builder> edit) {
+        logs.get(organizationId).replaceAll(block -> {
+            ArchivedBlock.Builder edited = block.toBuilder();
+            for (OutgoingBatch.Builder outgoing : edited.getOutgoingBuilderList()) {
+                List<ByteString> messages = new ArrayList<>();
+                for (ByteString bytes : Batches.getMessages(outgoing.getBatch())) {
+                    StreamMessage.Builder message =
+                            Protobufs.parseTrusted(StreamMessage.parser(), bytes, "message").toBuilder();
+                    if (filter.test(message.build())) {
+                        edit.accept(message);
+                    }
+                    messages.add(message.build().toByteString());
+                }
+                Batches.setMessages(outgoing.getBatchBuilder(), PackedBytes.copyOf(messages));
+            }
+            return edited.build();
+        });
     }
 
     SubmitPledgeRequest getRequest(String pledgeId) {
@@ -211,6 +264,44 @@ final class RecordedRun {
                 "home:outage",
                 "east:waiting",
                 createPledge("east:plant", 10).setCondition(requirePledge("west:silent")));
+    }
+
+    /**
+     * In {@code home:stale}, east declines number 3 and is paused after its vote, and west votes 2 s later. The window of
+     * {@code home:expired} ends meanwhile, and so does that of {@code home:brief}, which has finalized without west.
+     */
+    private void recordFailedDeliveries() {
+        long deadlineMillis = federation.getTimeMillis() + 1_000;
+        Window brief = Window.newBuilder()
+                .setStartMillis(deadlineMillis)
+                .setEndMillis(deadlineMillis + 500)
+                .build();
+        openRound("stale", createRound(20, deadlineMillis));
+        pledge("home:stale", "east:early", createPledge("east:plant", 10));
+        pledge("home:stale", "west:slow", createPledge("west:plant", 10));
+        pledge("home:stale", "east:tripped", createPledge("east:plant", 5));
+        openRound("expired", createRound(10, deadlineMillis).setWindow(brief));
+        pledge("home:expired", "west:needed", createPledge("west:plant", 10));
+        openRound("brief", createRound(10, deadlineMillis).setWindow(brief));
+        pledge("home:brief", "east:punctual", createPledge("east:plant", 10));
+        pledge("home:brief", "west:expired", createPledge("west:plant", 10));
+        federation.pause("west");
+        federation.advanceTo(deadlineMillis);
+        declinePledge("east:tripped");
+        federation.advanceTo(deadlineMillis + 2_000);
+        federation.pause("east");
+        federation.resume("west");
+        federation.advanceTo(deadlineMillis + 6_000);
+        federation.resume("east");
+    }
+
+    private void declinePledge(String pledgeId) {
+        federation.submit(
+                Identifiers.getOrganizationId(pledgeId),
+                Command.newBuilder()
+                        .setRespondToEffect(RespondToEffectRequest.newBuilder()
+                                .setEffectId(pledgeId)
+                                .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)));
     }
 
     private void putResource(String id, ResourceTerms.Builder terms) {

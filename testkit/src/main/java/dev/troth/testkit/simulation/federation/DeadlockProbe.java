@@ -5,7 +5,6 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 
-import dev.troth.node.api.TrothService;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.OpenRoundRequest;
@@ -18,8 +17,6 @@ import dev.troth.protocol.Identifiers;
 import dev.troth.testkit.simulation.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * After healing, constructs a deadlock that only a recall can break. Two rounds with one deadline each need all the
@@ -39,7 +36,7 @@ record DeadlockProbe(RunContext context, SimulatedOrganization first, SimulatedO
                 .setName(NAME)
                 .setTerms(TermsGenerator.LARGE_RESOURCE)
                 .build();
-        homes.forEach(home -> call(home, service -> service.putResource(ADMIN, resource), timeout));
+        homes.forEach(home -> home.callAndWait(service -> service.putResource(ADMIN, resource), timeout));
         // The grace outlasts the timeouts, so parking cannot break the deadlock.
         var round = OpenRoundRequest.newBuilder()
                 .setName(NAME)
@@ -49,7 +46,7 @@ record DeadlockProbe(RunContext context, SimulatedOrganization first, SimulatedO
                         .setGraceMillis(timeout.multipliedBy(4).toMillis())
                         .setWindow(TermsGenerator.createWindow(0, 1)))
                 .build();
-        homes.forEach(home -> call(home, service -> service.openRound(ADMIN, round), timeout));
+        homes.forEach(home -> home.callAndWait(service -> service.openRound(ADMIN, round), timeout));
         homes.forEach(home -> homes.forEach(owner -> submitPledge(owner, home, timeout)));
 
         SimulatedNetwork network = context.getSimulation().getNetwork();
@@ -70,7 +67,7 @@ record DeadlockProbe(RunContext context, SimulatedOrganization first, SimulatedO
                         .setKw(CAPACITY_KW)
                         .setEscrow(Escrow.ESCROW_SHARED))
                 .build();
-        call(owner, service -> service.submitPledge(ADMIN, request), timeout);
+        owner.callAndWait(service -> service.submitPledge(ADMIN, request), timeout);
     }
 
     private void waitForStatus(SimulatedOrganization home, RoundStatus expected, Duration timeout) {
@@ -79,22 +76,12 @@ record DeadlockProbe(RunContext context, SimulatedOrganization first, SimulatedO
                 .build();
         context.runUntilClear(
                 () -> {
-                    RoundStatus status = call(home, service -> service.getRound(ADMIN, request), timeout)
+                    RoundStatus status = home.callAndWait(service -> service.getRound(ADMIN, request), timeout)
                             .getStatus();
                     return status == expected
                             ? null
                             : request.getRoundId() + " is " + status + ", expected " + expected;
                 },
                 timeout);
-    }
-
-    private <T> T call(
-            SimulatedOrganization organization,
-            Function<TrothService, CompletableFuture<T>> request,
-            Duration timeout) {
-        var reply = new CompletableFuture<T>();
-        organization.callUntilAccepted(request, reply::complete);
-        context.getSimulation().runUntil(organization + " answers", reply::isDone, timeout);
-        return reply.join();
     }
 }

@@ -75,23 +75,29 @@ final class OrganizationClient {
 
     /** Reads the resource's version and replaces its terms, and repeats both after a conflict. */
     void putResource(String name, ResourceTerms terms, Runnable onReply) {
-        organization.callWithRetries(Integer.MAX_VALUE, service -> putAtCurrentVersion(service, name, terms), reply -> {
-            if (reply instanceof Reply.Failure<Resource>(ApiError error)
-                    && error.getCode() == ErrorCode.ERROR_CODE_INVALID_STATE
-                    && error.getMessage().startsWith("if_version")) {
-                putResource(name, terms, onReply);
-            } else {
-                onReply.run();
-            }
-        });
+        organization.callWithRetries(
+                Integer.MAX_VALUE, service -> putAtCurrentVersion(service, Identities.ADMIN, name, terms), reply -> {
+                    if (reply instanceof Reply.Failure<Resource>(ApiError error)
+                            && error.getCode() == ErrorCode.ERROR_CODE_INVALID_STATE
+                            && error.getMessage().startsWith("if_version")) {
+                        putResource(name, terms, onReply);
+                    } else {
+                        onReply.run();
+                    }
+                });
     }
 
     void tryPutResource(String name, ResourceTerms terms) {
-        organization.call(service -> putAtCurrentVersion(service, name, terms), _ -> {});
+        organization.call(service -> putAtCurrentVersion(service, Identities.ADMIN, name, terms), _ -> {});
+    }
+
+    /** The terms may exceed the ceiling, and are then refused. */
+    void tryPutResourceAsAgent(String name, ResourceTerms terms) {
+        organization.call(service -> putAtCurrentVersion(service, AGENT, name, terms), _ -> {});
     }
 
     private static CompletableFuture<Resource> putAtCurrentVersion(
-            TrothService service, String name, ResourceTerms terms) {
+            TrothService service, Caller caller, String name, ResourceTerms terms) {
         var put = PutResourceRequest.newBuilder().setName(name).setTerms(terms);
         return service.getResource(
                         Identities.ADMIN,
@@ -100,8 +106,8 @@ final class OrganizationClient {
                 .exceptionallyCompose(failure -> Futures.toApiError(failure).getCode() == ErrorCode.ERROR_CODE_NOT_FOUND
                         ? CompletableFuture.completedFuture(0L)
                         : CompletableFuture.failedFuture(failure))
-                .thenCompose(version -> service.putResource(
-                        Identities.ADMIN, put.setIfVersion(version).build()));
+                .thenCompose(version ->
+                        service.putResource(caller, put.setIfVersion(version).build()));
     }
 
     void openRound(String name, RoundTerms terms, Consumer<Reply<Round>> onReply) {

@@ -35,6 +35,10 @@ final class TermsGenerator {
     private final Choices choices;
     private final double sharedProbability;
     private final double conditionProbability;
+
+    /** Mostly firm pledges that name each other, in rounds that can finalize without some, so that effects are deferred. */
+    private final boolean interdependent;
+
     private final boolean drawsAmounts;
     private final boolean drawsShortWindows;
 
@@ -42,8 +46,9 @@ final class TermsGenerator {
         this.drawsAmounts = context.reaches(Feature.CONDITION_AMOUNTS);
         this.drawsShortWindows = context.reaches(Feature.WINDOW_EXPIRY);
         this.choices = choices;
-        this.sharedProbability = choices.drawElement(List.of(0.1, 0.5, 0.9, 1.0));
-        this.conditionProbability = choices.drawElement(List.of(0.1, 0.3, 0.6));
+        this.interdependent = context.reaches(Feature.ACKNOWLEDGED_ACTIVATION) && choices.drawChance(0.3);
+        this.sharedProbability = interdependent ? 0.1 : choices.drawElement(List.of(0.1, 0.5, 0.9, 1.0));
+        this.conditionProbability = interdependent ? 0.6 : choices.drawElement(List.of(0.1, 0.3, 0.6));
     }
 
     /** {@code index} fixes the product and the zone, so a later draw for it is an update of the capacity. */
@@ -73,7 +78,7 @@ final class TermsGenerator {
     /** Rounds that are drawn for one {@code slot} have windows that usually overlap. */
     RoundTerms drawRound(long deadlineMillis, int slot, List<String> organizationIds) {
         RoundTerms.Builder terms = RoundTerms.newBuilder()
-                .setTargetKw(10L * choices.drawInt(1, choices.drawChance(0.5) ? 4 : 12))
+                .setTargetKw(10L * choices.drawInt(1, interdependent || choices.drawChance(0.5) ? 4 : 12))
                 .setDeadlineMillis(deadlineMillis)
                 .setWindow(createWindow(slot + choices.drawInt(0, 1), choices.drawInt(1, 3)));
         if (choices.drawChance(0.1)) {
@@ -88,7 +93,8 @@ final class TermsGenerator {
                             deadlineMillis + choices.drawDuration(20, 3_000).toMillis());
         }
         if (choices.drawChance(0.85)) {
-            terms.setGraceMillis(choices.drawDuration(100, 1_000).toMillis());
+            terms.setGraceMillis(
+                    choices.drawDuration(interdependent ? 20 : 100, 1_000).toMillis());
         }
         if (choices.drawChance(0.15)) {
             terms.setDecideByMillis(
@@ -123,7 +129,7 @@ final class TermsGenerator {
 
     private Condition drawCondition(List<PlannedPledge> pledges, int depth) {
         Condition.Builder condition = Condition.newBuilder();
-        switch (choices.drawInt(0, depth == 0 ? 5 : 8)) {
+        switch (interdependent ? choices.drawInt(3, 5) : choices.drawInt(0, depth == 0 ? 5 : 8)) {
             case 0 -> condition.setTotalAtLeastKw(10L * choices.drawInt(1, 15));
             case 1 ->
                 condition.setZoneTotalAtLeast(ZoneTotal.newBuilder()

@@ -107,6 +107,12 @@ final class Workload {
         if (choices.drawChance(0.3)) {
             scheduleNear(openDuration, () -> putResource(client, choices.drawInt(0, resourcesPerOrganization - 1)));
         }
+        if (context.reaches(Feature.RESOURCE_CEILING) && choices.drawChance(0.3)) {
+            int index = choices.drawInt(0, resourcesPerOrganization - 1);
+            scheduleNear(
+                    openDuration,
+                    () -> client.tryPutResourceAsAgent(getResourceName(index), drawResource(client, index)));
+        }
     }
 
     private void openRound(RoundTerms terms, Duration openDuration) {
@@ -223,8 +229,11 @@ final class Workload {
     }
 
     private void putResource(OrganizationClient client, int index) {
-        int federationIndex = clients.indexOf(client) * resourcesPerOrganization + index;
-        client.putResource(getResourceName(index), generator.drawResource(federationIndex), () -> {});
+        client.putResource(getResourceName(index), drawResource(client, index), () -> {});
+    }
+
+    private ResourceTerms drawResource(OrganizationClient client, int index) {
+        return generator.drawResource(clients.indexOf(client) * resourcesPerOrganization + index);
     }
 
     private void scheduleNear(Duration openDuration, Runnable operation) {

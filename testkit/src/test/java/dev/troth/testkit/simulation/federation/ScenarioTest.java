@@ -40,6 +40,11 @@ class ScenarioTest {
                         "event.DISPOSITION_COMMITTED",
                         "event.DISPOSITION_SURPLUS",
                         "event.DISPOSITION_CAPACITY_TAKEN",
+                        "completed.pruning_probe",
+                        "event.DISPOSITION_DECLINED",
+                        "event.NOTICE_REASON_CONDITION_LOST",
+                        "event.NOTICE_REASON_TARGET_LOST",
+                        "event.round.CONFIRMED",
                         "event.LOCK_STATE_RECALLED");
     }
 
