@@ -154,7 +154,8 @@ class UpgradeCheck:
         self.cluster.stop_replicas(self.new, replica_id)
         result = self.old.run_unchecked("cluster", "start", "--dir", self.cluster.directory, "--only", replica_id)
         require(result.returncode != 0, "the old release serves a log with newer rules")
-        report_step(f"the old release exits on the new log: {result.stderr.strip()[-500:]}")
+        last_line = (self.cluster.get_replica_directory(replica_id) / "node.log").read_text().splitlines()[-1]
+        report_step(f"the old release exits on the new data: {json.loads(last_line)['throwable']['message']}")
         self.install_release(self.new, replica_id)
 
     def restore_old_backup(self) -> None:

@@ -1,6 +1,6 @@
 package dev.troth.cli;
 
-import dev.troth.node.Release;
+import dev.troth.node.runtime.Release;
 import picocli.CommandLine.IVersionProvider;
 
 /** The text of {@code troth --version}. */

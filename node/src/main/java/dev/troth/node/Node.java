@@ -7,6 +7,7 @@ import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.node.runtime.RecoverableCorruptionException;
+import dev.troth.node.runtime.Release;
 import dev.troth.node.store.RocksStateStore;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.proto.NodeConfig;

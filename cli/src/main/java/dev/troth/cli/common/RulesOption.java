@@ -38,6 +38,6 @@ public final class RulesOption {
     }
 
     public Rules getRules() {
-        return requireNonNullElse(rules, Rules.DEFAULT);
+        return requireNonNullElse(rules, Rules.NEWEST);
     }
 }

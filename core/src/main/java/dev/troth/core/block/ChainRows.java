@@ -31,6 +31,14 @@ final class ChainRows {
         return new EncodedRow(new byte[] {CHAINED_DIGEST_KEY}, digest.toByteArray());
     }
 
+    /**
+     * Release 0.1.0 does not load a store without this row. It knows no version of a store, and could otherwise be elected
+     * before it meets a newer block, and append a version 1 block.
+     */
+    static EncodedRow deleteChainedDigest() {
+        return new EncodedRow(new byte[] {CHAINED_DIGEST_KEY}, null);
+    }
+
     /** Returns null if the store has no checkpoint. */
     static @Nullable ChainState readChainState(StateReader store) {
         if (store.get(new byte[] {CHAIN_STATE_KEY}) == null) {

@@ -62,6 +62,8 @@ public final class Checkpoint {
             if (!rules.has(Feature.WHOLE_STATE_DIGEST)) {
                 chained = computeChainedDigest(rows);
                 rows.add(ChainRows.encodeChainedDigest(chained));
+            } else if (!previous.chained().equals(Hashes.ZERO)) {
+                rows.add(ChainRows.deleteChainedDigest());
             }
             rows.add(sumRow);
             encoded =

@@ -54,7 +54,7 @@ final class StateEntries {
     }
 
     private List<ByteString> hashParticipation(ParticipationRow row) {
-        long firstIndex = row.getOfferedCount() - PledgeEncoding.countPledges(row.getLastPage());
+        int firstIndex = row.getOfferedCount() - PledgeEncoding.countPledges(row.getLastPage());
         List<ByteString> hashes = hashPage(row.getRoundId(), firstIndex, row.getLastPage());
         byte[] value = row.toBuilder().clearLastPage().build().toByteArray();
         hashes.add(hashEntry(Table.LIVE_PARTICIPATION.getKey(row.getRoundId()), value, value.length));
@@ -62,7 +62,7 @@ final class StateEntries {
     }
 
     private List<ByteString> hashRound(RoundRow row) {
-        long firstIndex = row.getPledgeCount() - row.getPartialChunk().getOfferSizesCount();
+        int firstIndex = row.getPledgeCount() - row.getPartialChunk().getOfferSizesCount();
         List<ByteString> hashes = hashChunk(row.getRoundId(), firstIndex, row.getPartialChunk());
         byte[] value = row.toBuilder().clearPartialChunk().build().toByteArray();
         hashes.add(hashEntry(Table.LIVE_ROUND.getKey(row.getRoundId()), value, value.length));

@@ -146,6 +146,14 @@ final class StateDigestTest {
         assertThat(computeDigest()).isEqualTo(expected);
     }
 
+    /** That release would take the store for one of version 1. */
+    @Test
+    void storeOfVersion2LacksTheRowThatRelease010Requires() {
+        executeAllBlocks();
+
+        assertThat(store.get(new byte[] {0x42})).isNull();
+    }
+
     @Test
     void blockOfAnOlderOrAnUnknownVersionIsNotExecuted() {
         executeAllBlocks();

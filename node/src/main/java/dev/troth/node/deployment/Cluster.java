@@ -65,7 +65,7 @@ public final class Cluster {
         ConfigFiles.writePublic(
                 cluster.getFederationFile(),
                 Federations.assemble("cluster-" + UUID.randomUUID(), spec.rules(), publicParts));
-        if (!spec.rules().includes(Rules.DEFAULT)) {
+        if (spec.rules() != Rules.NEWEST) {
             // The replicas would otherwise activate the next version as soon as they start.
             NodeConfig limit = NodeConfig.newBuilder()
                     .setMaxRulesVersion(spec.rules().getVersion())

@@ -71,7 +71,7 @@ public final class ReplicaFiles {
 
     /** A limit above this release's newest version limits nothing. */
     public Rules getMaxRules() {
-        return config.getMaxRulesVersion() == 0 ? Rules.DEFAULT : Rules.NEWEST.limitTo(config.getMaxRulesVersion());
+        return config.getMaxRulesVersion() == 0 ? Rules.NEWEST : Rules.NEWEST.limitTo(config.getMaxRulesVersion());
     }
 
     public Path getDataDirectory() {

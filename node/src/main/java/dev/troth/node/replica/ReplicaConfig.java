@@ -28,7 +28,7 @@ public record ReplicaConfig(
         LogOptions logOptions,
         Rules maxRules) {
 
-    /** Uses the default sizes for the Raft log, and allows the default rules. */
+    /** Uses the default sizes for the Raft log, and allows the newest rules. */
     public ReplicaConfig(
             Federation federation,
             String organizationId,
@@ -44,7 +44,7 @@ public record ReplicaConfig(
                 adminToken,
                 minBlockInterval,
                 LogOptions.DEFAULT,
-                Rules.DEFAULT);
+                Rules.NEWEST);
     }
 
     public ReplicaConfig withMaxRules(Rules rules) {

@@ -3,7 +3,7 @@ package dev.troth.node.replica;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.Protobufs;
-import dev.troth.node.Release;
+import dev.troth.node.runtime.Release;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.PeerStatus;

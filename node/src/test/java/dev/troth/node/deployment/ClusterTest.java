@@ -22,7 +22,7 @@ class ClusterTest {
 
     @Test
     void spreadsEachOrganizationOverDistinctHostsAndPorts() {
-        var spec = new ClusterSpec(4, List.of(3, 4, 5), 7400, List.of("h0", "h1", "h2", "h3", "h4"), Rules.DEFAULT);
+        var spec = new ClusterSpec(4, List.of(3, 4, 5), 7400, List.of("h0", "h1", "h2", "h3", "h4"), Rules.NEWEST);
 
         Cluster cluster = Cluster.create(directory, spec);
 
@@ -42,7 +42,7 @@ class ClusterTest {
 
     @Test
     void refusesFewerHostsThanReplicas() {
-        assertThatThrownBy(() -> new ClusterSpec(2, List.of(3), 7400, List.of("h0", "h1"), Rules.DEFAULT))
+        assertThatThrownBy(() -> new ClusterSpec(2, List.of(3), 7400, List.of("h0", "h1"), Rules.NEWEST))
                 .hasMessageContaining("at least 3 distinct hosts");
     }
 
@@ -106,10 +106,10 @@ class ClusterTest {
                 Cluster.create(directory, new ClusterSpec(3, List.of(3))).getFederation();
         List<Organization> organizations = federation.getOrganizationsList();
 
-        assertThat(Federations.assemble(federation.getId(), Rules.DEFAULT, organizations.reversed()))
+        assertThat(Federations.assemble(federation.getId(), Rules.NEWEST, organizations.reversed()))
                 .isEqualTo(federation);
         assertThatThrownBy(() -> Federations.assemble(
-                        "grid", Rules.DEFAULT, List.of(organizations.getFirst(), organizations.getFirst())))
+                        "grid", Rules.NEWEST, List.of(organizations.getFirst(), organizations.getFirst())))
                 .hasMessageContaining("appears twice");
     }
 }

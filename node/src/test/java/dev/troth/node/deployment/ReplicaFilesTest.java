@@ -155,7 +155,7 @@ class ReplicaFilesTest {
 
     private void writeFederation(String id, Organization... organizations) {
         ConfigFiles.writePublic(
-                directory.resolve("federation.json"), Federations.assemble(id, Rules.DEFAULT, List.of(organizations)));
+                directory.resolve("federation.json"), Federations.assemble(id, Rules.NEWEST, List.of(organizations)));
     }
 
     private ReplicaFiles openReplica(String directoryName) {

@@ -54,7 +54,7 @@ final class GrowthFederation {
         this.simulation = simulation;
         RandomGenerator random = simulation.createRandom();
         Map<Member, SigningKey> keys = new HashMap<>();
-        Federation.Builder federation = Federation.newBuilder().setId("growth").setRulesVersion(Rules.DEFAULT.encode());
+        Federation.Builder federation = Federation.newBuilder().setId("growth").setRulesVersion(Rules.NEWEST.encode());
         for (int index = 0; index < organizationCount; index++) {
             String id = String.format(Locale.ROOT, "org-%03d", index + 1);
             KeySet.Builder keySet = KeySet.newBuilder();

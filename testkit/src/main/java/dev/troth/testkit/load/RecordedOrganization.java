@@ -114,7 +114,7 @@ final class RecordedOrganization {
         ByteString bytes = nextBlock
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(1)
-                .setRulesVersion(Rules.DEFAULT.getVersion())
+                .setRulesVersion(Rules.NEWEST.getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed))
                 .setCheckpoint(timeMillis >= checkpointMillis + CHECKPOINT_INTERVAL_MILLIS)
                 .build()

@@ -48,7 +48,7 @@ final class TrafficRecorder {
 
     private void provision() {
         Federation.Builder federation =
-                Federation.newBuilder().setId("benchmark").setRulesVersion(Rules.DEFAULT.encode());
+                Federation.newBuilder().setId("benchmark").setRulesVersion(Rules.NEWEST.encode());
         organizations.forEach(organization -> federation.addOrganizations(organization.toProto()));
         organizations.forEach(organization -> organization.addGenesis(federation.build()));
         for (int index = 0; index < workload.resources().size(); index++) {

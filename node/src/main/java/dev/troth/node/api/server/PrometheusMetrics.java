@@ -1,10 +1,10 @@
 package dev.troth.node.api.server;
 
-import dev.troth.node.Release;
 import dev.troth.node.api.FeedCounts;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.MetricsSnapshot;
 import dev.troth.node.api.MetricsSnapshot.Overdue;
+import dev.troth.node.runtime.Release;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.PeerStatus;

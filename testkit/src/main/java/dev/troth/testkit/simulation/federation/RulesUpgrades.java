@@ -112,7 +112,7 @@ final class RulesUpgrades {
                     choices.drawElement(organization.getReplicas().stream()
                             .filter(this::hasOldRelease)
                             .toList()),
-                    context.getFinalRules(),
+                    Rules.NEWEST,
                     "replica.upgrade");
         }
         context.schedule(choices.drawDuration(20, maxGapMillis), this::replaceNextRelease);
@@ -126,7 +126,7 @@ final class RulesUpgrades {
     }
 
     private boolean hasOldRelease(SimulatedReplica replica) {
-        return replica.getMaxRules() != context.getFinalRules();
+        return replica.getMaxRules() != Rules.NEWEST;
     }
 
     private void checkBlock(CertifiedBlock block) {
@@ -139,7 +139,7 @@ final class RulesUpgrades {
                         + block.sealed().getChainState().getRules());
                 if (Identifiers.getName(event.getActorId()).equals(FINAL_ROUND_NAME)) {
                     finalRoundHomeIds.add(Identifiers.getOrganizationId(event.getActorId()));
-                    if (rules != context.getFinalRules()) {
+                    if (rules != Rules.NEWEST) {
                         throw context.createFailure("round " + event.getActorId() + " opened with " + rules);
                     }
                 }
@@ -151,7 +151,7 @@ final class RulesUpgrades {
     private void checkActivation(CertifiedBlock block) {
         BlockHeader header = block.sealed().getHeader();
         context.recordStep("upgrade.activation", header.getOrganizationId());
-        if (header.getRulesVersion() == context.getFinalRules().getVersion()) {
+        if (header.getRulesVersion() == Rules.NEWEST.getVersion()) {
             activatedIds.add(header.getOrganizationId());
         }
         List<String> memberIds = block.sealed().getSigningKeySet().getMembersList().stream()

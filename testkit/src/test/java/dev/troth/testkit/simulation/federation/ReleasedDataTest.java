@@ -246,7 +246,7 @@ class ReleasedDataTest {
                             Identities.createAdminToken(organizationId),
                             Duration.ZERO,
                             LOG_OPTIONS,
-                            Rules.DEFAULT));
+                            Rules.NEWEST));
             replicas.add(replica);
             serviceByOrganization.put(organizationId, new TrothService(environment, replica));
             replica.start();

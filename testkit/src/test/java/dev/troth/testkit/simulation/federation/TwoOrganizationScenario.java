@@ -59,7 +59,7 @@ abstract class TwoOrganizationScenario {
 
     /** The constructor calls this method. */
     Rules getRules() {
-        return Rules.DEFAULT;
+        return Rules.NEWEST;
     }
 
     @BeforeEach

@@ -1,4 +1,4 @@
-package dev.troth.node;
+package dev.troth.node.runtime;
 
 import java.io.IOException;
 import java.io.InputStream;
