@@ -1,7 +1,7 @@
 package dev.troth.node.peer;
 
 import dev.troth.ledger.key.KeySets;
-import dev.troth.node.Release;
+import dev.troth.node.runtime.Release;
 import dev.troth.proto.GroupReport;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
