@@ -6,11 +6,20 @@ package dev.troth.core.escrow;
  *
  * @param maxResourceBytes for the resources and their terms, as {@link EscrowMemory} charges them
  * @param maxPledgeBytes for the pledges of unfinished rounds, and the windows that are held, claimed or committed
+ * @param maxPendingBytes for the pledges that await an answer, beyond which only the homes that have few get more
  * @param maxWindowCount of the windows in which one resource has a firm pledge, a shared pledge or a commitment
  * @param maxSharedWindowCount of the windows in which one resource has a shared pledge
+ * @param maxSharedPledgeCount of one resource's live shared pledges
  * @param maxBlockWork see {@link WorkBudget}
  */
 public record EscrowLimits(
-        long maxResourceBytes, long maxPledgeBytes, int maxWindowCount, int maxSharedWindowCount, long maxBlockWork) {
-    public static final EscrowLimits DEFAULT = new EscrowLimits(512L << 20, 1L << 30, 20_000, 5_000, 20_000);
+        long maxResourceBytes,
+        long maxPledgeBytes,
+        long maxPendingBytes,
+        int maxWindowCount,
+        int maxSharedWindowCount,
+        int maxSharedPledgeCount,
+        long maxBlockWork) {
+    public static final EscrowLimits DEFAULT =
+            new EscrowLimits(512L << 20, 1L << 30, 128L << 20, 20_000, 5_000, 100_000, 20_000);
 }

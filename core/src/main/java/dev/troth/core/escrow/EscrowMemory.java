@@ -28,6 +28,9 @@ final class EscrowMemory {
     static final long PLEDGE_BYTES = 384;
     static final long SHARED_PLEDGE_BYTES = 896;
 
+    /** Each home may have this fraction of the limit on pending pledges, whatever the others have. */
+    private static final long PENDING_SHARE_COUNT = 128;
+
     private final EscrowLimits limits;
     private long resourceBytes;
     private long pledgeBytes;
@@ -90,12 +93,30 @@ final class EscrowMemory {
         if (isShared && windows.size() >= limits.maxSharedWindowCount() && windows.find(window) == null) {
             return createWindowError(resource, "shared pledges", limits.maxSharedWindowCount());
         }
+        if (isShared && holdings.getSharedPledgeCount() >= limits.maxSharedPledgeCount()) {
+            return ApiErrors.create(
+                    ERROR_CODE_OVERLOADED,
+                    "resource " + resource.getId() + " has " + limits.maxSharedPledgeCount()
+                            + " live shared pledges, which is the limit");
+        }
         return resource.hasSubject(subject)
                 ? null
                 : checkResourceBytes(
                         "the first pledge of subject=" + subject + " on resource " + resource.getId() + " needs ",
                         estimateResourceBytes(holdings.getLimits(), resource.getSubjectCount() + 1)
                                 - resource.chargedBytes);
+    }
+
+    /** Returns why no pledge can be sent to {@code homeId}, or null. Homes that do not answer cannot block the others. */
+    @Nullable
+    ApiError checkPendingBytes(String homeId, long homeBytes, long totalBytes) {
+        if (totalBytes < limits.maxPendingBytes() || homeBytes < limits.maxPendingBytes() / PENDING_SHARE_COUNT) {
+            return null;
+        }
+        return ApiErrors.create(
+                ERROR_CODE_OVERLOADED,
+                "pledges that await an answer from " + homeId + " and other homes have reached the limit of "
+                        + limits.maxPendingBytes() + " bytes");
     }
 
     private @Nullable ApiError checkResourceBytes(String prefix, long addedBytes) {

@@ -115,7 +115,7 @@ final class EscrowRecorder {
 
     /** Records the changes of the lock passes that are due, and sends the votes that were not sent yet. */
     void recordLockChanges() {
-        locks.runDuePasses(log.getTimeMillis());
+        locks.runDuePasses(new BlockContext(log.getTimeMillis(), log.getRules()));
         messages.sendVotes();
     }
 

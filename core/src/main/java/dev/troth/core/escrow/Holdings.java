@@ -182,6 +182,10 @@ final class Holdings {
         capacity.prefetchWindow(window, prefetcher);
     }
 
+    int getSharedPledgeCount() {
+        return sharedPledgeCount;
+    }
+
     boolean hasClaims() {
         return sharedPledgeCount > 0;
     }

@@ -40,6 +40,7 @@ final class LockPass {
 
     private final BiConsumer<OwnPledge, LockChanged> recorder;
     private final long changeLimit;
+    private final long takerVisitLimit;
 
     /** The first blocked waiter of each window that has one. Priority descends. */
     private final List<OwnPledge> blocked = new ArrayList<>();
@@ -51,18 +52,23 @@ final class LockPass {
     private boolean mayBeTaken;
     private long changeCount;
     private long visitCount;
+    /** The most precommitted locks that were visited to name the rounds that took capacity. */
+    private long takerVisitCount;
 
     /**
      * @param workLimit the number of changes after which to stop. It is raised to the number of visits that the next
      *     pass has to repeat
+     * @param takerVisitLimit the value of {@link #getTakerVisitCount} after which to stop
      * @param recorder must apply each event before it returns, because later decisions depend on it
      */
-    LockPass(ResourceActor resource, long workLimit, BiConsumer<OwnPledge, LockChanged> recorder) {
+    LockPass(
+            ResourceActor resource, long workLimit, long takerVisitLimit, BiConsumer<OwnPledge, LockChanged> recorder) {
         holdings = resource.getHoldings();
         capacity = holdings.getCapacity();
         queue = resource.getLockQueue();
 
         this.recorder = recorder;
+        this.takerVisitLimit = takerVisitLimit;
         visitCount = (long) queue.getWindowCount() + queue.precommitted.size();
         changeLimit = Math.max(workLimit, visitCount);
     }
@@ -98,6 +104,10 @@ final class LockPass {
     /** Returns the number of steps that the next pass may have to repeat. It is the same on every replica. */
     long getVisitCount() {
         return visitCount;
+    }
+
+    long getTakerVisitCount() {
+        return takerVisitCount;
     }
 
     /** Serves the waiters in priority order. Those behind a blocked one for the same window are blocked as well. */
@@ -196,7 +206,7 @@ final class LockPass {
     }
 
     private boolean canChange() {
-        return changeCount < changeLimit;
+        return changeCount < changeLimit && takerVisitCount < takerVisitLimit;
     }
 
     private void recordTaken(OwnPledge request) {
@@ -211,6 +221,7 @@ final class LockPass {
     }
 
     private List<String> listTakerIds(Window span) {
+        takerVisitCount += queue.precommitted.size();
         return holdings.listHolderIds(
                 span,
                 queue.precommitted.stream()

@@ -2,6 +2,7 @@ package dev.troth.core.escrow;
 
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.LockChanged;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -20,6 +21,8 @@ final class LockScheduler {
      * different windows, the resource's next pass waits in proportion, and so uses about a tenth of the fold's time.
      */
     private static final long VISITS_PER_MILLI = 100;
+
+    private static final long TAKER_VISITS_PER_WORK = 50;
 
     private final Resources resources;
     private final BiConsumer<OwnPledge, LockChanged> recorder;
@@ -60,12 +63,19 @@ final class LockScheduler {
         remainingWork += WORK_PER_REQUEST;
     }
 
-    void runDuePasses(long nowMillis) {
+    void runDuePasses(BlockContext block) {
+        long nowMillis = block.timeMillis();
+        boolean countsTakerVisits = block.rules().has(Feature.ESCROW_LIMITS);
         ResourceActor resource;
         while (remainingWork > 0 && (resource = timers.pollDue(nowMillis)) != null) {
-            LockPass pass = new LockPass(resource, remainingWork, this::recordChange);
+            LockPass pass = new LockPass(
+                    resource,
+                    remainingWork,
+                    countsTakerVisits ? remainingWork * TAKER_VISITS_PER_WORK : Long.MAX_VALUE,
+                    this::recordChange);
             boolean complete = pass.run(nowMillis);
             remainingWork -= pass.getChangeCount() + pass.getVisitCount();
+            remainingWork -= countsTakerVisits ? pass.getTakerVisitCount() / TAKER_VISITS_PER_WORK : 0;
             resource.earliestLockPassMillis =
                     pass.getVisitCount() > BASE_WORK ? nowMillis + pass.getVisitCount() / VISITS_PER_MILLI : 0;
             resource.lockPassMillis = complete || !resource.hasLockRequests() ? TimerQueue.NEVER : nowMillis;

@@ -96,7 +96,7 @@ final class PledgeCommands {
                             + MAX_PENDING_BYTES_PER_HOME + " bytes");
         }
         ApiError overload = block.rules().has(Feature.ESCROW_LIMITS) && !round.isClosed()
-                ? checkCost(caller, request, resource, round.getPledges(), work)
+                ? checkCost(caller, request, resource, round, work)
                 : null;
         if (overload != null) {
             return refuse(overload);
@@ -202,15 +202,22 @@ final class PledgeCommands {
     }
 
     private @Nullable ApiError checkCost(
-            Caller caller, SubmitPledgeRequest request, ResourceActor resource, RoundPledges round, WorkBudget work) {
+            Caller caller, SubmitPledgeRequest request, ResourceActor resource, Participation round, WorkBudget work) {
         boolean isShared = request.getTerms().getEscrow() == Escrow.ESCROW_SHARED;
         ApiError refusal =
                 resources.getMemory().checkPledge(resource, caller.getSubject(), round.getWindow(), isShared);
+        if (refusal == null) {
+            String homeId = round.getHomeId();
+            refusal = resources
+                    .getMemory()
+                    .checkPendingBytes(homeId, indexes.getPendingBytes(homeId), indexes.getTotalPendingBytes());
+        }
         return refusal != null || !resource.getHoldings().hasClaims()
                 ? refusal
                 : work.chargeCommand(
                         resource,
-                        limit -> Admission.estimatePledgeWork(resource.getHoldings(), round, isShared, limit));
+                        limit -> Admission.estimatePledgeWork(
+                                resource.getHoldings(), round.getPledges(), isShared, limit));
     }
 
     private static @Nullable ApiError checkNewPledge(

@@ -21,6 +21,7 @@ final class PledgeIndexes {
 
     private final WriteOnceIndex<NameBinding, PledgeNameRow> names;
     private final Map<String, ByteCounter> pendingBytesByHome = new HashMap<>();
+    private long totalPendingBytes;
 
     PledgeIndexes(StateReader store) {
         names = new WriteOnceIndex<>(
@@ -35,6 +36,10 @@ final class PledgeIndexes {
     long getPendingBytes(String homeId) {
         ByteCounter counter = pendingBytesByHome.get(homeId);
         return counter == null ? 0 : counter.byteCount;
+    }
+
+    long getTotalPendingBytes() {
+        return totalPendingBytes;
     }
 
     void applyRecorded(Participation round, NewPledge event, OwnPledge pledge) {
@@ -56,7 +61,8 @@ final class PledgeIndexes {
     }
 
     private void addPendingBytes(Participation round, OwnPledge pledge, int sign) {
-        pendingBytesByHome.computeIfAbsent(round.getHomeId(), _ -> new ByteCounter()).byteCount +=
-                sign * (PENDING_OVERHEAD_BYTES + pledge.get(PledgeField.OPTIONS_LENGTH));
+        long bytes = sign * (PENDING_OVERHEAD_BYTES + pledge.get(PledgeField.OPTIONS_LENGTH));
+        pendingBytesByHome.computeIfAbsent(round.getHomeId(), _ -> new ByteCounter()).byteCount += bytes;
+        totalPendingBytes += bytes;
     }
 }

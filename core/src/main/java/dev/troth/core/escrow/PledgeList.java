@@ -25,6 +25,15 @@ abstract sealed class PledgeList permits Reservation, SharedClaim {
                 .mapToObj(links::getPledge);
     }
 
+    /** Returns what each pledge holds. Requires that there are {@code pledgeCount}. */
+    final long[] listHeldKw(int pledgeCount) {
+        long[] heldKw = new long[pledgeCount];
+        for (int index = 0, node = firstNode; index < pledgeCount; index++, node = links.getNext(node)) {
+            heldKw[index] = links.getPledge(node).getHeldKw();
+        }
+        return heldKw;
+    }
+
     /** Requires that {@code pledge} is in no other list. A member keeps its position. */
     final void setMembership(OwnPledge pledge, boolean isMember) {
         int node = pledge.page.getLink(pledge.slot);

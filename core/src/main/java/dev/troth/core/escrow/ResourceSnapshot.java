@@ -43,8 +43,11 @@ final class ResourceSnapshot implements ResourceView {
 
     private record Reserved(Window window, long committedKw, long firmKw) {}
 
-    /** @param fittingKw the largest claim, without the pledges that can no longer fit */
-    private record Claimed(Window window, long lockedKw, long fittingKw) {}
+    /** @param heldKwByClaim for each round, what each of its pledges holds */
+    private record Claimed(Window window, long lockedKw, List<long[]> heldKwByClaim) {}
+
+    /** The largest claim in a window, without the pledges that can no longer fit. */
+    private record Fitting(Window window, long kw) {}
 
     private final Resource summary;
     private final ResourceLimits limits;
@@ -53,6 +56,7 @@ final class ResourceSnapshot implements ResourceView {
     private final List<Claimed> claims;
     private final List<EscrowHolder> holders;
     private final long nowMillis;
+    private final int entryCount;
 
     ResourceSnapshot(ResourceActor resource, long nowMillis) {
         Holdings holdings = resource.getHoldings();
@@ -63,16 +67,16 @@ final class ResourceSnapshot implements ResourceView {
                 .map(reservation -> new Reserved(reservation.window, reservation.committedKw, reservation.firmKw))
                 .toList();
         claims = holdings.getClaims().getWindows().stream()
-                .map(claimed -> new Claimed(
-                        claimed.getWindow(), claimed.lockedKw, Admission.getFittingKw(holdings.getCapacity(), claimed)))
+                .map(ResourceSnapshot::copyClaims)
                 .toList();
+        entryCount = holdings.getWindowCount() + holdings.getSharedPledgeCount() + limits.countEntries();
         holders = listHolders(holdings, nowMillis);
         this.nowMillis = nowMillis;
     }
 
     @Override
     public boolean isLarge() {
-        return reservations.size() + claims.size() + limits.countEntries() > MAX_SMALL_ENTRY_COUNT;
+        return entryCount > MAX_SMALL_ENTRY_COUNT;
     }
 
     @Override
@@ -93,6 +97,8 @@ final class ResourceSnapshot implements ResourceView {
     private List<EscrowInterval> listIntervals(Capacity capacity) {
         int maxIntervalCount = Math.clamp(MAX_VISIT_COUNT / Math.max(1, claims.size()), 1, MAX_ENTRY_COUNT);
         NavigableMap<Long, Amounts> increments = collectIncrements();
+        List<Fitting> fittingClaims =
+                claims.stream().map(claimed -> findFitting(capacity, claimed)).toList();
         List<EscrowInterval> intervals = new ArrayList<>();
         Amounts amounts = new Amounts(limits.terms().getCapacityKw(), 0, 0, 0);
         for (Map.Entry<Long, Amounts> step : increments.entrySet()) {
@@ -102,23 +108,40 @@ final class ResourceSnapshot implements ResourceView {
                 break;
             }
             if (endMillis > nowMillis) {
-                intervals.add(describeInterval(capacity, Windows.create(step.getKey(), endMillis), amounts));
+                intervals.add(
+                        describeInterval(capacity, fittingClaims, Windows.create(step.getKey(), endMillis), amounts));
             }
         }
         return intervals;
     }
 
-    private EscrowInterval describeInterval(Capacity capacity, Window window, Amounts amounts) {
+    private static Claimed copyClaims(WindowClaims claimed) {
+        List<long[]> heldKwByClaim = new ArrayList<>();
+        claimed.listLargestFirst().forEach(claim -> heldKwByClaim.add(claim.listHeldKw()));
+        return new Claimed(claimed.getWindow(), claimed.lockedKw, heldKwByClaim);
+    }
+
+    private static Fitting findFitting(Capacity capacity, Claimed claimed) {
+        long unreservedKw = capacity.getUnreservedKw(claimed.window);
+        return new Fitting(
+                claimed.window,
+                claimed.heldKwByClaim.stream()
+                        .mapToLong(heldKw -> SharedClaim.sumFittingKw(heldKw, unreservedKw))
+                        .max()
+                        .orElse(0));
+    }
+
+    private static EscrowInterval describeInterval(
+            Capacity capacity, List<Fitting> fittingClaims, Window window, Amounts amounts) {
         Window span = capacity.getConflictSpan(window);
         long freeKw = Math.min(Limits.MAX_CAPACITY_KW, capacity.getUnlockedKw(window));
         long sharedKw = 0;
-        for (Claimed claimed : claims) {
+        for (Fitting claimed : fittingClaims) {
             if (Windows.overlap(claimed.window, span)) {
-                freeKw = Math.min(
-                        freeKw, Admission.getFirmLimitKwBeside(capacity, window, claimed.window, claimed.fittingKw));
+                freeKw = Math.min(freeKw, Admission.getFirmLimitKwBeside(capacity, window, claimed.window, claimed.kw));
             }
             if (Windows.overlap(claimed.window, window)) {
-                sharedKw = Math.max(sharedKw, claimed.fittingKw);
+                sharedKw = Math.max(sharedKw, claimed.kw);
             }
         }
         return EscrowInterval.newBuilder()

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** The live shared pledges of one round on one resource. They add up, whereas the claims of two rounds do not. */
 final class SharedClaim extends PledgeList {
     private static final long UNKNOWN = Long.MIN_VALUE;
+    /** How many pledges are visited in one unit of {@link WorkBudget}. */
+    private static final int PLEDGES_PER_WORK = 16;
 
     final RoundPledges round;
     final WindowClaims siblings;
@@ -56,7 +58,7 @@ final class SharedClaim extends PledgeList {
         }
         if (fittedInKw != unreservedKw) {
             fittedInKw = unreservedKw;
-            fittingKw = sumFittingKw(streamPledges(), unreservedKw);
+            fittingKw = sumFittingKw(listHeldKw(), unreservedKw);
         }
         return fittingKw;
     }
@@ -67,12 +69,24 @@ final class SharedClaim extends PledgeList {
             return true;
         }
         Stream<OwnPledge> earlier = streamPledges().takeWhile(other -> other.getIndex() != pledge.getIndex());
-        return sumFittingKw(earlier, unreservedKw) + pledge.getHeldKw() <= unreservedKw;
+        return sumFittingKw(earlier.mapToLong(OwnPledge::getHeldKw).toArray(), unreservedKw) + pledge.getHeldKw()
+                <= unreservedKw;
     }
 
-    private static long sumFittingKw(Stream<OwnPledge> pledges, long limitKw) {
+    /** Returns the work of {@link #getFittingKw} if the claim does not fit whole. */
+    long estimateFittingWork() {
+        return 1 + pledgeCount / PLEDGES_PER_WORK;
+    }
+
+    /** Returns what each pledge holds, in the order in which they were recorded. */
+    long[] listHeldKw() {
+        return pledgeCount == 1 ? new long[] {sharedKw} : listHeldKw(pledgeCount);
+    }
+
+    /** Adds up, in order, the amounts that still fit in {@code limitKw}. */
+    static long sumFittingKw(long[] amountsKw, long limitKw) {
         long sumKw = 0;
-        for (long heldKw : pledges.mapToLong(OwnPledge::getHeldKw).toArray()) {
+        for (long heldKw : amountsKw) {
             sumKw = addIfFitting(sumKw, heldKw, limitKw);
         }
         return sumKw;

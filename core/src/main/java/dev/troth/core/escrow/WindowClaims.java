@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /**
  * The claims on one resource for exactly one window. Only firm pledges, refusals and views need them in order, so a
- * changed claim is sorted on the next such read, and a resource with only shared pledges never sorts. The order is
+ * changed claim is sorted on the next such read, and a resource with only shared pledges rarely sorts. The order is
  * total, so no result depends on when that happens.
  */
 final class WindowClaims implements WindowMap.Value {
@@ -27,6 +27,9 @@ final class WindowClaims implements WindowMap.Value {
             return order != 0 ? order : roundId.compareTo(other.roundId);
         }
     }
+
+    /** Bounds the sorting that one read or firm pledge has to do. */
+    private static final int MAX_UNSORTED_COUNT = 1_024;
 
     long lockedKw;
     /** A part of {@link #lockedKw}. */
@@ -53,6 +56,9 @@ final class WindowClaims implements WindowMap.Value {
     }
 
     void add(SharedClaim claim) {
+        if (unsorted.size() >= MAX_UNSORTED_COUNT) {
+            sort();
+        }
         claim.unsortedIndex = unsorted.size();
         unsorted.add(claim);
     }
@@ -100,17 +106,17 @@ final class WindowClaims implements WindowMap.Value {
         return largestKw;
     }
 
-    /** Returns the most pledges that {@link #getLargestFittingKw} visits, or any count above {@code limit}. */
-    long countVisitedPledges(long unreservedKw, long limit) {
+    /** Returns the work of {@link #getLargestFittingKw}, or any amount above {@code limit}. */
+    long estimateFittingWork(long unreservedKw, long limit) {
         sort();
-        long count = 0;
+        long work = 0;
         for (SharedClaim claim : divisible.values()) {
-            if (claim.sharedKw <= unreservedKw || count > limit) {
+            if (claim.sharedKw <= unreservedKw || work > limit) {
                 break;
             }
-            count += claim.pledgeCount;
+            work += claim.estimateFittingWork();
         }
-        return count;
+        return work;
     }
 
     /** Returns whether some claim has several pledges. */

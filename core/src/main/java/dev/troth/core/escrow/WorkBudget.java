@@ -8,11 +8,12 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the work of one block's commands whose cost depends on a resource's state, and not on their own size. Work is
- * counted in the windows, steps, budgets and pledges that a command may visit, which is the same on every replica.
+ * Bounds the work of one block's commands whose cost depends on a resource's state, and not on their own size. A unit is
+ * about a microsecond. Work is counted from the windows, steps, budgets and pledges that a command may visit, so it is
+ * the same on every replica.
  */
 final class WorkBudget {
-    /** A command that takes no more is never refused, so one resource's load cannot stop pledges on the others. */
+    /** What each command may take without a charge, so one resource's load cannot stop pledges on the others. */
     private static final long FREE_WORK = 16;
 
     private long remainingWork;
@@ -28,7 +29,7 @@ final class WorkBudget {
      */
     @Nullable
     ApiError chargeCommand(ResourceActor resource, LongUnaryOperator estimator) {
-        long work = estimator.applyAsLong(Math.max(remainingWork, FREE_WORK));
+        long work = estimator.applyAsLong(Math.max(0, remainingWork) + FREE_WORK);
         if (work <= FREE_WORK) {
             return null;
         }
@@ -38,7 +39,7 @@ final class WorkBudget {
                     "resource " + resource.getId() + " has many windows, steps or shared pledges to check, and this"
                             + " block has reached its limit on such work");
         }
-        remainingWork -= work;
+        remainingWork -= work - FREE_WORK;
         return null;
     }
 }

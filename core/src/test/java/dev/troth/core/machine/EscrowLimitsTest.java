@@ -41,7 +41,9 @@ class EscrowLimitsTest extends ResourceScenario {
     private static final int MAX_SHARED_WINDOW_COUNT = 20;
 
     EscrowLimitsTest() {
-        super(Rules.VERSION_2, new EscrowLimits(20_000, 100_000, MAX_WINDOW_COUNT, MAX_SHARED_WINDOW_COUNT, 50));
+        super(
+                Rules.VERSION_2,
+                new EscrowLimits(20_000, 100_000, 64_000, MAX_WINDOW_COUNT, MAX_SHARED_WINDOW_COUNT, 40, 150));
     }
 
     @BeforeEach
@@ -140,6 +142,13 @@ class EscrowLimitsTest extends ResourceScenario {
     }
 
     @Test
+    void boundsOneResourcesSharedPledges() {
+        assertThat(fillRound(openRound(createWindow(1, 2), HOUR), "shared", createShared(BATTERY, 1)))
+                .isEqualTo(40);
+        commitPower(createWindow(1, 2), 1);
+    }
+
+    @Test
     void defersCostlyCommandsToALaterBlockButNoOthers() {
         putResources(40, "east:other");
         pledgeOverlappingWindows();
@@ -157,7 +166,7 @@ class EscrowLimitsTest extends ResourceScenario {
 
     @Test
     void appliesNoLimitUnderVersion1() {
-        TestFederation released = new TestFederation(1, Rules.VERSION_1, new EscrowLimits(1, 1, 0, 0, 0), "east");
+        TestFederation released = new TestFederation(1, Rules.VERSION_1, new EscrowLimits(1, 1, 0, 0, 0, 0, 0), "east");
 
         released.execute("east", ADMIN, createPut(BATTERY, createTerms()));
         released.execute("east", OPERATOR, createOpen("east:round", createRoundTerms(1)));
