@@ -72,6 +72,11 @@ final class Capacity {
                 .toList();
     }
 
+    /** Frees memory, and changes no answer. */
+    void releaseCache() {
+        usage.releaseEntries();
+    }
+
     void prefetchWindow(Window window, Prefetcher prefetcher) {
         usage.prefetchWindow(window, prefetcher);
     }

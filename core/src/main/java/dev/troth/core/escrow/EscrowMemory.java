@@ -14,19 +14,20 @@ import org.jspecify.annotations.Nullable;
  * the actors' state, so they are not stored. Input that would raise a sum above its limit is refused.
  */
 final class EscrowMemory {
-    static final long RESOURCE_BYTES = 2_560;
+    private static final long RESOURCE_BYTES = 1_664;
     /** Also for each subject that has pledged a resource, if it has more of those than agents. */
-    static final long AGENT_BYTES = 512;
+    private static final long AGENT_BYTES = 768;
 
-    static final long STEP_BYTES = 320;
-    static final long BUDGET_BYTES = 384;
+    private static final long STEP_BYTES = 320;
+    private static final long BUDGET_BYTES = 384;
 
-    static final long WINDOW_BYTES = 1_024;
+    /** Also for the cache of a resource that has any window. */
+    private static final long WINDOW_BYTES = 1_024;
     /** For the first page of a round that has a pledge. */
-    static final long ROUND_BYTES = 768;
+    private static final long ROUND_BYTES = 768;
 
-    static final long PLEDGE_BYTES = 384;
-    static final long SHARED_PLEDGE_BYTES = 896;
+    private static final long PLEDGE_BYTES = 384;
+    private static final long SHARED_PLEDGE_BYTES = 896;
 
     /** Each home may have this fraction of the limit on pending pledges, whatever the others have. */
     private static final long PENDING_SHARE_COUNT = 128;
@@ -47,6 +48,7 @@ final class EscrowMemory {
     /** Call it after each event of {@code resource}. */
     void updateCharge(ResourceActor resource) {
         int windowCount = resource.getHoldings().getWindowCount();
+        windowCount += windowCount > 0 ? 1 : 0;
         pledgeBytes += WINDOW_BYTES * (windowCount - resource.chargedWindowCount);
         resource.chargedWindowCount = windowCount;
         if (resource.chargedVersion != resource.getVersion()

@@ -97,6 +97,7 @@ final class Holdings {
         }
         if (!after.live()) {
             pruning.endLivePledge(pledge.getWindow());
+            releaseCacheIfIdle();
         }
     }
 
@@ -215,6 +216,13 @@ final class Holdings {
         reservations.remove(reservation.window);
         reservation.committedKw = 0;
         markChanged(reservation);
+        releaseCacheIfIdle();
+    }
+
+    private void releaseCacheIfIdle() {
+        if (getWindowCount() == 0) {
+            capacity.releaseCache();
+        }
     }
 
     private void addCommitment(Reservation reservation, OwnPledge pledge, long kw) {

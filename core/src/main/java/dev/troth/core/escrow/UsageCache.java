@@ -28,8 +28,11 @@ final class UsageCache {
     private static final int LOCKED_PEAK_KW = 7;
     private static final int FIELD_COUNT = 8;
 
+    private static final long[] NO_ENTRIES = {};
+
     private final UsageTree tree;
-    private final long[] entries = new long[ENTRY_COUNT * FIELD_COUNT];
+    /** Allocated by the first addition. It would be a third of the memory of a resource that has no pledge. */
+    private long[] entries = NO_ENTRIES;
 
     /** Takes over {@code tree}. */
     UsageCache(UsageTree tree) {
@@ -37,6 +40,9 @@ final class UsageCache {
     }
 
     void add(Window window, long reservedKw, long precommittedKw, long lockedKw) {
+        if (entries.length == 0) {
+            entries = new long[ENTRY_COUNT * FIELD_COUNT];
+        }
         int entry = loadEntry(window);
         entries[entry + ADDED_RESERVED_KW] += reservedKw;
         entries[entry + ADDED_PRECOMMITTED_KW] += precommittedKw;
@@ -45,6 +51,9 @@ final class UsageCache {
 
     /** Returns the maximum in {@code window}, which must not be empty. */
     long getPeakKw(Window window, UsageLevel level) {
+        if (entries.length == 0) {
+            return tree.getPeakKw(window.getStartMillis(), window.getEndMillis(), level);
+        }
         int entry = loadEntry(window);
         int peakIndex = entry
                 + switch (level) {
@@ -64,7 +73,18 @@ final class UsageCache {
                 };
     }
 
+    /** Writes every entry back to the tree, and frees their memory. */
+    void releaseEntries() {
+        for (int entry = 0; entry < entries.length; entry += FIELD_COUNT) {
+            evictEntry(entry);
+        }
+        entries = NO_ENTRIES;
+    }
+
     void prefetchWindow(Window window, Prefetcher prefetcher) {
+        if (entries.length == 0) {
+            return;
+        }
         int entry = Windows.getCacheSlot(window, ENTRY_COUNT) * FIELD_COUNT;
         prefetcher.touch(entries[entry] + entries[entry + FIELD_COUNT - 1]);
     }

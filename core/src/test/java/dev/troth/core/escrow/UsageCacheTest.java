@@ -21,6 +21,9 @@ class UsageCacheTest {
             long lockedKw = random.nextInt(-1, 2);
             expected.add(added, reservedKw, precommittedKw, lockedKw);
             cache.add(added, reservedKw, precommittedKw, lockedKw);
+            if (random.nextInt(100) == 0) {
+                cache.releaseEntries();
+            }
 
             Window queried = chooseWindow(random);
             UsageLevel level = List.of(UsageLevel.values()).get(random.nextInt(UsageLevel.values().length));

@@ -3,17 +3,24 @@ package dev.troth.core.machine;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.OPERATOR;
+import static dev.troth.core.machine.Requests.createBudget;
+import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createOpen;
+import static dev.troth.core.machine.Requests.createResourceTerms;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.createSubmit;
+import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.LockState.LOCK_STATE_TAKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.view.ResourceView;
+import dev.troth.core.view.StateQueries;
 import dev.troth.proto.Command;
 import dev.troth.proto.Effect;
 import dev.troth.proto.Event;
+import dev.troth.proto.ResourceTerms;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -72,6 +79,38 @@ class CrowdedResourceTest extends Scenario {
 
         assertThat(getPledge("east:half").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
         assertThat(getPledge("east:other-half").getTakenByList()).containsExactly("home:first");
+    }
+
+    @Test
+    void computesAViewAfterLaterBlocksFromTheStateThatWasRead() {
+        ResourceTerms.Builder terms = createResourceTerms(1_000);
+        IntStream.range(0, 1_000)
+                .forEach(hour -> terms.addEnergyBudgets(createBudget(createWindow(hour, hour + 1), 100)));
+        putResource("east:battery", terms);
+        openRound("home:long", createRoundTerms(1).setWindow(createWindow(1, 900)));
+        submitAccepted("home:long", "shared", createShared("east:battery", 30));
+        StateQueries queries = federation.getOrganization("east").getQueries();
+        ResourceView view = queries.getResource("battery");
+        assertThat(queries.getResource("battery")).as("a concurrent read").isSameAs(view);
+
+        submitAccepted("home:long", "firm", createFirm("east:battery", 50));
+
+        assertThat(view.toProto().getEscrow(0).getFreeKw()).isEqualTo(70);
+        assertThat(getResource("east:battery").getEscrow(0).getFreeKw()).isEqualTo(20);
+    }
+
+    @Test
+    void chartsOnlyTheSharedPledgesThatStillFit() {
+        putResources(40, "east:battery");
+        openRound("home:first", createRoundTerms(1));
+        openRound("home:second", createRoundTerms(1).setDeadlineMillis(DEADLINE + 10_000));
+        submitAccepted("home:first", "first", createShared("east:battery", 40));
+        submitAccepted("home:second", "second", createShared("east:battery", 40));
+
+        federation.runUntil(DEADLINE + 500);
+
+        assertThat(getResource("east:battery").getEscrow(0).getCommittedKw()).isEqualTo(40);
+        assertThat(getResource("east:battery").getEscrow(0).getSharedKw()).isZero();
     }
 
     private static List<Command> createCommands(IntFunction<Command> factory) {

@@ -53,7 +53,7 @@ class EscrowLimitsTest extends ResourceScenario {
 
     @Test
     void refusesTermsBeyondTheOrganizationsLimitUntilOthersShrink() {
-        putAccepted(ADMIN, createSchedule(1_000, 45));
+        putAccepted(ADMIN, createSchedule(1_000, 48));
 
         ApiError refusal = getRefusal(putResource("east:other", createTerms()));
 
@@ -61,17 +61,17 @@ class EscrowLimitsTest extends ResourceScenario {
         assertThat(refusal.getMessage()).contains("terms of resource east:other need", "of at most 20000");
         assertThat(federation.getOrganization("east").<Boolean>query(queries -> queries.hasResource("east:other")))
                 .isFalse();
-        assertThat(tryPut(AGENT, createSchedule(999, 45)).getCode())
+        assertThat(tryPut(AGENT, createSchedule(999, 48)).getCode())
                 .as("the agent's terms are kept beside the ceiling")
                 .isEqualTo(ERROR_CODE_TOO_LARGE);
-        putAccepted(ADMIN, createSchedule(999, 45));
+        putAccepted(ADMIN, createSchedule(999, 48));
         putAccepted(ADMIN, createSchedule(999, 1));
         putResources(40, "east:other");
     }
 
     @Test
     void chargesEachSubjectThatHasPledged() {
-        putAccepted(ADMIN, createSchedule(1_000, 48));
+        putAccepted(ADMIN, createSchedule(1_000, 47));
         String roundId = openRound(createWindow(1, 2), HOUR);
 
         List<ErrorCode> codes = IntStream.range(0, 6)

@@ -187,6 +187,10 @@ final class TestOrganization {
                 || machine.getActors().rounds.getTable().isResident(roundId);
     }
 
+    StateQueries getQueries() {
+        return machine.getQueries();
+    }
+
     <T> T query(Function<StateQueries, T> query) {
         T answer = query.apply(machine.getQueries());
         assertThat(query.apply(restarted.getQueries()))
