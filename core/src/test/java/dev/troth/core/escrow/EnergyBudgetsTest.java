@@ -95,7 +95,7 @@ class EnergyBudgetsTest {
     }
 
     private UsageLevel drawLevel() {
-        return UsageLevel.values()[random.nextInt(UsageLevel.values().length)];
+        return List.of(UsageLevel.values()).get(random.nextInt(UsageLevel.values().length));
     }
 
     private Window drawWindow(long endMillis) {
