@@ -29,8 +29,33 @@ only at quiescence. No fairness is needed then.
   so the check of runs without timeouts was vacuous, and parking hid the missing recall. The search now branches at the
   start into timers on and timers off. Only the planted bug revealed this.
 
-## Result
+## First result
 
 Seven configurations with 5.8 million states in all have no violation, so the model found no bug in the protocol. All
 twelve planted bugs are caught. The whole run took 2 min 19 s on a loaded machine, 85 s of it in `lock-cycle`, where one
 early timeout raises the count from 0.49 to 4.2 million states.
+
+## Rules version 2
+
+Confirmation, declines, notices and expiry each add messages that can cross every other one.
+
+**Staleness is a step, not a clock.** The alternative was an epoch in each request, with a tick that ages all earlier
+answers. That orders the organizations' ages by their requests and needs the bound's arithmetic to be complete. Letting
+any one answer become stale covers every bound. The step is enabled only just before an evaluation or a precommit, the
+only readers, which saves the states in between. The same holds for a participant's view of the window's end.
+
+**A planted bug is searched with one property.** Before, any assertion counted, so a property could be vacuous while
+another caught its bugs.
+
+That exposed a vacuous check at once. Two bugs, a lost effect that stays deferred and a missing `TARGET_LOST`, passed.
+The final state is checked when no step is possible, and a decline is possible until it happens, so every run ended with
+everything declined. Cancellation had hidden deadlocks of cancellable rounds in the same way. Faults may now stop whenever
+the actors are idle, which costs up to twice the states (`precommit`: 2.2 to 3.1 million). Two more bugs passed because
+their configurations finalized before they could precommit; each needed one more unanswered lock.
+
+**The silence property holds at sending, not at issue.** The first statement was "no effect is issued while the home knows that it
+rests on a silent organization". Spin refutes that in `stale-activation`: the outcome is in flight to A, the home sends B
+a `Confirm` for another deferred effect, and it times out. No protocol can recall the outcome, and B's commitment stands.
+For declines the stronger form holds, because a notice follows.
+
+Sixteen configurations with 15 million states have no violation, and all 43 planted bugs are caught.

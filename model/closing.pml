@@ -1,31 +1,25 @@
 /*
- * The closing protocol: every interleaving of messages, evaluations, lock passes, commands and timeouts.
- * model/run supplies configuration.pml and BUG. See docs/model.md.
+ * The closing protocol: every interleaving of messages, evaluations, lock passes, commands, timeouts and stale answers.
+ * model/run supplies configuration.pml, BUG and PROPERTY. See docs/model.md.
  */
 
-#define NO_BUG 0
-#define NO_RECALL 1
-#define BLOCKED_RIVAL_PASSED 2
-#define LOCK_RELEASED_ON_TIMEOUT 3
-#define NO_IDLE_VOTE 4
-#define TAKEN_BY_A_LOCK 5
-#define ONLY_EQUAL_WINDOWS_COMPETE 6
-#define FIRM_PLEDGE_IGNORES_SHARED 7
-#define WITHDRAWAL_RELEASES_EARLY 8
-#define LATE_WITHDRAWAL_ACCEPTED 9
-#define REPLACEMENT_RELEASES_EARLY 10
-#define CANCEL_AFTER_DECISION 11
-#define NO_DEFERRAL 12
-#define PRECOMMIT_BELOW_TARGET 13
-#define PRECOMMIT_RECALLED 14
-#define CANCEL_AFTER_PRECOMMIT 15
-
 #include "sets.pml"
+#include "bugs.pml"
 #include "configuration.pml"
+
+#ifndef MAX_STALE_ANSWER_COUNT
+#define MAX_STALE_ANSWER_COUNT 0
+#endif
+
 #include "state.pml"
 #include "properties.pml"
+#include "confirmation.pml"
+#include "settlement.pml"
 #include "round.pml"
+#include "evaluation.pml"
 #include "escrow.pml"
+#include "effects.pml"
+#include "participation.pml"
 
 /*
  * MAX_EARLY_TIMEOUT_COUNT timers may expire at any moment, as they do when a peer is slow or cut off. Further ones expire only
@@ -46,30 +40,46 @@ inline countTimeout() {
 proctype Round(byte round) {
 end:
     do
-    :: d_step { phase[round] == OPEN -> phase[round] = ATTEMPT; dueRounds = dueRounds | BIT(round) }
+    :: d_step { phase[round] == OPEN -> phase[round] = ATTEMPT; requestEvaluation(round) }
     :: d_step { HAS(dueRounds, round) -> evaluateRound(round) }
     :: atomic {
         phase[round] == ATTEMPT && MAY_TIME_OUT ->
         countTimeout();
         phase[round] = GRACE_ELAPSED;
-        dueRounds = dueRounds | BIT(round)
+        requestEvaluation(round)
     }
-    /* The step has no effect on the evaluation, so it need not make the round due. */
-    :: d_step { MAY_PRECOMMIT(round) -> precommitLocks(round); skip }
+    :: atomic { IS_AWAITING(round) && MAY_TIME_OUT -> countTimeout(); timeOutConfirmation(round) }
+    :: d_step { MAY_PRECOMMIT(round) -> tryPrecommit(round) }
+    /* The window ends, by the home's clock. */
+    :: d_step {
+        faultsEnabled && HAS(expirableRounds & ~endedRounds, round) && phase[round] != OPEN && !IS_DECIDED(round) ->
+        endedRounds = endedRounds | BIT(round);
+        requestEvaluation(round)
+    }
     /* A cancellation, or decide_by, which a round that precommits does not have. */
     :: d_step {
-        HAS(cancellableRounds, round) && phase[round] < (BUG == CANCEL_AFTER_DECISION -> ABORTED : FINALIZED) &&
-                ((homePrecommitted & pledgesOfRound[round]) == 0 || BUG == CANCEL_AFTER_PRECOMMIT) ->
+        faultsEnabled && HAS(cancellableRounds, round) && phase[round] < (BUG == CANCEL_AFTER_DECISION -> ABORTED : FINALIZED) &&
+                (!HAS_PRECOMMITTED(round) || BUG == CANCEL_AFTER_PRECOMMIT) ->
         decideRound(round, ABORTED)
     }
     od
 }
+
+/* An answer's age and a participant's clock may change at any moment, but matter only to the steps that read them. */
+#define MAY_BECOME_STALE(round, organization) \
+    (staleAnswerCount < MAX_STALE_ANSWER_COUNT && (PLEDGES_OF(round, organization) & FRESH & ~homePledges) != 0 && \
+    (HAS(dueRounds, round) || HAS_LOCKS_TO_PRECOMMIT(round)))
+#define MAY_END_WINDOW(round, organization) \
+    (HAS(expirableRounds, round) && (PLEDGES_OF(round, organization) & homeCommitted & ~windowEnded) != 0 && \
+    (toEscrow[STREAM(round, organization)] ? [OUTCOME, _, _, _] || toEscrow[STREAM(round, organization)] ? [ACTIVATE, _, _, _]))
 
 proctype Link(byte round; byte organization) {
 end:
     do
     :: d_step { nempty(toHome[STREAM(round, organization)]) -> receiveAtHome(round, organization) }
     :: d_step { nempty(toEscrow[STREAM(round, organization)]) -> receiveAtEscrow(round, organization); skip }
+    :: d_step { MAY_BECOME_STALE(round, organization) -> staleAnswerCount++; stale = stale | PLEDGES_OF(round, organization) }
+    :: d_step { MAY_END_WINDOW(round, organization) -> windowEnded = windowEnded | PLEDGES_OF(round, organization) }
     od
 }
 
@@ -85,8 +95,21 @@ end:
     do
     :: d_step { MAY_SUBMIT(pledge) -> submitPledge(pledge); skip }
     :: d_step { MAY_WITHDRAW(pledge) -> withdrawPledge(pledge) }
+    :: d_step { faultsEnabled && MAY_DECLINE(pledge) -> declinePledge(pledge); skip }
     :: atomic { MAY_EXPIRE(pledge) && MAY_TIME_OUT -> d_step { countTimeout(); expireQueueTime(pledge); skip } }
     od
+}
+
+/*
+ * Declines, cancellations and the window's end may stop whenever the actors are idle. Otherwise every run would end with
+ * all of them, which would hide a deadlock or a missing notice.
+ */
+proctype Faults() {
+end:
+    d_step {
+        (declinable | cancellableRounds | expirableRounds) != 0 && (messageCount | dueRounds | dueOrganizations) == 0 ->
+        faultsEnabled = false
+    }
 }
 
 init {
@@ -106,6 +129,7 @@ init {
         :: timersEnabled = false
         :: timersEnabled = true
         fi;
+        run Faults();
         for (current : 0 .. ROUND_COUNT - 1) {
             run Round(current);
             for (other : 0 .. ORGANIZATION_COUNT - 1) {

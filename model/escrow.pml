@@ -1,4 +1,7 @@
-/* The escrow actor. An assertion here is a check that the implementation reports as InvalidMessage. */
+/* The escrow actor's holds and locks. */
+
+/* PledgeState.getConsumedKw. */
+#define CONSUMED ((committed | consumedByDecline) & ~(BUG == DECLINE_FREES_CAPACITY -> declined : 0))
 
 /* Capacity.getFreeKw: sets freeKw to what fits throughout `slots`, beside commitments, firm holds and some locks. */
 inline getFreeKw(organization, slots, countedLocks) {
@@ -10,7 +13,7 @@ inline getFreeKw(organization, slots, countedLocks) {
             :: ownerOf[other] == organization && HAS((slots) & window[roundOf[other]], slot) &&
                     (BUG != ONLY_EQUAL_WINDOWS_COMPETE || window[roundOf[other]] == (slots)) ->
                 usedKw = usedKw + (HAS(firm, other) -> heldKw[other] : 0) +
-                        (HAS(committed, other) || (IS_LOCKED(other) && HAS(countedLocks, other)) -> kw[other] : 0)
+                        (HAS(CONSUMED, other) || (IS_LOCKED(other) && HAS(countedLocks, other)) -> kw[other] : 0)
             :: else
             fi
         }
@@ -24,7 +27,8 @@ inline getFittingKw(round, organization) {
     fittingKw = 0;
     for (other : 0 .. PLEDGE_COUNT - 1) {
         if
-        :: HAS(PLEDGES_OF(round, organization) & ~firm, other) && fittingKw + heldKw[other] <= freeKw ->
+        :: HAS(PLEDGES_OF(round, organization) & ~firm, other) && lockState[other] != TAKEN &&
+                fittingKw + heldKw[other] <= freeKw ->
             fittingKw = fittingKw + heldKw[other]
         :: else
         fi
@@ -52,7 +56,7 @@ inline getAdmissionLimitKw(pledge) {
     fi
 }
 
-#define IS_CHANGEABLE(pledge) HAS(accepted & ~withdrawn & ~changePending & ~closed, pledge)
+#define IS_CHANGEABLE(pledge) HAS(accepted & ~withdrawn & ~changePending & ~declined & ~closed, pledge)
 #define MAY_SUBMIT(pledge) (!HAS(submitted | closed, pledge) && (replaces[pledge] == NONE || IS_CHANGEABLE(replaces[pledge])))
 #define MAY_WITHDRAW(pledge) (HAS(withdrawable & ~withdrawalRequested, pledge) && IS_CHANGEABLE(pledge))
 
@@ -89,79 +93,18 @@ inline requestLockPass(organization) {
     for (other : 0 .. PLEDGE_COUNT - 1) {
         if
         :: ownerOf[other] == organization &&
-                (lockState[other] == QUEUED || lockState[other] == SUBSCRIBED || HAS(confirmedFirm, other)) ->
+                (lockState[other] == QUEUED || lockState[other] == SUBSCRIBED || HAS(confirmedFirm | echoDue, other)) ->
             dueOrganizations = dueOrganizations | BIT(organization)
         :: else
         fi
     }
 }
 
-inline releaseWithdrawn(pledge) {
-    withdrawn = withdrawn | BIT(pledge);
-    heldKw[pledge] = 0
-}
-
-inline issueEffects(pledges) {
-    checkEffects(pledges);
-    effectIssued = effectIssued | (pledges)
-}
-
-/* The part of HomeMessages.handleMessage that concerns one listed pledge. */
-inline applyToPledge(pledge) {
-    if
-    :: kind == PREPARE && HAS(firm, pledge) -> confirmedFirm = confirmedFirm | BIT(pledge)
-    :: kind == PREPARE && !HAS(firm, pledge) -> assert(lockState[pledge] == UNLOCKED); lockState[pledge] = QUEUED
-    :: kind == REQUEUE -> assert(IS_RELEASABLE(pledge)); lockState[pledge] = QUEUED
-    :: kind == RELEASE -> assert(IS_RELEASABLE(pledge)); lockState[pledge] = UNLOCKED
-    :: kind == PRECOMMIT -> assert(IS_RELEASABLE(pledge)); lockState[pledge] = PRECOMMITTED
-    :: kind == OUTCOME ->
-        assert(!HAS(second & ~firm, pledge) || IS_LOCKED(pledge));
-        lockState[pledge] = UNLOCKED;
-        heldKw[pledge] = 0
-    fi;
-    /* A lock that is queued again keeps its queued_until. */
-    queueExpired = queueExpired & ~(kind == REQUEUE -> 0 : BIT(pledge))
-}
-
-/* HomeMessages.handleMessage. An answer carries a pledge's index. OUTCOME carries the listed, committed and deferred. */
-inline receiveAtEscrow(round, organization) {
-    toEscrow[STREAM(round, organization)] ? kind, first, second, third;
-    if
-    :: kind == OFFER_ACCEPTED ->
-        assert(!HAS(closed, first));
-        accepted = accepted | BIT(first);
-        heldKw[first] = kw[first];
-        if
-        :: replaces[first] != NONE -> releaseWithdrawn(replaces[first])
-        :: else
-        fi
-    :: kind == OFFER_REFUSED -> heldKw[first] = 0
-    :: kind == WITHDRAW_ACCEPTED -> assert(HAS(changePending & ~closed, first)); releaseWithdrawn(first)
-    :: kind == WITHDRAW_REFUSED -> assert(HAS(changePending, first))
-    :: kind == ACTIVATE -> assert(IS_SUBSET(first, committed & ~effectIssued)); issueEffects(first)
-    :: else ->
-        assert(IS_SUBSET(first, accepted & ~resolved) && ((kind == OUTCOME -> second : first) & withdrawn) == 0);
-        closed = closed | PLEDGES_OF(round, organization);
-        for (current : 0 .. PLEDGE_COUNT - 1) {
-            if
-            :: HAS(first, current) -> applyToPledge(current)
-            :: else
-            fi
-        }
-    fi;
-    if
-    :: kind == WITHDRAW_ACCEPTED || kind == WITHDRAW_REFUSED -> changePending = changePending & ~BIT(first)
-    :: (kind == OFFER_ACCEPTED || kind == OFFER_REFUSED) && replaces[first] != NONE ->
-        changePending = changePending & ~BIT(replaces[first])
-    :: kind == OUTCOME && first != 0 ->
-        assert(first == (accepted & PLEDGES_OF(round, organization)));
-        resolved = resolved | first;
-        committed = committed | second;
-        issueEffects(second & ~third);
-        sendMessage(toHome[STREAM(round, organization)], APPLIED, first, second, 0)
-    :: else
-    fi;
-    requestLockPass(organization)
+/* OwnPledge.endHold. */
+inline endHold(pledge) {
+    heldKw[pledge] = 0;
+    lockState[pledge] = UNLOCKED;
+    queueExpired = queueExpired & ~BIT(pledge)
 }
 
 /* LockPass.isFree and recallLocks: sets rival to the first blocked round that competes with `pledge`, or to NONE. */
@@ -202,10 +145,12 @@ inline tryAnswer(pledge) {
 /* EscrowMessages.sendVotes. BUSY is left out, because the home treats it as ASKED. */
 inline sendVotes(organization) {
     for (receiver : 0 .. ROUND_COUNT - 1) {
-        set = pledgesOfRound[receiver];
+        set = PLEDGES_OF(receiver, organization);
         if
-        :: ((readyVotes | idleVotes | takenVotes) & set) != 0 ->
-            sendMessage(toHome[STREAM(receiver, organization)], VOTES, readyVotes & set, idleVotes & set, takenVotes & set)
+        :: ((readyVotes | idleVotes | takenVotes | echoDue) & set) != 0 ->
+            kind = ((echoDue & set) != 0 -> ECHOING_VOTES : VOTES);
+            echoDue = echoDue & ~set;
+            sendMessage(toHome[STREAM(receiver, organization)], kind, readyVotes & set, idleVotes & set, takenVotes & set)
         :: else
         fi;
         if

@@ -1,20 +1,45 @@
-/* The round actor. An assertion here is a check that the implementation reports as InvalidMessage. */
+/* The round actor's handling of messages from participants. */
 
-/* Sends each owner its part of `pledges`, and of the two further sets. */
-inline sendToOwners(round, messageKind, pledges, secondSet, thirdSet) {
-    for (receiver : 0 .. ORGANIZATION_COUNT - 1) {
-        set = pledgesOfOrganization[receiver];
-        if
-        :: ((pledges) & set) != 0 ->
-            sendMessage(toEscrow[STREAM(round, receiver)], messageKind, (pledges) & set, (secondSet) & set, (thirdSet) & set)
-        :: else
-        fi
-    }
+/* Forgets the requests and the locks of `pledges`. */
+inline removeVotes(pledges) {
+    ready = ready & ~(pledges);
+    outstanding = outstanding & ~(pledges);
+    recalled = recalled & ~(pledges)
+}
+
+/* ParticipantMessages.checkVotes and Closing.addVotes. VOTES carries the READY, the IDLE and the TAKEN pledges. */
+inline receiveVotes(round, organization) {
+    CHECK_MESSAGE(IS_SUBSET(first | second | third, outstanding | homeDeclined));
+    ready = ready | (first & (BUG == VOTE_AFTER_DECLINE_COUNTS -> first : outstanding));
+    taken = taken | (third & outstanding);
+    outstanding = outstanding & ~(first | second | third);
+    recordAnswer(round, organization, kind == ECHOING_VOTES);
+    requestEvaluation(round)
+}
+
+/* ParticipantMessages.checkEffectReport, RoundActor.applyReport and Closing.applyDecline. */
+inline receiveReport(round) {
+    CHECK_MESSAGE(IS_SUBSET(first, (kind == EFFECT_EXPIRED -> homeCommitted : homeAccepted) & ~homeWithdrawn & ~homeDeclined));
+    homeDeclined = homeDeclined | first;
+    if
+    :: IS_DECIDED(round) ->
+        set = (BUG == NO_NOTICE_AFTER_SETTLEMENT && HAS(settledRounds, round) -> 0 : first & homeCommitted);
+        recordDeclined(round, set);
+        updateSettlement(round)
+    :: else ->
+        /* Closing.retainsDeclined. */
+        set = ((HAS_PRECOMMITTED(round) && BUG != DECLINE_BREAKS_PRECOMMIT) || BUG == DECLINED_PLEDGE_COMMITTED ->
+                first & (firm | ready) : 0);
+        removeVotes(first);
+        ready = ready | set;
+        homeExcluded = homeExcluded | (first & ~set);
+        requestEvaluation(round)
+    fi
 }
 
 /* ParticipantMessages.decideEvent and RoundActor.applyEvent. OFFER and WITHDRAW carry a pledge's index. */
 inline receiveAtHome(round, organization) {
-    toHome[STREAM(round, organization)] ? kind, first, second, third;
+    receiveMessage(toHome[STREAM(round, organization)]);
     if
     :: kind == OFFER && phase[round] == OPEN ->
         homeAccepted = homeAccepted | BIT(first);
@@ -23,128 +48,28 @@ inline receiveAtHome(round, organization) {
     :: kind == OFFER && phase[round] != OPEN ->
         sendMessage(toEscrow[STREAM(round, organization)], OFFER_REFUSED, first, 0, 0)
     :: kind == WITHDRAW ->
-        assert(HAS(homeAccepted & ~homeWithdrawn, first));
+        CHECK_MESSAGE(HAS(homeAccepted & ~homeWithdrawn & ~homeDeclined, first));
         if
         :: phase[round] == OPEN || BUG == LATE_WITHDRAWAL_ACCEPTED ->
             homeWithdrawn = homeWithdrawn | BIT(first);
             sendMessage(toEscrow[STREAM(round, organization)], WITHDRAW_ACCEPTED, first, 0, 0)
         :: else -> sendMessage(toEscrow[STREAM(round, organization)], WITHDRAW_REFUSED, first, 0, 0)
         fi
-    :: kind == VOTES && !IS_DECIDED(round) ->
-        assert(IS_SUBSET(first | second | third, outstanding));
-        outstanding = outstanding & ~(first | second | third);
-        ready = ready | first;
-        taken = taken | third;
-        dueRounds = dueRounds | BIT(round)
+    :: (kind == VOTES || kind == ECHOING_VOTES) && !IS_DECIDED(round) -> receiveVotes(round, organization)
     :: kind == RECALL && !IS_DECIDED(round) ->
-        recalled = recalled | (first & ready & ~(BUG == PRECOMMIT_RECALLED -> 0 : homePrecommitted));
-        dueRounds = dueRounds | BIT(round)
+        recalled = recalled | (first & ready & ~homeDeclined & ~(BUG == PRECOMMIT_RECALLED -> 0 : homePrecommitted));
+        requestEvaluation(round)
+    :: kind == CONFIRMED && HAS_CONFIRMATIONS(round) -> receiveConfirmed(round, organization)
     :: kind == APPLIED ->
-        assert((homeApplied & first) == 0 && second == (homeCommitted & first));
+        CHECK_MESSAGE((homeApplied & first) == 0 && second == (homeCommitted & first));
         homeApplied = homeApplied | first;
-        dueRounds = dueRounds | BIT(round)
-    :: else /* A vote or a recall crossed the outcome. */
+        recordAnswer(round, organization, true);
+        requestEvaluation(round)
+    :: kind == ACTIVATED ->
+        CHECK_MESSAGE(IS_SUBSET(first, homeActivating));
+        homeActivating = homeActivating & ~first;
+        requestEvaluation(round)
+    :: kind == EFFECT_DECLINED || kind == EFFECT_EXPIRED -> receiveReport(round)
+    :: else /* A vote, a recall or a confirmation crossed the outcome or the last activation. */
     fi
-}
-
-/* RoundMessages.sendOutcome. An organization without an accepted pledge gets the outcome too. */
-inline decideRound(round, status) {
-    phase[round] = status;
-    dueRounds = dueRounds | BIT(round);
-    for (receiver : 0 .. ORGANIZATION_COUNT - 1) {
-        set = PLEDGES_OF(round, receiver);
-        if
-        :: set != 0 ->
-            sendMessage(toEscrow[STREAM(round, receiver)], OUTCOME, homeAccepted & set, homeCommitted & set, homeDeferred & set)
-        :: else
-        fi
-    }
-    /* Nothing reads these again, and clearing them merges equivalent states. */
-    outstanding = outstanding & ~pledgesOfRound[round];
-    recalled = recalled & ~pledgesOfRound[round];
-    taken = taken & ~pledgesOfRound[round]
-}
-
-/* Outcomes.finalizeRound and Outcomes.findDeferred. */
-inline finalizeRound(round) {
-    homeCommitted = homeCommitted | finalSet;
-    confirmed = solve[finalSet & ready];
-    for (other : 0 .. ORGANIZATION_COUNT - 1) {
-        set = finalSet & pledgesOfOrganization[other];
-        homeDeferred = homeDeferred | (BUG == NO_DEFERRAL -> 0 : set & ~solve[confirmed | set])
-    }
-    checkDecision(round);
-    decideRound(round, FINALIZED)
-}
-
-/*
- * RoundEvaluation.tryPrecommit. The implementation takes this step only after a BUSY vote. The model has no such vote,
- * and may take it, or not, whenever the other conditions hold.
- */
-#define CARRYING(round) solve[pledgesOfRound[round] & ready]
-#define MAY_PRECOMMIT(round) \
-    (phase[round] == ATTEMPT && !HAS(dueRounds, round) && (CARRYING(round) & ~firm & ~homePrecommitted) != 0 && \
-    (MEETS_TARGET(round, CARRYING(round)) || BUG == PRECOMMIT_BELOW_TARGET))
-
-inline precommitLocks(round) {
-    changed = CARRYING(round) & ~firm & ~homePrecommitted;
-    homePrecommitted = homePrecommitted | changed;
-    sendToOwners(round, PRECOMMIT, changed, 0, 0)
-}
-
-/* RoundEvaluation.decideSettlement and Outcomes.findActivated. */
-inline settleRound(round) {
-    finalSet = homeCommitted & pledgesOfRound[round];
-    changed = homeDeferred & solve[solve[finalSet & ready] | (finalSet & homeApplied)];
-    homeDeferred = homeDeferred & ~changed;
-    sendToOwners(round, ACTIVATE, changed, 0, 0);
-    if
-    :: (pledgesOfRound[round] & (homeDeferred | (homeAccepted & ~homeApplied))) == 0 ->
-        settledRounds = settledRounds | BIT(round)
-    :: else
-    fi
-}
-
-/* RoundHost.fireTimers: applies the first rule of docs/protocol.md that matches, until none does. */
-inline evaluateRound(round) {
-    do
-    :: IS_DECIDED(round) -> settleRound(round); break
-    :: else ->
-        first = pledgesOfRound[round] & homeAccepted & ~homeWithdrawn;
-        possible = solve[first & ~taken];
-        idle = possible & ~outstanding & ~ready;
-        second = pledgesOfRound[round] & ready;
-        carrying = solve[second];
-        finalSet = solve[(first & firm) | second];
-        if
-        :: !MEETS_TARGET(round, possible) -> decideRound(round, ABORTED)
-        :: MEETS_TARGET(round, possible) && phase[round] == PARKED ->
-            if
-            :: MEETS_TARGET(round, solve[second | idle]) -> phase[round] = ATTEMPT
-            :: else ->
-                ready = ready & ~second;
-                recalled = recalled & ~second;
-                sendToOwners(round, RELEASE, second & ~firm, 0, 0);
-                break
-            fi
-        :: MEETS_TARGET(round, possible) && phase[round] != PARKED && idle != 0 ->
-            outstanding = outstanding | idle;
-            sendToOwners(round, PREPARE, idle, 0, 0)
-        :: else ->
-            if
-            :: MEETS_TARGET(round, carrying) && (phase[round] == GRACE_ELAPSED ||
-                    (IS_SUBSET(possible, firm | ready) && (finalSet & ready) == carrying)) ->
-                finalizeRound(round)
-            :: !MEETS_TARGET(round, carrying) && phase[round] == GRACE_ELAPSED -> phase[round] = PARKED
-            :: else ->
-                changed = pledgesOfRound[round] & recalled;
-                ready = ready & ~changed;
-                recalled = recalled & ~changed;
-                outstanding = outstanding | changed;
-                sendToOwners(round, REQUEUE, changed, 0, 0);
-                break
-            fi
-        fi
-    od;
-    dueRounds = dueRounds & ~BIT(round)
 }

@@ -4,8 +4,9 @@
 hidden byte targetKw[ROUND_COUNT], window[ROUND_COUNT], pledgesOfRound[ROUND_COUNT];
 hidden byte capacityKw[ORGANIZATION_COUNT], pledgesOfOrganization[ORGANIZATION_COUNT];
 hidden byte roundOf[PLEDGE_COUNT], ownerOf[PLEDGE_COUNT], kw[PLEDGE_COUNT], replaces[PLEDGE_COUNT];
-hidden byte requiresAnyOf[PLEDGE_COUNT]; /* The empty set means no condition. */
-hidden byte firm, acceptedAtStart, withdrawable, cancellableRounds, minFinalizedCount;
+hidden byte requiredPledges[PLEDGE_COUNT], requiredKw[PLEDGE_COUNT]; /* 0 kW means no condition. */
+hidden byte firm, homePledges, acceptedAtStart, withdrawable, declinable;
+hidden byte cancellableRounds, expirableRounds, minFinalizedCount;
 hidden byte totalKw[SET_COUNT], solve[SET_COUNT];
 
 #define PLEDGES_OF(round, organization) (pledgesOfRound[round] & pledgesOfOrganization[organization])
@@ -13,16 +14,16 @@ hidden byte totalKw[SET_COUNT], solve[SET_COUNT];
 
 /* Each round has its own streams. That allows every order that the streams between two organizations allow, and more. */
 mtype = {
-    OFFER, WITHDRAW, VOTES, RECALL, APPLIED,
+    OFFER, WITHDRAW, VOTES, ECHOING_VOTES, RECALL, CONFIRMED, APPLIED, ACTIVATED, EFFECT_DECLINED, EFFECT_EXPIRED,
     OFFER_ACCEPTED, OFFER_REFUSED, WITHDRAW_ACCEPTED, WITHDRAW_REFUSED, PREPARE, RELEASE, REQUEUE, PRECOMMIT,
-    OUTCOME, ACTIVATE
+    CONFIRM, OUTCOME, ACTIVATE, NOTICE
 };
-#define STREAM_CAPACITY 6
+#define STREAM_CAPACITY 8
 #define STREAM(round, organization) ((round) * ORGANIZATION_COUNT + (organization))
 chan toHome[ROUND_COUNT * ORGANIZATION_COUNT] = [STREAM_CAPACITY] of { mtype, byte, byte, byte };
 chan toEscrow[ROUND_COUNT * ORGANIZATION_COUNT] = [STREAM_CAPACITY] of { mtype, byte, byte, byte };
 
-/* The round actors (RoundActor, Closing). */
+/* The round actors (RoundActor, Closing, Settlement). */
 #define OPEN 0
 #define ATTEMPT 1
 #define GRACE_ELAPSED 2
@@ -31,8 +32,17 @@ chan toEscrow[ROUND_COUNT * ORGANIZATION_COUNT] = [STREAM_CAPACITY] of { mtype, 
 #define ABORTED 5
 byte phase[ROUND_COUNT];
 byte homeAccepted, homeWithdrawn, outstanding, ready, recalled, taken, homeCommitted, homeDeferred, homeApplied;
-byte homePrecommitted, dueRounds, settledRounds;
+byte homePrecommitted, homeActivating, homeLost, dueRounds, noticeDueRounds, settledRounds;
+byte homeDeclined;   /* The pledges that were reported as declined or expired. */
+byte homeExcluded;   /* The declined pledges that an undecided round leaves out. */
+byte endedRounds;    /* The undecided rounds whose window has ended, by the home's clock. */
 #define IS_DECIDED(round) (phase[round] >= FINALIZED)
+#define HAS_PRECOMMITTED(round) ((homePrecommitted & pledgesOfRound[round]) != 0)
+#define ACTIVE(round) (pledgesOfRound[round] & homeAccepted & ~homeWithdrawn & ~homeExcluded)
+#define MEMBERS(round) (pledgesOfRound[round] & homeCommitted)
+
+/* Confirmations. Each set holds either all or none of an organization's pledges in a round. */
+byte answered, stale, awaited, silent;
 
 /* The escrow actors (ResourceActor, Participation). Each organization has one resource. */
 #define UNLOCKED 0
@@ -47,17 +57,22 @@ byte submitted, accepted, withdrawn, changePending, withdrawalRequested, resolve
 byte queueExpired;   /* The pledges whose queued_until has passed. */
 byte closed;         /* The pledges whose organization has received their round's Prepare or Outcome. */
 byte confirmedFirm;  /* The firm pledges whose READY vote leaves with the next lock pass. */
+byte echoDue;        /* The pledges whose organization echoes a Prepare with the next lock pass. */
+byte windowEnded;    /* The pledges whose window has ended, by their organization's clock. */
+byte activatable, declined, consumedByDecline, expired, conditionLost, targetLost;
+byte remainingKw[ROUND_COUNT * ORGANIZATION_COUNT];
 byte dueOrganizations;
 #define IS_RELEASABLE(pledge) (lockState[pledge] == LOCKED || lockState[pledge] == RECALLED)
 #define IS_LOCKED(pledge) (IS_RELEASABLE(pledge) || lockState[pledge] == PRECOMMITTED)
 
-bool timersEnabled;
-byte earlyTimeoutCount;
+bool timersEnabled, faultsEnabled = true;
+byte messageCount, earlyTimeoutCount, staleAnswerCount;
 
 /* Local variables of the inline procedures. None is live between two steps. */
 hidden mtype kind;
 hidden byte first, second, third, set, changed, current, other, slot, receiver, rival, fittingKw;
-hidden byte possible, idle, carrying, finalSet, confirmed, readyVotes, idleVotes, takenVotes, recalls, blockedRounds;
+hidden byte possible, idle, carrying, finalSet, fresh, holding, hasEvent, isComplete, isConfirmed;
+hidden byte readyVotes, idleVotes, takenVotes, recalls, blockedRounds;
 hidden short usedKw, freeKw, limitKw;
 
 inline defineRound(round, target, slots) {
@@ -79,16 +94,29 @@ inline defineFirm(pledge, round, organization, amountKw) {
     firm = firm | BIT(pledge)
 }
 
+/* The condition requires_pledge, with its default min_kw. Call it after setting `replaces`. */
+inline requirePledge(pledge, named) {
+    requiredKw[pledge] = kw[named];
+    requiredPledges[pledge] = BIT(named);
+    for (other : 0 .. PLEDGE_COUNT - 1) {
+        requiredPledges[pledge] = requiredPledges[pledge] |
+                (replaces[other] != NONE && HAS(requiredPledges[pledge], replaces[other]) -> BIT(other) : 0)
+    }
+}
+
 /* Fills totalKw and solve, the largest subset in which every condition holds. The cycle search runs this twice. */
 inline computeTables() {
     for (set : 0 .. SET_COUNT - 1) {
-        solve[set] = set;
         totalKw[set] = 0;
         for (other : 0 .. PLEDGE_COUNT - 1) {
-            totalKw[set] = totalKw[set] + (HAS(set, other) -> kw[other] : 0);
+            totalKw[set] = totalKw[set] + (HAS(set, other) -> kw[other] : 0)
+        }
+        solve[set] = set;
+        for (other : 0 .. PLEDGE_COUNT - 1) {
             for (current : 0 .. PLEDGE_COUNT - 1) {
+                first = totalKw[requiredPledges[current] & solve[set]];
                 if
-                :: requiresAnyOf[current] != 0 && (requiresAnyOf[current] & solve[set]) == 0 ->
+                :: first < requiredKw[current] && (first == 0 || BUG != SMALLER_REPLACEMENT_SATISFIES) ->
                     solve[set] = solve[set] & ~BIT(current)
                 :: else
                 fi
@@ -99,5 +127,27 @@ inline computeTables() {
 
 inline sendMessage(stream, messageKind, firstSet, secondSet, thirdSet) {
     assert(len(stream) < STREAM_CAPACITY);
-    stream ! messageKind, firstSet, secondSet, thirdSet
+    stream ! messageKind, firstSet, secondSet, thirdSet;
+    messageCount++
+}
+
+inline receiveMessage(stream) {
+    stream ? kind, first, second, third;
+    messageCount--
+}
+
+/* RoundMessages.sendToOwners. */
+inline sendToOwners(round, messageKind, pledges) {
+    for (receiver : 0 .. ORGANIZATION_COUNT - 1) {
+        if
+        :: ((pledges) & pledgesOfOrganization[receiver]) != 0 ->
+            sendMessage(toEscrow[STREAM(round, receiver)], messageKind, (pledges) & pledgesOfOrganization[receiver], 0, 0)
+        :: else
+        fi
+    }
+}
+
+/* RoundActor.requestEvaluation. */
+inline requestEvaluation(round) {
+    dueRounds = dueRounds | (phase[round] == OPEN -> 0 : BIT(round))
 }

@@ -10,7 +10,7 @@ inline configure() {
     defineFirm(0, 0, 0, 2); defineShared(1, 0, 0, 1);
     defineFirm(2, 0, 1, 1); defineFirm(3, 0, 1, 1);
     defineFirm(4, 0, 2, 1);
-    requiresAnyOf[1] = BIT(2); requiresAnyOf[2] = BIT(3); requiresAnyOf[3] = BIT(4); requiresAnyOf[4] = BIT(3);
+    requirePledge(1, 2); requirePledge(2, 3); requirePledge(3, 4); requirePledge(4, 3);
     acceptedAtStart = ALL_PLEDGES;
     withdrawable = BIT(4);
     minFinalizedCount = 1

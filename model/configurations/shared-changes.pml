@@ -11,7 +11,7 @@ inline configure() {
     defineShared(0, 0, 0, 1); defineShared(1, 0, 0, 2); defineFirm(2, 0, 1, 1);
     defineFirm(3, 1, 0, 1);
     replaces[1] = 0;
-    requiresAnyOf[2] = BIT(0) | BIT(1);
+    requirePledge(2, 0);
     acceptedAtStart = BIT(0) | BIT(2);
     withdrawable = BIT(0);
     cancellableRounds = BIT(1)

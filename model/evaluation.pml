@@ -1,0 +1,134 @@
+/* The round actor's evaluation, from the deadline to the decision. */
+
+/* RoundActor.applyDecision and RoundMessages.sendOutcome. An organization without an accepted pledge gets the outcome too. */
+inline decideRound(round, status) {
+    phase[round] = status;
+    for (receiver : 0 .. ORGANIZATION_COUNT - 1) {
+        set = PLEDGES_OF(round, receiver);
+        if
+        :: set != 0 ->
+            sendMessage(toEscrow[STREAM(round, receiver)], OUTCOME, homeAccepted & set, homeCommitted & set, homeDeferred & set)
+        :: else
+        fi
+    }
+    set = (BUG == NO_NOTICE_AT_DECISION -> 0 : MEMBERS(round) & homeDeclined);
+    recordDeclined(round, set);
+    updateSettlement(round);
+    /* Nothing reads these again, and clearing them merges equivalent states. */
+    outstanding = outstanding & ~pledgesOfRound[round];
+    recalled = recalled & ~pledgesOfRound[round];
+    taken = taken & ~pledgesOfRound[round];
+    homeExcluded = homeExcluded & ~pledgesOfRound[round];
+    endedRounds = endedRounds & ~BIT(round)
+}
+
+/* Outcomes.finalizeRound and Outcomes.findDeferred. */
+inline finalizeRound(round) {
+    homeCommitted = homeCommitted | finalSet;
+    holding = finalSet & ~(BUG == DECLINE_NOT_DEFERRED -> 0 : homeDeclined);
+    fresh = solve[holding & ready & ~(BUG == STALE_VOTE_NOT_DEFERRED -> 0 : NOT_FRESH)];
+    for (other : 0 .. ORGANIZATION_COUNT - 1) {
+        set = holding & pledgesOfOrganization[other];
+        homeDeferred = homeDeferred | (BUG == NO_DEFERRAL -> 0 : set & ~solve[fresh | set])
+    }
+    checkDecision(round);
+    checkDueEffects(round, ~homeDeferred);
+    decideRound(round, FINALIZED)
+}
+
+/*
+ * RoundEvaluation.tryPrecommit. The implementation takes this step only after a BUSY vote. The model has no such vote,
+ * and may take it, or not, whenever the other conditions hold.
+ */
+#define CARRYING(round) solve[CARRYING_VOTES(round)]
+#define HAS_LOCKS_TO_PRECOMMIT(round) \
+    ((phase[round] == ATTEMPT || phase[round] == GRACE_ELAPSED) && (CARRYING(round) & ~firm & ~homePrecommitted) != 0 && \
+    (MEETS_TARGET(round, CARRYING(round)) || BUG == PRECOMMIT_BELOW_TARGET))
+#define MAY_PRECOMMIT(round) \
+    (!HAS(dueRounds, round) && HAS_LOCKS_TO_PRECOMMIT(round) && \
+    !(IS_AWAITING(round) && NEEDS_CONFIRMATION(round, CARRYING(round))))
+
+inline tryPrecommit(round) {
+    carrying = CARRYING(round);
+    if
+    :: NEEDS_CONFIRMATION(round, carrying) && BUG != STALE_VOTE_PRECOMMITS && BUG != PRECOMMIT_BELOW_TARGET ->
+        requestConfirmation(round, carrying)
+    :: else ->
+        if
+        :: !HAS_PRECOMMITTED(round) -> checkIrrevocableStep(round, carrying)
+        :: else
+        fi;
+        changed = carrying & ~firm & ~homePrecommitted;
+        homePrecommitted = homePrecommitted | changed;
+        sendToOwners(round, PRECOMMIT, changed)
+    fi;
+    /* While every organization is fresh, the step cannot change the result of an evaluation. */
+    dueRounds = dueRounds | ((pledgesOfRound[round] & NOT_FRESH) != 0 -> BIT(round) : 0)
+}
+
+/* RoundEvaluation.releaseLocks with requeue. */
+inline requeueRecalled(round) {
+    changed = pledgesOfRound[round] & recalled;
+    removeVotes(changed);
+    outstanding = outstanding | changed;
+    sendToOwners(round, REQUEUE, changed)
+}
+
+/* RoundEvaluation.decideWhileParked. Clears hasEvent if the round must wait. */
+inline decideWhileParked(round) {
+    changed = pledgesOfRound[round] & ready;
+    if
+    :: MEETS_TARGET(round, solve[(changed | idle) & ~silent]) -> phase[round] = ATTEMPT
+    :: else ->
+        removeVotes(changed);
+        sendToOwners(round, RELEASE, changed & ~firm);
+        hasEvent = false
+    fi
+}
+
+/* RoundEvaluation.decideDuringAttempt and tryFinalize, once no pledge is idle. Clears hasEvent if the round must wait. */
+inline decideDuringAttempt(round) {
+    carrying = CARRYING(round);
+    finalSet = solve[(BUG == UNCONFIRMED_FIRM_LEFT_OUT -> 0 : ACTIVE(round) & firm) | (pledgesOfRound[round] & ready)];
+    isComplete = MEETS_TARGET(round, carrying) && (phase[round] == GRACE_ELAPSED ||
+            (IS_SUBSET(possible, firm | ready) && (finalSet & CARRYING_VOTES(round)) == carrying));
+    isConfirmed = !NEEDS_CONFIRMATION(round, carrying) || BUG == STALE_VOTE_FINALIZES;
+    if
+    :: isComplete && isConfirmed -> finalizeRound(round)
+    :: isComplete && !isConfirmed && !IS_AWAITING(round) -> requestConfirmation(round, carrying)
+    :: !isComplete && phase[round] == GRACE_ELAPSED && !IS_AWAITING(round) -> phase[round] = PARKED
+    :: else -> requeueRecalled(round); hasEvent = false
+    fi
+}
+
+/* RoundTimers.getExpiryMillis. */
+#define HAS_EXPIRED(round) \
+    (HAS(endedRounds, round) && BUG != ROUND_NEVER_EXPIRES && (!HAS_PRECOMMITTED(round) || BUG == EXPIRY_AFTER_PRECOMMIT))
+
+/* RoundEvaluation.decideNextEvent, between the deadline and the decision. */
+inline decideWhileClosing(round) {
+    possible = solve[ACTIVE(round) & ~taken];
+    idle = possible & ~outstanding & ~ready;
+    if
+    :: HAS_EXPIRED(round) || !MEETS_TARGET(round, possible) -> decideRound(round, ABORTED)
+    :: else ->
+        if
+        :: phase[round] == PARKED -> decideWhileParked(round)
+        :: phase[round] != PARKED && idle != 0 ->
+            outstanding = outstanding | idle;
+            sendToOwners(round, PREPARE, idle)
+        :: else -> decideDuringAttempt(round)
+        fi
+    fi
+}
+
+/* RoundHost.evaluateRound: applies the first rule of docs/protocol.md that matches, until none does. */
+inline evaluateRound(round) {
+    hasEvent = true;
+    do
+    :: hasEvent && IS_DECIDED(round) -> decideSettlement(round)
+    :: hasEvent && !IS_DECIDED(round) -> decideWhileClosing(round)
+    :: else -> break
+    od;
+    dueRounds = dueRounds & ~BIT(round)
+}
