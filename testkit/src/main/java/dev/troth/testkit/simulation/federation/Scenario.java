@@ -27,6 +27,7 @@ public final class Scenario {
 
     private static final long IDLE_MILLIS = 1_500;
     private static final int DEADLOCK_PROBE_SEED_INTERVAL = 8;
+    private static final int DELIVERY_PROBE_SEED_INTERVAL = 11;
     private static final int PRUNING_PROBE_SEED_INTERVAL = 23;
     private static final int UPGRADE_SEED_INTERVAL = 3;
 
@@ -161,6 +162,11 @@ public final class Scenario {
             context.runUntilClear(this::describeUnfinishedWork, LIVENESS_TIMEOUT);
             List<SimulatedOrganization> organizations = federation.getOrganizations();
             new DeadlockProbe(context, organizations.get(0), organizations.get(1)).run(LIVENESS_TIMEOUT);
+        }
+        if (context.reaches(Feature.ANNOUNCED_DECLINES)
+                && context.getSimulation().getSeed() % DELIVERY_PROBE_SEED_INTERVAL == 0) {
+            List<SimulatedOrganization> organizations = federation.getOrganizations();
+            new DeliveryProbe(context, organizations.get(0), organizations.get(1), LIVENESS_TIMEOUT).run();
         }
         if (context.reaches(Feature.LOGGED_PRUNING)
                 && context.getSimulation().getSeed() % PRUNING_PROBE_SEED_INTERVAL == 0) {

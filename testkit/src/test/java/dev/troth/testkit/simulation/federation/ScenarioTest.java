@@ -45,6 +45,7 @@ class ScenarioTest {
                         "event.NOTICE_REASON_CONDITION_LOST",
                         "event.NOTICE_REASON_TARGET_LOST",
                         "event.round.CONFIRMED",
+                        "event.round.ACTIVATION_APPLIED",
                         "event.LOCK_STATE_RECALLED");
     }
 
