@@ -6,12 +6,18 @@ import dev.troth.proto.RoundTerms;
  * Bounds the memory that one home's rounds take. The home charges a round until it settles, and refuses to open one
  * beyond the limit. Every organization in the audience charges it until the outcome arrives, which is earlier in stream
  * order, so only a faulty home can exceed the limit there.
+ *
+ * <p>The limit falls as the federation grows, because every organization holds the rounds of every home.
  */
 public final class RoundBudget {
     /** Estimates of the heap that a round without pledges takes. */
     private static final int ROUND_BYTES = 512;
 
     private static final int AUDIENCE_ENTRY_BYTES = 128;
+
+    // Between these sizes of the federation, the sum of all homes' limits is constant.
+    private static final int MIN_HOME_COUNT = 8;
+    private static final int MAX_HOME_COUNT = 64;
 
     private final long maxBytes;
     private long usedBytes;
@@ -20,8 +26,8 @@ public final class RoundBudget {
         this.maxBytes = maxBytes;
     }
 
-    public boolean hasRoomFor(RoundTerms terms) {
-        return usedBytes + estimateBytes(terms) <= maxBytes;
+    public boolean hasCapacityFor(RoundTerms terms, int homeCount) {
+        return usedBytes + estimateBytes(terms) <= getLimitBytes(homeCount);
     }
 
     public void addRound(RoundTerms terms) {
@@ -32,9 +38,13 @@ public final class RoundBudget {
         usedBytes -= estimateBytes(terms);
     }
 
-    public String describeLimit() {
-        return "the limit of " + maxBytes + " bytes, at " + ROUND_BYTES + " a round and " + AUDIENCE_ENTRY_BYTES
-                + " an audience entry";
+    public String describeLimit(int homeCount) {
+        return "the limit of " + getLimitBytes(homeCount) + " bytes, at " + ROUND_BYTES + " a round and "
+                + AUDIENCE_ENTRY_BYTES + " an audience entry";
+    }
+
+    private long getLimitBytes(int homeCount) {
+        return maxBytes / Math.clamp(homeCount, MIN_HOME_COUNT, MAX_HOME_COUNT) * MIN_HOME_COUNT;
     }
 
     private static long estimateBytes(RoundTerms terms) {

@@ -97,7 +97,8 @@ public final class ParticipationHost {
      *
      * @param retiredRoundIds the prefetched ids of stored rounds, which spare a store read for a new round
      */
-    public void handleAnnounce(InboundMessage inbound, Set<String> retiredRoundIds) throws InvalidMessageException {
+    public void handleAnnounce(InboundMessage inbound, Set<String> retiredRoundIds, int memberCount)
+            throws InvalidMessageException {
         String roundId = inbound.roundId();
         if (rounds.isResident(roundId) || retiredRoundIds.contains(roundId)) {
             throw new InvalidMessageException("round " + roundId + " was already announced");
@@ -116,9 +117,11 @@ public final class ParticipationHost {
         }
         RoundTerms terms = announce.getTerms();
         RoundBudget budget = getBudget(inbound.sender());
-        if (!budget.hasRoomFor(terms)) {
+        // The home may not have added the newest members yet, so it is allowed the limit of half as many.
+        int homeCount = rules.has(Feature.FEDERATION_ROUND_BUDGET) ? memberCount / 2 : 1;
+        if (!budget.hasCapacityFor(terms, homeCount)) {
             throw new InvalidMessageException(
-                    "the undecided rounds of " + inbound.sender() + " have reached " + budget.describeLimit());
+                    "the undecided rounds of " + inbound.sender() + " have reached " + budget.describeLimit(homeCount));
         }
         Participation round = createRound(ParticipationRow.newBuilder()
                 .setRoundId(roundId)

@@ -121,7 +121,10 @@ final class Dispatcher {
             if (InputPreparer.isAddressedToHome(message)) {
                 actors.rounds.handleMessage(inbound);
             } else if (message.hasAnnounce()) {
-                actors.participations.handleAnnounce(inbound, input.retiredRoundIds);
+                actors.participations.handleAnnounce(
+                        inbound,
+                        input.retiredRoundIds,
+                        actors.organization.getOrganizationIds().size());
             } else if (!message.hasControl()) {
                 actors.escrow.handleMessage(inbound);
             }

@@ -45,6 +45,9 @@ public enum Feature {
     /** A condition that names what can never hold is refused. */
     CHECKED_REFERENCES(2),
 
+    /** The limit on a home's rounds falls as the federation grows. A receiver applies it by the round's version. */
+    FEDERATION_ROUND_BUDGET(2),
+
     /** A home bounds the memory of the pledges that it has accepted, for each organization and in total. */
     OFFER_BUDGET(2),
 

@@ -32,6 +32,7 @@ import dev.troth.proto.StreamMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RoundLimitTest {
@@ -101,6 +102,36 @@ class RoundLimitTest {
         announceRound(restarted, "faulty", "second");
     }
 
+    @Test
+    void lowersTheLimitAsTheFederationGrowsAndAllowsAHomeThatKnowsFewerMembers() throws Exception {
+        List<String> members =
+                IntStream.range(0, 16).mapToObj(index -> "m" + (10 + index)).toList();
+        RoundHost host = loadHost();
+        ParticipationHost participations = loadParticipations();
+        log.beginBlock(1, START, Rules.VERSION_2, ByteString.EMPTY);
+        StreamMessage message = StreamMessage.newBuilder()
+                .setAnnounce(
+                        Announce.newBuilder().setTerms(createRoundTerms(10)).setRulesVersion(2))
+                .build();
+
+        assertThat(host.openRound(
+                        OPERATOR, createOpen("home:a", createRoundTerms(10)).getOpenRound(), members, Set.of()))
+                .isNull();
+        assertThat(getRefusal(host.openRound(
+                                OPERATOR,
+                                createOpen("home:b", createRoundTerms(10)).getOpenRound(),
+                                members,
+                                Set.of()))
+                        .getMessage())
+                .contains("512 bytes, at");
+        participations.handleAnnounce(new InboundMessage("peer", 0, "peer:a", message), Set.of(), 16);
+        participations.handleAnnounce(new InboundMessage("peer", 1, "peer:b", message), Set.of(), 16);
+        participations.handleAnnounce(new InboundMessage("other", 0, "other:a", message), Set.of(), 32);
+        assertThatThrownBy(() ->
+                        participations.handleAnnounce(new InboundMessage("other", 1, "other:b", message), Set.of(), 32))
+                .isInstanceOf(InvalidMessageException.class);
+    }
+
     private void storeChanges(ActorTable<?> table) {
         log.endBlock();
         List<RowSource> sources = new ArrayList<>();
@@ -120,7 +151,7 @@ class RoundLimitTest {
         StreamMessage message = StreamMessage.newBuilder()
                 .setAnnounce(Announce.newBuilder().setTerms(createRoundTerms(10).addAllAudience(List.of(audience))))
                 .build();
-        host.handleAnnounce(new InboundMessage(homeId, 0, homeId + ":" + name, message), Set.of());
+        host.handleAnnounce(new InboundMessage(homeId, 0, homeId + ":" + name, message), Set.of(), 16);
     }
 
     private RoundHost loadHost() {
