@@ -59,7 +59,7 @@ With it, the same sequence ended at 10 kW in 5 of 5 runs. [abandoned-puts.md](ab
 `if_version`.
 
 A related rule: once an attempt has an unknown result, a later refusal that binds no name (401, 403, 404) says nothing about
-that attempt. The SDK reports it as retryable, not as a refusal.
+that attempt. The SDK reports it as retryable, not as a refusal. [definite-results.md](definite-results.md) later replaced this rule, and the SDK's own read of the version.
 
 ## A leak found by accident
 

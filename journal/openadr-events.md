@@ -72,3 +72,18 @@ effects. The errors accumulate:
 The file determines only which ids are cancelled, so the objection to numbers in a file does not apply to current events. A
 cancellation's number is at least the Unix time, so that a restored file does not repeat one. That assumes a clock that does
 not step back, and a VEN that polls at most once a second while it leaves a cancellation unanswered.
+
+## Deriving cancellations after all
+
+Rules version 2 puts declines in the feed, which removes the first objection to deriving superseded ids. At its first read, a
+session replays the history, one chain of overlapping effects at a time, and cancels every id that is no longer current.
+
+- Without the file, each restart would cancel events that the VEN has long dropped or never saw. So the file stays, with the
+  position that it reflects, and only later states are replayed. That also covers an old file, which cannot be recognized.
+- A page lists effects and notices separately. Trying every interleaving is quadratic in states, so a page that has both is
+  read again with half the limit, until it ends at its only effect.
+- My first draft left current events out of the derived list. A VEN that opted out before its first poll then never got the cancellation.
+- Not covered: the order of declines that were logged under version 1, and the suffix that a chain had before its last expiry.
+
+An effect that loses its condition is declined by the adapter. OpenADR has no way to say "your neighbor's line is gone", and
+the pledge's owner had said that it must not run without it.

@@ -17,7 +17,16 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from troth import ApiError, Client, EffectFeed, Federation, UnknownResultError, VerificationError, verify_outcome
+from troth import (
+    ApiError,
+    Client,
+    EffectFeed,
+    Federation,
+    UnknownResultError,
+    VerificationError,
+    verify_outcome,
+    verify_pledge,
+)
 from troth.models import Condition, EscrowHolder, PledgeTerms, ResourceTerms
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -128,6 +137,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(poll_feed(EffectFeed(other_replica, self.resource_id, feed.cursor)), [])
         self.agent.respond_to_effect(pledge["id"], "DECLINED", "inverter fault")
         self.assertEqual(self.agent.get_pledge(round_id, self.name)["effect_response"], "DECLINED")
+        self.assertEqual([notice["reason"] for notice in poll_feed(feed)], ["DECLINED"])
 
     def test_refuses_name_that_addresses_another_route(self) -> None:
         for name in ("", ".", ".."):
@@ -150,8 +160,10 @@ class ClientTest(unittest.TestCase):
             {"total_at_least_kw": 10**15},
             {"zone_total_at_least": {"zone": "north", "kw": 12}},
             {"participants_at_least": 13},
-            {"requires_pledge": "org-09:p"},
-            {"requires_resource": "org-09:r"},
+            {"requires_pledge": f"{self.home['id']}:p"},
+            {"requires_pledge": f"{self.home['id']}:p", "min_kw": 14},
+            {"requires_resource": f"{self.home['id']}:r", "min_kw": 0},
+            {"requires_resource": f"{self.home['id']}:r", "min_kw": 15},
         ]
         condition: Condition = {
             "all_of": {
@@ -160,6 +172,8 @@ class ClientTest(unittest.TestCase):
         }
         terms: PledgeTerms = {**self.terms, "escrow": "SHARED", "condition": condition, "price_per_mwh": -5}
         first = self.agent.submit_pledge(round_id, create_name(), {**terms, "min_kw": 40})
+        with self.assertRaisesRegex(VerificationError, "condition="):
+            verify_pledge(self.federation, json.loads(json.dumps(first).replace('"min_kw": 15', '"min_kw": 1')))
         self.agent.submit_pledge(round_id, self.name, {**terms, "min_kw": 7, "replaces": first["id"]})
         self.assertEqual(self.agent.withdraw_pledge(round_id, self.name)["status"], "WITHDRAWN")
         with self.assertRaises(TimeoutError):
@@ -200,12 +214,13 @@ class ClientTest(unittest.TestCase):
             return reset_connection(body)
 
         update = self.admin.prepare_resource_update(self.name, {"capacity_kw": 120})
-        with intercept_first_response(lower_capacity_and_reset), self.assertRaises(UnknownResultError):
-            self.admin.put_resource(self.name, *update)
+        with intercept_first_response(lower_capacity_and_reset):
+            resource = self.admin.put_resource(self.name, *update)
+        self.assertEqual((resource["capacity_kw"], resource["agents"]), (5, [self.name]))
+        resource = self.admin.put_resource(self.name, *self.admin.prepare_resource_update(self.name, {"zone": "north"}))
+        self.assertEqual((resource["capacity_kw"], resource["ceiling"]["capacity_kw"]), (5, 120))
         with self.assertRaisesRegex(ApiError, "^INVALID_STATE"):
             self.admin.put_resource(self.name, *update)
-        resource = self.admin.get_resource(self.name)
-        self.assertEqual((resource["capacity_kw"], resource["agents"]), (5, [self.name]))
 
     def test_sends_no_pledge_to_home_that_federation_file_lacks(self) -> None:
         round_id = self.open_round()

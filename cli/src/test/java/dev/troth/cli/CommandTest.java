@@ -122,13 +122,16 @@ class CommandTest {
     }
 
     @Test
-    void refusesAPledgeToAMistypedRound() {
+    void refusesAPledgeToAMistypedRoundOnlyAtItsHome() {
         succeed("resource put org-02:unused --capacity 1MW");
 
-        Result result = run("pledge org-01:mistyped p --resource org-02:unused --power 1MW");
+        Result atHome = run("pledge org-02:mistyped p --resource org-02:unused --power 1MW");
+        Result elsewhere = run("pledge org-01:mistyped p --resource org-02:unused --power 1MW --timeout 10s");
 
-        assertThat(result.exitStatus()).isEqualTo(ExitStatus.FAILURE);
-        assertThat(result.err()).contains("UNKNOWN_ROUND");
+        assertThat(atHome.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(atHome.err()).contains("UNKNOWN_ROUND");
+        assertThat(elsewhere.exitStatus()).isEqualTo(ExitStatus.UNKNOWN_RESULT);
+        assertThat(elsewhere.err()).contains("UNKNOWN_ROUND");
     }
 
     @Test
