@@ -6,9 +6,11 @@ import dev.troth.proto.PeriodEnergy;
 import dev.troth.proto.Window;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,55 +24,68 @@ record PrunedEnergy(List<PeriodEnergy> periods, @Nullable String problem) {
 
     static PrunedEnergy compute(ResourceActor resource, ResourceLimits limits, EnergyHistory history) {
         Holdings holdings = resource.getHoldings();
-        PruningState pruning = holdings.getPruning();
-        Map<Window, Long> known = mapCurrentEnergy(holdings);
+        long prunedUntilMillis = holdings.getPruning().getPrunedUntilMillis();
         long recordedFromMillis = Math.max(
-                pruning.getDiscardedUntilMillis(), EnergyHistory.getStartMillis(pruning.getPrunedUntilMillis()));
+                holdings.getPruning().getDiscardedUntilMillis(), EnergyHistory.getStartMillis(prunedUntilMillis));
+        Map<Window, Long> kwMillisByPart = mapCurrentEnergy(holdings);
         List<Window> periods = listAffectedPeriods(holdings, limits);
-        NavigableMap<Long, EnergyTotal> totals = null;
-        List<PeriodEnergy> result = new ArrayList<>();
-        for (Window period : periods) {
-            Window past = clipPeriod(holdings, period);
-            Long kwMillis = known.get(past);
-            if (kwMillis == null) {
-                if (past.getStartMillis() < recordedFromMillis) {
-                    return new PrunedEnergy(List.of(), describeUnrecorded(period, recordedFromMillis));
-                }
-                if (totals == null) {
-                    long startMillis = Math.max(
-                            recordedFromMillis,
-                            periods.stream()
-                                    .mapToLong(Window::getStartMillis)
-                                    .min()
-                                    .orElseThrow());
-                    totals = history.readTotals(
-                            resource.getId(), Windows.create(startMillis, pruning.getPrunedUntilMillis()));
-                }
-                kwMillis = 0L;
-                for (EnergyTotal total :
-                        totals.tailMap(past.getStartMillis(), false).values()) {
-                    long overlapMillis = Windows.getOverlapMillis(total.getWindow(), past);
-                    if (overlapMillis == 0) {
-                        break;
-                    }
-                    if (Windows.contains(past, total.getWindow())) {
-                        kwMillis = EnergyBudgets.addEnergy(kwMillis, total.getKwMillis(), 1);
-                    } else if (total.getUneven()) {
-                        return new PrunedEnergy(List.of(), describeDivided(period, total.getWindow()));
-                    } else {
-                        long kw = total.getKwMillis() / Windows.getLengthMillis(total.getWindow());
-                        kwMillis = EnergyBudgets.addEnergy(kwMillis, kw, overlapMillis);
-                    }
-                }
+        List<Window> newPeriods = periods.stream()
+                .filter(period -> !kwMillisByPart.containsKey(clipPeriod(holdings, period)))
+                .sorted(Comparator.comparingLong(Window::getStartMillis))
+                .toList();
+        if (!newPeriods.isEmpty()) {
+            Window first = newPeriods.getFirst();
+            if (first.getStartMillis() < recordedFromMillis) {
+                return new PrunedEnergy(List.of(), describeUnrecorded(first, recordedFromMillis));
             }
-            if (kwMillis != 0) {
-                result.add(PeriodEnergy.newBuilder()
-                        .setPeriod(period)
-                        .setKwMillis(kwMillis)
-                        .build());
+            NavigableMap<Long, EnergyTotal> totalsByEnd =
+                    history.readTotals(resource.getId(), Windows.create(first.getStartMillis(), prunedUntilMillis));
+            for (Window period : newPeriods) {
+                List<EnergyTotal> totals = listOverlapping(totalsByEnd, period);
+                for (EnergyTotal total : totals) {
+                    if (total.getUneven() && !Windows.contains(period, total.getWindow())) {
+                        return new PrunedEnergy(List.of(), describeDivided(period, total.getWindow()));
+                    }
+                }
+                kwMillisByPart.put(clipPeriod(holdings, period), sumEnergy(totals, period));
             }
         }
-        return new PrunedEnergy(result, null);
+        return new PrunedEnergy(
+                periods.stream()
+                        .map(period -> PeriodEnergy.newBuilder()
+                                .setPeriod(period)
+                                .setKwMillis(Objects.requireNonNull(kwMillisByPart.get(clipPeriod(holdings, period))))
+                                .build())
+                        .filter(energy -> energy.getKwMillis() != 0)
+                        .toList(),
+                null);
+    }
+
+    private static List<EnergyTotal> listOverlapping(NavigableMap<Long, EnergyTotal> totalsByEnd, Window period) {
+        List<EnergyTotal> totals = new ArrayList<>();
+        for (EnergyTotal total :
+                totalsByEnd.tailMap(period.getStartMillis(), false).values()) {
+            if (!Windows.overlap(total.getWindow(), period)) {
+                break;
+            }
+            totals.add(total);
+        }
+        return totals;
+    }
+
+    /** Requires constant power in each total that {@code period} divides. */
+    private static long sumEnergy(List<EnergyTotal> totals, Window period) {
+        long kwMillis = 0;
+        for (EnergyTotal total : totals) {
+            Window window = total.getWindow();
+            kwMillis = Windows.contains(period, window)
+                    ? EnergyBudgets.addEnergy(kwMillis, total.getKwMillis(), 1)
+                    : EnergyBudgets.addEnergy(
+                            kwMillis,
+                            total.getKwMillis() / Windows.getLengthMillis(window),
+                            Windows.getOverlapMillis(window, period));
+        }
+        return kwMillis;
     }
 
     /** Returns the energy in the pruned part of each current budget. It is exact wherever the period starts. */

@@ -75,7 +75,7 @@ final class SharedClaim extends PledgeList {
 
     /** Returns the work of {@link #getFittingKw} if the claim does not fit whole. */
     long estimateFittingWork() {
-        return 1 + pledgeCount / PLEDGES_PER_WORK;
+        return 1L + pledgeCount / PLEDGES_PER_WORK;
     }
 
     /** Returns what each pledge holds, in the order in which they were recorded. */

@@ -176,7 +176,7 @@ class PruningTest extends ResourceScenario {
     void prunesFromATimerAtMostOnceAMinute() {
         activateVersion2();
         for (int index = 0; index < 30; index++) {
-            commitPower(createWindowAtOffsets(HOUR + index * 2_000, HOUR + (index + 1) * 2_000), 40);
+            commitPower(createWindowAtOffsets(HOUR + index * 2_000L, HOUR + (index + 1) * 2_000L), 40);
         }
         federation.runUntil(START + HOUR + MINUTE);
         federation.storeCheckpoints();
