@@ -18,7 +18,7 @@ public final class ResourceViews {
 
     public static @Nullable ResourceView captureResource(Resources resources, String resourceId, long nowMillis) {
         ResourceActor resource = resources.find(resourceId);
-        return resource == null ? null : resources.captureView(resource, nowMillis);
+        return resource == null ? null : new ResourceSnapshot(resource, nowMillis);
     }
 
     /** Lists resources in id order. The cursor is the name of the last one listed. */

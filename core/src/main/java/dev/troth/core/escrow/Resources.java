@@ -5,7 +5,6 @@ import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
-import dev.troth.core.view.ResourceView;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.EscrowEvent;
@@ -16,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The resources of one organization, by id and by number. A resource is never removed. */
 public final class Resources {
-    private static final int MAX_LARGE_VIEW_COUNT = 16;
-
     private final EscrowLimits limits;
     private final EnergyHistory history;
     private final EscrowMemory memory;
@@ -43,9 +39,6 @@ public final class Resources {
     private final Map<String, SortedSet<String>> idsByAgent = new TreeMap<>();
     /** Immutable copies of the values of {@link #idsByAgent}, each made by the first read after a change. */
     private final Map<String, NavigableSet<String>> capturedIdsByAgent = new TreeMap<>();
-
-    /** Of the large resources that were read since the last block, so that concurrent reads cost the fold one copy. */
-    private final Map<String, ResourceView> largeViews = new HashMap<>();
 
     /** Append-only, so a capture shares it. */
     private String[] idsByNumber = {};
@@ -110,24 +103,6 @@ public final class Resources {
     IntFunction<String> captureIds() {
         String[] ids = idsByNumber;
         return number -> ids[number];
-    }
-
-    ResourceView captureView(ResourceActor resource, long nowMillis) {
-        ResourceView view = largeViews.get(resource.getId());
-        if (view == null) {
-            view = new ResourceSnapshot(resource, nowMillis);
-            if (view.isLarge()) {
-                if (largeViews.size() == MAX_LARGE_VIEW_COUNT) {
-                    largeViews.clear();
-                }
-                largeViews.put(resource.getId(), view);
-            }
-        }
-        return view;
-    }
-
-    void endBlock() {
-        largeViews.clear();
     }
 
     /** Returns the ids of the resources that list the agent {@code subject}. The set is immutable. */

@@ -33,8 +33,13 @@ final class Queries implements StateQueries {
     @Override
     public @Nullable ResourceView getResource(String name) {
         Actors actors = machine.getActors();
-        return ResourceViews.captureResource(
-                actors.resources, Identifiers.join(actors.organizationId, name), machine.getTimeMillis());
+        return machine.getResourceViews()
+                .getOrCapture(
+                        name,
+                        () -> ResourceViews.captureResource(
+                                actors.resources,
+                                Identifiers.join(actors.organizationId, name),
+                                machine.getTimeMillis()));
     }
 
     @Override

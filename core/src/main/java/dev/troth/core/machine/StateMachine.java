@@ -42,6 +42,7 @@ public final class StateMachine {
     private String organizationId;
 
     // The fold's state.
+    private final ResourceViewCache resourceViews = new ResourceViewCache();
     private Actors actors;
     private long timeMillis;
     private long leaderTerm;
@@ -128,6 +129,10 @@ public final class StateMachine {
         return new Queries(this);
     }
 
+    ResourceViewCache getResourceViews() {
+        return resourceViews;
+    }
+
     Actors getActors() {
         return actors;
     }
@@ -142,6 +147,7 @@ public final class StateMachine {
     }
 
     private void beginBlock(PreparedInput input) {
+        resourceViews.clear();
         Block block = input.block;
         long blockTimeMillis = Math.max(timeMillis, block.getTimeMillis());
         if (block.getLeaderTerm() != leaderTerm || blockTimeMillis - timeMillis > MAX_CONTINUOUS_GAP_MILLIS) {
