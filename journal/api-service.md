@@ -30,8 +30,7 @@ queueing needs queues. A dynamic threshold needs one comparison: a token may hol
 with a capacity of 1,200, one busy token stops at 600, and two settle within 2 of 400 each.
 
 A streamed pledge is released when its result leaves the process, not when it is computed. Otherwise a client that stops
-reading would move its backlog to the transport's unbounded queue. The bytes of a request that is still arriving are not
-counted: they are limited to 4 MiB for each stream, and are read only after authentication.
+reading would move its backlog to the transport's unbounded queue. [api-memory.md](api-memory.md) extends this to every response.
 
 ## Tokens
 
