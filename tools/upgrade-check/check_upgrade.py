@@ -180,7 +180,8 @@ class UpgradeCheck:
         self.new.run_command("audit", "replay", "--archive", self.backup / "archive", "--dir", directory)
         # A benchmark ends with the history checker, which reads each log from genesis and rejects any invalid message.
         benchmark = self.new.run_command("bench", "steady", "--dir", directory, "--rate", 200, "--seconds", 3)
-        print(benchmark)
+        verdict = json.loads(benchmark.splitlines()[-1])
+        report_step(f"history checker: {verdict['checked_blocks']} blocks, violations {verdict['violations']}")
         print(self.new.run_command("audit", "cross-check", "--dir", directory))
 
 

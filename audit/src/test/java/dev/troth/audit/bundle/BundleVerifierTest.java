@@ -279,6 +279,23 @@ class BundleVerifierTest {
         assertRejected(forged, "kind=DECIDED of round a:evening-peak does not re-execute");
     }
 
+    @Test
+    void rejectsARulesVersionThatIsUnknownOrDecreases() {
+        assertRejected(recertifyFirstBlock(99), "has rules_version 99, and this release executes versions 1 to");
+        assertRejected(recertifyFirstBlock(2), "has rules_version 1 after a block of version 2");
+    }
+
+    private AuditBundle.Builder recertifyFirstBlock(int rulesVersion) {
+        AuditBundle.Builder forged = bundle.toBuilder();
+        var block = forged.getBlocksBuilder(forged.getBlocksCount() - 1);
+        BlockHeader header = Certificates.getTrustedHeader(block.getCertificate()).toBuilder()
+                .setRulesVersion(rulesVersion)
+                .build();
+        block.setCertificate(HISTORY.a.certify(
+                header.toByteString(), HISTORY.a.getPublicPart().getKeySet()));
+        return forged;
+    }
+
     private void assertEachAlteredCertificateIsRejected(Consumer<Certificate.Builder> alter, String reason) {
         for (int index = 0; index < listCertificates(bundle.toBuilder()).size(); index++) {
             AuditBundle.Builder altered = bundle.toBuilder();

@@ -24,7 +24,7 @@ import java.util.function.IntFunction;
  * live or retired, nor which page or pack holds something. Not thread-safe.
  */
 final class StateEntries {
-    /** Part of the rules. One entry for each pledge would cost three times as much (journal/state-digest.md). */
+    /** Part of the rules. One entry for each pledge would cost twice as much (journal/state-digest.md). */
     static final int PLEDGES_PER_ENTRY = 32;
 
     private static final int PLEDGE_FIELD_NUMBER = 1;

@@ -12,9 +12,6 @@ public enum Rules {
 
     public static final Rules NEWEST = VERSION_2;
 
-    /** The version of a new federation, unless its creator selects another. */
-    public static final Rules DEFAULT = NEWEST;
-
     private final int version;
 
     Rules(int version) {

@@ -58,6 +58,31 @@ class ReplicaFilesTest {
     }
 
     @Test
+    void refusesAFederationFileWithNewerRules() {
+        ConfigFiles.writePublic(
+                directory.resolve("federation.json"),
+                Federations.assemble("hiraeth", Rules.NEWEST, List.of(north)).toBuilder()
+                        .setRulesVersion(99));
+
+        assertThatThrownBy(() -> openReplica("north"))
+                .hasMessageContaining("federation.json has rules_version=99")
+                .hasMessageEndingWith("install a newer release");
+    }
+
+    @Test
+    void clusterWithOlderRulesKeepsThem() {
+        var spec = new ClusterSpec(1, List.of(3)).withRules(Rules.VERSION_1);
+        Cluster cluster = Cluster.create(directory.resolve("cluster"), spec);
+
+        assertThat(cluster.getFederation().getRulesVersion())
+                .as("absent, as release 0.1.0 requires")
+                .isZero();
+        assertThat(new ReplicaFiles(cluster.getDirectory().resolve("org-01/replica-3/node.json")).getMaxRules())
+                .isEqualTo(Rules.VERSION_1);
+        assertThat(openReplica("north").getMaxRules()).isEqualTo(Rules.NEWEST);
+    }
+
+    @Test
     void keepsOneMembershipDirectoryForEachFederationBesideTheKeys() {
         Path first = openReplica("north").createMembershipDirectory();
         assertThat(first).isDirectory().hasParentRaw(directory.resolve("north/replica-1/membership"));

@@ -1,7 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.rules.Feature;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.key.SigningKey;
@@ -121,11 +120,7 @@ final class FaultyOrganization {
             return createLink(fork, receiver, announcement, keys).slice();
         }
         if (cursor == chain.size()) {
-            chain.add(createLink(
-                    outbox,
-                    receiver,
-                    NonsenseMessages.drawMessage(choices, roundIds.get(), context.reaches(Feature.ANNOUNCED_DECLINES)),
-                    keys));
+            chain.add(createLink(outbox, receiver, NonsenseMessages.drawMessage(choices, roundIds.get()), keys));
         }
         return chain.get(cursor).slice();
     }

@@ -35,13 +35,13 @@ import java.util.List;
 final class NonsenseMessages {
     private NonsenseMessages() {}
 
-    static ByteString drawMessage(Choices choices, List<String> roundIds, boolean includesVersion2) {
+    static ByteString drawMessage(Choices choices, List<String> roundIds) {
         String roundId = roundIds.isEmpty()
                 ? "org-1:unknown"
                 : roundIds.get(Math.max(0, roundIds.size() - choices.drawInt(1, 6)));
         int number = choices.drawElement(List.of(1, 1, 2, 0, -1, Integer.MAX_VALUE));
         StreamMessage.Builder message = StreamMessage.newBuilder().setRoundName(Identifiers.getName(roundId));
-        switch (choices.drawInt(0, includesVersion2 ? 18 : 13)) {
+        switch (choices.drawInt(0, 18)) {
             case 0 -> message.setVotes(Votes.newBuilder().addReady(number));
             case 1 ->
                 message.setVotes(

@@ -1,6 +1,5 @@
 package dev.troth.testkit.simulation.federation;
 
-import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.Simulation;
@@ -23,7 +22,7 @@ final class RunContext {
     private final SortedMap<String, Long> counters = new TreeMap<>();
 
     RunContext(long seed, Profile profile, Consumer<String> timeline) {
-        this(seed, profile, Rules.DEFAULT, timeline);
+        this(seed, profile, Rules.NEWEST, timeline);
     }
 
     RunContext(long seed, Profile profile, Rules initialRules, Consumer<String> timeline) {
@@ -39,16 +38,6 @@ final class RunContext {
     /** Returns the version in the federation file. */
     Rules getInitialRules() {
         return initialRules;
-    }
-
-    /** Returns the version that the run upgrades to, or else the initial one. */
-    Rules getFinalRules() {
-        return initialRules.includes(Rules.DEFAULT) ? initialRules : Rules.DEFAULT;
-    }
-
-    /** Returns whether the run reaches rules with {@code feature}. Otherwise its workload must draw nothing for it. */
-    boolean reaches(Feature feature) {
-        return getFinalRules().has(feature);
     }
 
     Choices createChoices() {

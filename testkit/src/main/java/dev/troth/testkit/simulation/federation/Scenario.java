@@ -3,7 +3,6 @@ package dev.troth.testkit.simulation.federation;
 import dev.troth.checker.CheckReport;
 import dev.troth.checker.HistoryChecker;
 import dev.troth.checker.history.History;
-import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Event;
 import dev.troth.protocol.Identifiers;
@@ -63,9 +62,8 @@ public final class Scenario {
         this.victims = new VictimSelector(context, context.createChoices(), federation);
         this.networkFaults =
                 new NetworkFaults(context.getSimulation().getNetwork(), federation, context.createChoices(), victims);
-        this.upgrades = context.getInitialRules() == context.getFinalRules()
-                ? null
-                : new RulesUpgrades(context, federation, monitor);
+        this.upgrades =
+                context.getInitialRules() == Rules.NEWEST ? null : new RulesUpgrades(context, federation, monitor);
     }
 
     /**
@@ -75,7 +73,7 @@ public final class Scenario {
      * @throws SimulationFailure if a check fails
      */
     public static Result run(long seed, Profile profile, @Nullable Rules initialRules, Consumer<String> timeline) {
-        Rules defaultRules = seed % UPGRADE_SEED_INTERVAL == 0 ? Rules.VERSION_1 : Rules.DEFAULT;
+        Rules defaultRules = seed % UPGRADE_SEED_INTERVAL == 0 ? Rules.VERSION_1 : Rules.NEWEST;
         var context = new RunContext(seed, profile, Objects.requireNonNullElse(initialRules, defaultRules), timeline);
         try {
             var scenario = new Scenario(context);
@@ -119,9 +117,7 @@ public final class Scenario {
         if (choices.drawChance(0.02)) {
             workload.floodBlocks();
         }
-        if (context.reaches(Feature.FRESH_CONFIRMATION)) {
-            schedule.injectFaultsAfterVotes(monitor);
-        }
+        schedule.injectFaultsAfterVotes(monitor);
         if (upgrades != null) {
             upgrades.start();
         }
@@ -163,13 +159,11 @@ public final class Scenario {
             List<SimulatedOrganization> organizations = federation.getOrganizations();
             new DeadlockProbe(context, organizations.get(0), organizations.get(1)).run(LIVENESS_TIMEOUT);
         }
-        if (context.reaches(Feature.ANNOUNCED_DECLINES)
-                && context.getSimulation().getSeed() % DELIVERY_PROBE_SEED_INTERVAL == 0) {
+        if (context.getSimulation().getSeed() % DELIVERY_PROBE_SEED_INTERVAL == 0) {
             List<SimulatedOrganization> organizations = federation.getOrganizations();
             new DeliveryProbe(context, organizations.get(0), organizations.get(1), LIVENESS_TIMEOUT).run();
         }
-        if (context.reaches(Feature.LOGGED_PRUNING)
-                && context.getSimulation().getSeed() % PRUNING_PROBE_SEED_INTERVAL == 0) {
+        if (context.getSimulation().getSeed() % PRUNING_PROBE_SEED_INTERVAL == 0) {
             new PruningProbe(context, federation.getOrganizations().getFirst(), LIVENESS_TIMEOUT).run();
             context.runUntilClear(this::describeUnfinishedRecovery, LIVENESS_TIMEOUT);
         }

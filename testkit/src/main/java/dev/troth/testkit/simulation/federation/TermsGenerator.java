@@ -1,6 +1,5 @@
 package dev.troth.testkit.simulation.federation;
 
-import dev.troth.core.rules.Feature;
 import dev.troth.proto.CapacityStep;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
@@ -39,14 +38,9 @@ final class TermsGenerator {
     /** Mostly firm pledges that name each other, in rounds that can finalize without some, so that effects are deferred. */
     private final boolean interdependent;
 
-    private final boolean drawsAmounts;
-    private final boolean drawsShortWindows;
-
-    TermsGenerator(RunContext context, Choices choices) {
-        this.drawsAmounts = context.reaches(Feature.CONDITION_AMOUNTS);
-        this.drawsShortWindows = context.reaches(Feature.WINDOW_EXPIRY);
+    TermsGenerator(Choices choices) {
         this.choices = choices;
-        this.interdependent = context.reaches(Feature.ACKNOWLEDGED_ACTIVATION) && choices.drawChance(0.3);
+        this.interdependent = choices.drawChance(0.3);
         this.sharedProbability = interdependent ? 0.1 : choices.drawElement(List.of(0.1, 0.5, 0.9, 1.0));
         this.conditionProbability = interdependent ? 0.6 : choices.drawElement(List.of(0.1, 0.3, 0.6));
     }
@@ -85,7 +79,7 @@ final class TermsGenerator {
             // The window begins at once, so that effects are late.
             terms.setWindow(Window.newBuilder().setStartMillis(deadlineMillis).setEndMillis(deadlineMillis + 2_000));
         }
-        if (drawsShortWindows && choices.drawChance(0.1)) {
+        if (choices.drawChance(0.1)) {
             // The window ends while the round closes, or while its outcome is on the way.
             terms.getWindowBuilder()
                     .setStartMillis(deadlineMillis)
@@ -148,9 +142,7 @@ final class TermsGenerator {
                         .setCount(2)
                         .addAllConditions(drawConditions(pledges, depth, 3)));
         }
-        if (drawsAmounts
-                && (condition.hasRequiresPledge() || condition.hasRequiresResource())
-                && choices.drawChance(0.3)) {
+        if ((condition.hasRequiresPledge() || condition.hasRequiresResource()) && choices.drawChance(0.3)) {
             condition.setMinKw(5L * choices.drawInt(1, 10));
         }
         return condition.build();

@@ -1,7 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
 import dev.troth.checker.history.History;
-import dev.troth.core.rules.Feature;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RoundTerms;
@@ -38,12 +37,11 @@ final class Workload {
     Workload(RunContext context, History history) {
         this.context = context;
         this.choices = context.createChoices();
-        this.generator = new TermsGenerator(context, choices);
+        this.generator = new TermsGenerator(choices);
         this.history = history;
         this.resourcesPerOrganization = choices.drawElement(List.of(1, 1, 2, 3));
         this.maxCohortSize = choices.drawElement(List.of(2, 3, 8));
-        this.declineProbability =
-                context.reaches(Feature.ANNOUNCED_DECLINES) ? choices.drawElement(List.of(0.03, 0.15, 0.4)) : 0;
+        this.declineProbability = choices.drawElement(List.of(0.03, 0.15, 0.4));
     }
 
     /** Creates the organization's resources, and includes it in later cohorts. */
@@ -107,7 +105,7 @@ final class Workload {
         if (choices.drawChance(0.3)) {
             scheduleNear(openDuration, () -> putResource(client, choices.drawInt(0, resourcesPerOrganization - 1)));
         }
-        if (context.reaches(Feature.RESOURCE_CEILING) && choices.drawChance(0.3)) {
+        if (choices.drawChance(0.3)) {
             int index = choices.drawInt(0, resourcesPerOrganization - 1);
             scheduleNear(
                     openDuration,
