@@ -39,3 +39,29 @@ peer skew turns it into another home's. The test sets the browser's clock 3 hour
 - A graph node said "70 MW, Committed" for a pledge that the cap had reduced to 40 MW.
 
 The last four were found by looking at screenshots, not by assertions.
+
+## Saying only what is known
+
+Users found false statements on most pages. They had three causes, and each fix removes a cause.
+
+| Cause | Example | Fix |
+| --- | --- | --- |
+| Three states in a boolean or a default | An unknown link was "Direct", and an unmeasured round trip "0 ms" | `links.js` has three states, and an absent measurement prints "Unknown" |
+| A past fact shown as the present | "850 MW committed" after a trip; "Cancelling again is safe" after the decision | The headline is `remaining_kw`. A prompt's message is derived from the current round, not stored |
+| A part shown as the whole | An agent's pledges summed as its organization's | `pledges_filtered` names the scope, and removes the sums |
+
+Where the console lacked a fact, these were the options. None was timed; the choices are by reasoning.
+
+| Fact | Rejected | Chosen |
+| --- | --- | --- |
+| What remains of a version 1 round | Subtracting the declined pledges. The API gives no pledge's product or zone, so the browser cannot tell what a decline takes with it | "Unknown" on the page, "Not tracked" in the list |
+| The other replicas' releases | Asking each from the browser, which needs cross-origin requests with the token | One more field in the report that each replica already sends every 100 to 250 ms |
+| Whether a holder is pending or fits | A read for each holder | Two flags in the resource's view; the second is computed off the fold thread |
+| What became of a commitment | Reading each holder's round, of up to 100,000 pledges | The resource's effect feed, read once and then from its cursor |
+
+Data was stale only after a failed request, but a settled round was read every 30 s, and a hanging read or a hidden tab fails
+nothing. Data is now stale by age, and a decided round is read every second, because a decline can follow settlement.
+
+Screenshots again found what the assertions missed. The pledge of a paused organization was a green "Committed" with "No
+response", although that organization had never heard the outcome. It is now "Unapplied". And the ellipsis of a long
+condition hid exactly its `min_kw`.

@@ -88,10 +88,33 @@ final class Browser implements AutoCloseable {
 
     /** Compares the element's visible text, with each run of white space as one space. */
     void waitForText(String selector, String... expectedParts) {
-        retryUntilPassing(() -> assertThat(
-                        driver.findElement(By.cssSelector(selector)).getText().replaceAll("\\s+", " "))
-                .as("the text of %s", selector)
-                .contains(expectedParts));
+        retryUntilPassing(() ->
+                assertThat(readText(selector)).as("the text of %s", selector).contains(expectedParts));
+    }
+
+    void waitForNoText(String selector, String... unexpectedParts) {
+        retryUntilPassing(() ->
+                assertThat(readText(selector)).as("the text of %s", selector).doesNotContain(unexpectedParts));
+    }
+
+    /** Until the next page load, runs {@code statements} on each parsed response, {@code json}, before the page gets it. */
+    void editResponses(String statements, Object... arguments) {
+        runScript("""
+                const fetchResponse = fetch;
+                window.fetch = async (path, options) => {
+                  const response = await fetchResponse(path, options);
+                  const json = await response.json();
+                  %s
+                  return Response.json(json, { status: response.status });
+                };""".formatted(statements), arguments);
+    }
+
+    /** Until the next page load, fails each request whose path ends with {@code pathSuffix}, without sending it. */
+    void failRequests(String pathSuffix) {
+        runScript("""
+                const fetchResponse = fetch;
+                window.fetch = (path, options) =>
+                  path.endsWith(args[0]) ? Promise.reject(new TypeError()) : fetchResponse(path, options);""", pathSuffix);
     }
 
     void waitForElementCount(String selector, int expectedCount) {
@@ -116,6 +139,10 @@ final class Browser implements AutoCloseable {
     @Override
     public void close() {
         driver.quit();
+    }
+
+    private String readText(String selector) {
+        return driver.findElement(By.cssSelector(selector)).getText().replaceAll("\\s+", " ");
     }
 
     private static void retryUntilPassing(Runnable attempt) {

@@ -1,32 +1,16 @@
 package dev.troth.cli.console;
 
 import static dev.troth.client.TrothClient.await;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.client.TrothClient;
-import dev.troth.node.deployment.Cluster;
-import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
-import dev.troth.node.deployment.ClusterSpec;
-import dev.troth.node.deployment.TemporaryCluster;
-import dev.troth.proto.CancelRoundRequest;
-import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.GetRoundRequest;
-import dev.troth.proto.OpenRoundRequest;
-import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ResourceTerms;
-import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
-import dev.troth.proto.SubmitPledgeRequest;
-import dev.troth.proto.Window;
-import dev.troth.protocol.Identifiers;
-import dev.troth.protocol.json.Json;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -37,55 +21,14 @@ import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 
-/** Uses the console in a real browser, against two organizations of real processes. */
-class ConsoleTest {
-    private static final String HOME = "org-01";
-    private static final String PARTICIPANT = "org-02";
+/** Uses the form, the lists and the keyboard of the console, and follows rounds to their outcome. */
+class ConsoleTest extends ConsoleScenario {
     private static final String MARKUP = "<img src=x onerror=alert(1)>";
-
-    @AutoClose
-    private static Browser browser;
-
-    @AutoClose
-    private static TemporaryCluster temporaryCluster;
-
-    @AutoClose
-    private static TrothClient home;
-
-    @AutoClose
-    private static TrothClient participant;
-
-    private static Cluster cluster;
-
-    @BeforeAll
-    static void startBrowserAndCluster() throws IOException {
-        browser = Browser.start();
-        temporaryCluster = TemporaryCluster.create(new ClusterSpec(2, List.of(3)));
-        cluster = temporaryCluster.getCluster();
-        cluster.start();
-        home = createClient(HOME);
-        participant = createClient(PARTICIPANT);
-    }
-
-    @BeforeEach
-    void signInAtHome() {
-        signIn(HOME, cluster.getOrganization(HOME).adminToken());
-        browser.waitForText("h1", "Rounds");
-    }
-
-    @AfterEach
-    void assertNoScriptError() {
-        assertThat(browser.drainErrors()).isEmpty();
-    }
 
     @Test
     void opensRoundFromMegawattsAndLocalTimeThenCancelsIt() {
@@ -93,7 +36,7 @@ class ConsoleTest {
         fillRoundForm("from-console", "800.5", "2099-07-01 14:05", "2099-07-01 14:15", "2099-07-01 15:15");
         browser.waitForText("#review", "800.5 MW (800,500 kW)", "2099-07-01 14:05 UTC+2", "2099-07-01 12:05 UTC");
         browser.clickControl("Open the round");
-        browser.waitForText("main", "org-01:from-console Open", "No pledges yet.");
+        browser.waitForText("main", "org-01:from-console Open", "No accepted pledges.");
 
         RoundTerms terms = await(home.getRound(GetRoundRequest.newBuilder()
                         .setRoundId("org-01:from-console")
@@ -112,6 +55,31 @@ class ConsoleTest {
         fillRoundForm("from-console", "1", "2099-07-01 14:05", "2099-07-01 14:15", "2099-07-01 15:15");
         browser.clickControl("Open the round");
         browser.waitForText("#review .notice", "Refused:", "from-console");
+    }
+
+    @Test
+    void keepsTheProposedInstantsAndTheTypedTextInAnotherTimeZone() {
+        browser.clickControl("Open a round");
+        browser.fillField("#name", "other-zone");
+        browser.fillField("#target", "1");
+        browser.fillField("#end", "2099-07-01 15:15");
+        browser.fillField("#product", "Shed");
+        browser.fillField("#timeZone", "UTC");
+        String readStart = "return document.getElementById('start').value.replace(' ', 'T')";
+        browser.clickControl("Review");
+        browser.clickControl("Edit");
+        browser.waitForElementCount("#start", 1);
+        LocalDateTime start = LocalDateTime.parse((String) browser.runScript(readStart));
+
+        browser.fillField("#timeZone", "Asia/Tokyo");
+        browser.clickControl("Review");
+        browser.waitForText(
+                "#review",
+                "Delivery starts %s UTC+9 %s UTC"
+                        .formatted(start.plusHours(9), start)
+                        .replaceAll("(\\d)T", "$1 "),
+                "Delivery ends 2099-07-01 15:15 UTC+9",
+                "Only resources whose product is exactly \"Shed\" add to the total.");
     }
 
     @Test
@@ -236,7 +204,7 @@ class ConsoleTest {
         browser.setFragment("#/rounds/" + roundId);
 
         submitPledge(home, roundId, "org-01:live-battery", 40_000, "{'requires_resource': 'org-02:live-factory'}");
-        browser.waitForText("#pledged", "40 MW", "1 pledge,");
+        browser.waitForText("#pledged", "40 MW", "1 pledge accepted");
         browser.waitForText("#holding", "hold 0 MW", "60 MW below the target");
         browser.waitForText("#graph", "org-02:live-factory", "No pledge");
         browser.waitForText("#countdown", "Closes in 3h", "By the clock of org-01");
@@ -269,25 +237,26 @@ class ConsoleTest {
         cluster.getOrganization(PARTICIPANT).replicas().forEach(ClusterReplica::kill);
         try {
             browser.setFragment("#/rounds/" + roundId);
-            browser.waitForText("main", "Closing", "Waiting for org-02 (unreachable).", "org-02 Vote outstanding");
-            browser.clickControl("Federation");
-            browser.waitForText("#peers", "org-02 Unreachable");
+            browser.waitForText("main", "Closing", "Waiting for org-02 (unreachable).", "org-02 Answer outstanding");
+            browser.failRequests("/cancel");
+            browser.clickControl("Cancel round…");
+            browser.clickControl("Cancel the round");
+            browser.waitForText("main", "Cancelling again is safe.");
         } finally {
             cluster.start();
         }
-        browser.waitForText("#peers", "org-02 Direct");
-
-        browser.setFragment("#/rounds/" + roundId);
+        browser.waitForText("main", "Not cancelled: the round has finalized.");
+        browser.waitForNoText("main", "Cancelling again is safe");
         browser.waitForText("#committed", "65 MW");
-        browser.waitForText("#participants", "2 of 2 have applied the outcome");
+        browser.waitForText("#participants", "2 of 2 have confirmed the outcome");
         browser.waitForElementCount("#graph .edge", 2);
         respondToEffect(home, "org-01:battery", EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED);
         respondToEffect(participant, "org-02:factory", EffectResponse.EFFECT_RESPONSE_DECLINED);
         browser.waitForText(
                 "main",
-                "pledge org-02:factory Committed Its condition held Acknowledged",
-                "resource org-01:battery Committed Its condition held Declined",
-                "25 MW declined");
+                "pledge org-02:factory Condition lost Something that it rests on will not be delivered Acknowledged",
+                "resource org-01:battery Declined Committed, but will not be delivered",
+                "Declined: 25 MW in 1 pledge. Condition lost: 40 MW in 1 pledge.");
         browser.clickControl("Not counted 1");
         browser.waitForElementCount("#pledges tbody tr", 1);
         browser.waitForText("#pledges tbody", "org-01:cement", "Condition unmet Total: 75 MW of the required 90 MW");
@@ -302,7 +271,7 @@ class ConsoleTest {
         submitPledge(home, roundId, "org-01:kiln", 30_000, "{'requires_resource': 'org-02:line'}");
         browser.setFragment("#/rounds/" + roundId);
 
-        browser.waitForText("main", "Aborted: target not met", "15 MW short of the target");
+        browser.waitForText("main", "Aborted: target not met", "45 MW held, 15 MW short of the target");
         browser.clickControl("Not counted 1");
         browser.waitForElementCount("#pledges tbody tr", 1);
         browser.waitForText("#pledges tbody", "org-01:kiln", "Condition unmet No pledge on org-02:line holds");
@@ -322,13 +291,24 @@ class ConsoleTest {
     }
 
     @Test
-    void pagesThroughRoundsAndReportsAnUnknownOne() {
+    void pagesAndSearchesRoundsAndReportsAnUnknownOne() {
         IntStream.range(10, 40).forEach(index -> openRound("page-" + index, Duration.ofDays(1)));
         browser.waitForElementCount("#rounds tbody tr", 25);
         browser.clickControl("Next");
+        browser.clickControl("org-01:page-39");
+        browser.waitForText("h1", "org-01:page-39");
+        browser.runScript("history.back()");
         browser.waitForText("#rounds", "Page 2", "org-01:page-39");
 
-        browser.fillField("[name=lookup]", "never-opened\n");
+        browser.fillField("[name=search]", "AGE-3");
+        browser.waitForElementCount("#rounds tbody tr", 10);
+        browser.clickControl("org-01:page-35");
+        browser.waitForText("h1", "org-01:page-35");
+        browser.runScript("history.back()");
+        browser.waitForText("#rounds", "org-01:page-30", "org-01:page-39", "10 of ");
+
+        browser.fillField("[name=search]", "never-opened");
+        browser.clickControl("Look up org-01:never-opened");
         browser.waitForText("main", "Cannot load:", "org-01:never-opened is unknown");
     }
 
@@ -352,17 +332,16 @@ class ConsoleTest {
 
     @Test
     void showsSkewAndConflictEvidenceAsText() {
-        // Correct replicas produce no conflict, so the test adds one to the real status response.
-        browser.runScript("""
-                const fetchResponse = fetch;
-                window.fetch = async (path, options) => {
-                  const json = await (await fetchResponse(path, options)).json();
-                  Object.assign(json.peers?.[0] ?? {}, { clock_skew_millis: 2500, conflicts: [{ description: args[0] }] });
-                  return Response.json(json);
-                };""", MARKUP);
-        browser.waitForText("#alerts", "Conflicting certificates from org-02.");
+        // Correct replicas on one host produce none of these, so the test adds them to the real status response.
+        browser.editResponses("""
+                json.damaged_block_count = 2;
+                Object.assign(json.peers?.[0] ?? {}, {
+                  clock_skew_millis: 2500, rules_version: 1, proxy_replica_id: 'replica-3', conflicts: [{ description: args[0] }],
+                });""", MARKUP);
+        browser.waitForText("#alerts", "Conflicting certificates from org-02.", "replica-1 has 2 damaged blocks.");
         browser.clickControl("See the evidence");
         browser.waitForText("#conflicts", MARKUP);
+        browser.waitForText("#peers", "org-02 Proxied by replica-3 1 (behind)");
         browser.waitForText("#skew .warning", "+2,500 ms");
         browser.waitForElementCount("main img", 0);
     }
@@ -389,11 +368,7 @@ class ConsoleTest {
         browser.waitForText("main", "Token refused:");
         browser.waitForElementCount("#token:focus", 1);
 
-        String secret = await(home.createToken(CreateTokenRequest.newBuilder()
-                        .setName("analyst")
-                        .setRole(Role.ROLE_AUDITOR)
-                        .build()))
-                .getSecret();
+        String secret = createToken(home, "analyst", Role.ROLE_AUDITOR);
         signIn(HOME, secret);
         browser.loadPage(getConsoleUrl(HOME) + "#/open");
         browser.waitForText("body", "analyst (auditor)", "Not permitted:");
@@ -407,17 +382,6 @@ class ConsoleTest {
         assertThat(browser.runScript("return sessionStorage.length")).isEqualTo(0L);
     }
 
-    private static void signIn(String organizationId, String token) {
-        browser.loadPage(getConsoleUrl(organizationId));
-        browser.runScript("sessionStorage.clear()");
-        browser.loadPage(getConsoleUrl(organizationId));
-        browser.fillField("#token", token + "\n");
-    }
-
-    private static String getConsoleUrl(String organizationId) {
-        return cluster.getOrganization(organizationId).getUrls().getFirst() + "/";
-    }
-
     private static void fillRoundForm(String name, String targetMw, String deadline, String start, String end) {
         browser.fillField("#name", name);
         browser.fillField("#target", targetMw);
@@ -426,77 +390,5 @@ class ConsoleTest {
         browser.fillField("#start", start);
         browser.fillField("#end", end);
         browser.clickControl("Review");
-    }
-
-    private static TrothClient createClient(String organizationId) {
-        ClusterOrganization organization = cluster.getOrganization(organizationId);
-        return TrothClient.newBuilder()
-                .setUrls(organization.getUrls())
-                .setCaFile(cluster.getCaFile())
-                .setToken(organization.adminToken())
-                .build();
-    }
-
-    /** Registers a resource of 100 MW. */
-    private static void putResource(TrothClient client, String name) {
-        await(client.putResource(PutResourceRequest.newBuilder()
-                .setName(name)
-                .setTerms(ResourceTerms.newBuilder().setCapacityKw(100_000))
-                .build()));
-    }
-
-    /**
-     * Returns a time to the deadline that suits this machine: a multiple of what a round with a pledge from each
-     * organization takes to set up now. That also warms up the replicas.
-     */
-    private static Duration measureTimeForPledges(String roundName) {
-        String name = "rehearsal-of-" + roundName;
-        putResource(home, name);
-        putResource(participant, name);
-        long startNanos = System.nanoTime();
-        String roundId = openRound(name, Duration.ofDays(1));
-        submitPledge(home, roundId, HOME + ":" + name, 1, "{'participants_at_least': 1}");
-        submitPledge(participant, roundId, PARTICIPANT + ":" + name, 1, "{'participants_at_least': 1}");
-        Duration setupTime = Duration.ofNanos(System.nanoTime() - startNanos);
-        await(home.cancelRound(
-                CancelRoundRequest.newBuilder().setRoundId(roundId).build()));
-        return setupTime.multipliedBy(10).plusSeconds(5);
-    }
-
-    /** Opens a round for 60 MW, and returns its id. */
-    private static String openRound(String name, Duration timeToDeadline) {
-        long deadlineMillis = Instant.now().plus(timeToDeadline).toEpochMilli();
-        long hourMillis = Duration.ofHours(1).toMillis();
-        RoundTerms.Builder terms = RoundTerms.newBuilder()
-                .setTargetKw(60_000)
-                .setDeadlineMillis(deadlineMillis)
-                .setWindow(Window.newBuilder()
-                        .setStartMillis(deadlineMillis + hourMillis)
-                        .setEndMillis(deadlineMillis + 2 * hourMillis));
-        return await(home.openRound(OpenRoundRequest.newBuilder()
-                        .setName(name)
-                        .setTerms(terms)
-                        .build()))
-                .getId();
-    }
-
-    /** The pledge gets the resource's id. {@code conditionJson} has single quotes in place of double quotes. */
-    private static void submitPledge(
-            TrothClient client, String roundId, String resourceId, long kw, String conditionJson) {
-        PledgeTerms.Builder terms =
-                PledgeTerms.newBuilder().setResource(resourceId).setKw(kw);
-        Json.parse(conditionJson.replace('\'', '"').getBytes(UTF_8), terms.getConditionBuilder());
-        await(client.submitPledge(SubmitPledgeRequest.newBuilder()
-                .setRoundId(roundId)
-                .setName(Identifiers.getName(resourceId))
-                .setTerms(terms)
-                .build()));
-    }
-
-    private static void respondToEffect(TrothClient client, String effectId, EffectResponse response) {
-        await(client.respondToEffect(RespondToEffectRequest.newBuilder()
-                .setEffectId(effectId)
-                .setResponse(response)
-                .build()));
     }
 }

@@ -1,22 +1,29 @@
 import { html } from './dom.js';
+import { formatCount } from './quantities.js';
 import { formatTime } from './time.js';
 import { renderNotice } from './widgets.js';
 
 /** Returns the banners above every page, and whether the page's data has stopped updating. */
 export function renderAlerts(session) {
   const { status } = session;
-  const failedPollers = session.pollers.filter((poller) => poller.error && poller.value !== undefined);
+  const stalePollers = session.pollers.filter((poller) => poller.isStale());
   const conflictingIds = (status.peers ?? []).filter((peer) => peer.conflicts).map((peer) => peer.organization_id);
   return {
-    isStale: failedPollers.length > 0,
+    isStale: stalePollers.length > 0,
     nodes: [
-      failedPollers.length > 0 && renderFailure(status, failedPollers),
+      stalePollers.length > 0 && renderStaleness(session, stalePollers),
       !status.ready &&
         renderNotice(
           'warning',
           `${status.replica_id} is not ready:`,
           `${status.wait_reason}.`,
           renderOtherReplicas(status),
+        ),
+      status.damaged_block_count > 0 &&
+        renderNotice(
+          'critical',
+          `The archive of ${status.replica_id} has ${formatCount(status.damaged_block_count, 'damaged block')}.`,
+          'No other replica has supplied a copy yet.',
         ),
       conflictingIds.length > 0 &&
         renderNotice(
@@ -28,14 +35,14 @@ export function renderAlerts(session) {
   };
 }
 
-function renderFailure(status, failedPollers) {
-  const { error } = failedPollers[0];
-  const loadedAtMillis = Math.min(...failedPollers.map((poller) => poller.loadedAtMillis));
+function renderStaleness(session, stalePollers) {
+  const error = stalePollers.find((poller) => poller.error)?.error;
+  const loadedAtMillis = session.getClockMillis() - Math.max(...stalePollers.map((poller) => poller.getAgeMillis()));
   return renderNotice(
     'critical',
-    error.code === 'NO_RESPONSE' ? 'Connection lost:' : 'Updates have stopped:',
-    `${error.message}. This page shows data from ${formatTime(loadedAtMillis)}, and is retrying.`,
-    renderOtherReplicas(status),
+    error?.code === 'NO_RESPONSE' ? 'Connection lost:' : 'Updates have stopped:',
+    `${error?.message ?? 'a response is overdue'}. This page shows data from ${formatTime(loadedAtMillis)}, and is retrying.`,
+    renderOtherReplicas(session.status),
   );
 }
 

@@ -16,9 +16,10 @@ export function encodeUrl(parts, ...values) {
   return String.raw(parts, ...values.map((value) => encodeURIComponent(value).replaceAll('%3A', ':')));
 }
 
-/** Returns the parsed response, or throws an ApiError. */
-export async function sendRequest(token, path, { method = 'GET', body, timeoutMillis = DEFAULT_TIMEOUT_MILLIS } = {}) {
-  let response, json;
+/** Returns the parsed response, which is a Blob if `isBinary`, or throws an ApiError. */
+export async function sendRequest(token, path, options = {}) {
+  const { method = 'GET', body, timeoutMillis = DEFAULT_TIMEOUT_MILLIS, isBinary } = options;
+  let response, content;
   try {
     response = await fetch(path, {
       method,
@@ -26,7 +27,7 @@ export async function sendRequest(token, path, { method = 'GET', body, timeoutMi
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(timeoutMillis),
     });
-    json = await response.json();
+    content = await (isBinary && response.ok ? response.blob() : response.json());
   } catch (error) {
     const message =
       error.name === 'TimeoutError'
@@ -35,9 +36,9 @@ export async function sendRequest(token, path, { method = 'GET', body, timeoutMi
     throw new ApiError({ code: 'NO_RESPONSE', message, retryable: true });
   }
   if (!response.ok) {
-    throw new ApiError(json);
+    throw new ApiError(content);
   }
-  return json;
+  return content;
 }
 
 /** Returns the organization of an `organization:name` id. */

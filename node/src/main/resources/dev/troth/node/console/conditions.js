@@ -24,12 +24,15 @@ export function formatCondition(condition, isNested = false) {
   if (condition.participants_at_least) {
     return `at least ${formatCount(condition.participants_at_least, 'resource')}`;
   }
-  return condition.requires_pledge ? `pledge ${condition.requires_pledge}` : `resource ${condition.requires_resource}`;
+  const amount = condition.min_kw ? ` ≥ ${formatPower(condition.min_kw)}` : '';
+  return condition.requires_pledge
+    ? `pledge ${condition.requires_pledge}${amount}`
+    : `resource ${condition.requires_resource}${amount}`;
 }
 
 /**
- * Returns `{kind, id, isAlternative}` for each pledge or resource that a condition names. `isAlternative` is true below
- * a branch that does not need all of its children.
+ * Returns `{kind, id, minKw, isAlternative}` for each pledge or resource that a condition names. `isAlternative` is true
+ * below a branch that does not need all of its children.
  */
 export function listReferences(condition, isAlternative = false) {
   const branch = condition && getBranch(condition);
@@ -40,5 +43,7 @@ export function listReferences(condition, isAlternative = false) {
     );
   }
   const id = condition?.requires_pledge ?? condition?.requires_resource;
-  return id ? [{ kind: condition.requires_pledge ? 'pledge' : 'resource', id, isAlternative }] : [];
+  return id
+    ? [{ kind: condition.requires_pledge ? 'pledge' : 'resource', id, minKw: condition.min_kw, isAlternative }]
+    : [];
 }

@@ -1,5 +1,6 @@
 import { listReferences } from './conditions.js';
-import { isExcluded } from './pledge-state.js';
+import { isExcluded, isLost } from './pledge-state.js';
+import { requiresNamedAmount } from './rules.js';
 
 const MAX_NODE_COUNT = 24;
 
@@ -15,26 +16,35 @@ export class DependencyGraph {
   #nodeByPledgeId = new Map();
   #targetsByKey = new Map();
   #dependentsByKey = new Map();
+  #offeredKwByKey = new Map();
   #lastSubgraph;
 
-  /** `pledges` are in order of acceptance. */
-  constructor(pledges) {
+  /** `pledges` are in order of acceptance. `isComplete` says that they are all of the round's. */
+  constructor(pledges, round = {}, isComplete = false) {
     // A replacement follows its original, so in reverse order its latest id is already known.
     const latestIds = new Map();
     for (const pledge of pledges.toReversed()) {
       latestIds.set(pledge.id, latestIds.get(pledge.replaced_by) ?? pledge.id);
     }
-    const addKey = (reference) => {
-      const id = reference.kind === 'pledge' ? (latestIds.get(reference.id) ?? reference.id) : reference.id;
-      return { ...reference, key: `${reference.kind} ${id}` };
+    pledges.forEach((pledge) => this.#nodeByPledgeId.set(pledge.id, { pledge }));
+    const resolveReference = (reference) => {
+      if (reference.kind === 'resource') {
+        return { ...reference, key: `resource ${reference.id}` };
+      }
+      const minKw = reference.minKw ?? getDefaultMinKw(this.findPledge(reference.id), round);
+      return { ...reference, minKw, key: `pledge ${latestIds.get(reference.id) ?? reference.id}` };
     };
-    for (const pledge of pledges) {
+    for (const node of this.#nodeByPledgeId.values()) {
+      const { pledge } = node;
       const isLatest = latestIds.get(pledge.id) === pledge.id;
-      const node = { pledge, references: isLatest ? listReferences(pledge.condition).map(addKey) : [] };
+      node.references = isLatest ? listReferences(pledge.condition).map(resolveReference) : [];
       node.keys = isLatest ? [`pledge ${pledge.id}`, `resource ${pledge.resource}`] : [];
-      this.#nodeByPledgeId.set(pledge.id, node);
       node.keys.forEach((key) => appendValue(this.#targetsByKey, key, node));
       node.references.forEach(({ key }) => appendValue(this.#dependentsByKey, key, node));
+      // In an incomplete list, other pledges on the resource may be missing.
+      for (const key of isComplete ? node.keys : node.keys.slice(0, 1)) {
+        this.#offeredKwByKey.set(key, (this.#offeredKwByKey.get(key) ?? 0) + getOfferedKw(pledge));
+      }
     }
   }
 
@@ -44,7 +54,7 @@ export class DependencyGraph {
 
   /**
    * Returns `{nodes, edges, isTruncated, isOfExcluded}` for a pledge and its neighbors. Without `pledgeId`, it covers
-   * the dependents that did not count, or the whole graph if there are none. A pledge that did not count always brings
+   * the dependents that did not count or were lost, or the whole graph if there are none. Such a pledge always brings
    * its targets, because they explain why.
    */
   getSubgraph(pledgeId) {
@@ -52,19 +62,25 @@ export class DependencyGraph {
       const { reached, isOfExcluded } = this.#traverseGraph(this.#nodeByPledgeId.get(pledgeId));
       const nodes = reached.slice(0, MAX_NODE_COUNT);
       const isTruncated = reached.length > nodes.length;
-      this.#lastSubgraph = { pledgeId, nodes, edges: listEdges(nodes), isTruncated, isOfExcluded };
+      this.#lastSubgraph = {
+        pledgeId,
+        nodes,
+        edges: listEdges(nodes, this.#offeredKwByKey),
+        isTruncated,
+        isOfExcluded,
+      };
     }
     return this.#lastSubgraph;
   }
 
   #traverseGraph(selected) {
     const listNeighbors = (node) => [...this.#listTargets(node), ...this.#listDependents(node)];
-    const listCauses = (node) => (node.pledge && isExcluded(node.pledge) ? this.#listTargets(node) : []);
+    const listCauses = (node) => (node.pledge && hasFailed(node.pledge) ? this.#listTargets(node) : []);
     if (selected) {
       return { reached: collectNodes([selected, ...listNeighbors(selected)], listCauses) };
     }
     const dependents = [...this.#nodeByPledgeId.values()].filter((node) => node.references.length > 0);
-    const excluded = dependents.filter((node) => isExcluded(node.pledge));
+    const excluded = dependents.filter((node) => hasFailed(node.pledge));
     return excluded.length > 0
       ? { reached: collectNodes(excluded, listCauses), isOfExcluded: true }
       : { reached: collectNodes(dependents, listNeighbors) };
@@ -84,6 +100,23 @@ export class DependencyGraph {
     }
     return this.#targetsByKey.get(reference.key);
   }
+}
+
+function hasFailed(pledge) {
+  return isExcluded(pledge) || isLost(pledge);
+}
+
+/** Returns the amount that a reference to `namedPledge` requires without `min_kw`, if there is one and it is known. */
+function getDefaultMinKw(namedPledge, round) {
+  if (!namedPledge || !requiresNamedAmount(round.rules_version)) {
+    return undefined;
+  }
+  return (round.cap_kw && namedPledge.min_kw) || namedPledge.kw;
+}
+
+/** Returns the called amount of a committed pledge, and the pledged amount of any other that is not withdrawn. */
+function getOfferedKw(pledge) {
+  return pledge.status === 'WITHDRAWN' ? 0 : (pledge.committed_kw ?? pledge.kw);
 }
 
 /** Searches breadth-first from each root in turn, and stops at one node more than the maximum. */
@@ -107,14 +140,20 @@ function appendValue(listsByKey, key, value) {
   (listsByKey.get(key) ?? listsByKey.set(key, []).get(key)).push(value);
 }
 
-/** Returns `{source, target, isAlternative}`, where the condition of `source` names `target`. */
-function listEdges(nodes) {
+/**
+ * Returns `{source, target, isAlternative, missedKw}`, where the condition of `source` names `target`. `missedKw` is set if
+ * the amount there is below what each of these references requires, and is the least of those requirements.
+ */
+function listEdges(nodes, offeredKwByKey) {
   return nodes.flatMap((source) =>
     nodes.flatMap((target) => {
       const references = source.references.filter(({ key }) => target !== source && target.keys.includes(key));
-      return references.length > 0
-        ? [{ source, target, isAlternative: references.every((each) => each.isAlternative) }]
-        : [];
+      if (references.length === 0) {
+        return [];
+      }
+      const isMissed = references.every(({ key, minKw }) => offeredKwByKey.get(key) < minKw);
+      const missedKw = isMissed ? Math.min(...references.map((each) => each.minKw)) : undefined;
+      return [{ source, target, isAlternative: references.every((each) => each.isAlternative), missedKw }];
     }),
   );
 }

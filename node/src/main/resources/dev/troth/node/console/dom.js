@@ -42,6 +42,13 @@ export function createKeyHandler(keys, action) {
   };
 }
 
+/** Starts the browser's download of the Blob `content`. */
+export function saveFile(fileName, content) {
+  const href = URL.createObjectURL(content);
+  html.a({ href, download: fileName }).click();
+  URL.revokeObjectURL(href);
+}
+
 function isPresent(value) {
   return value !== undefined && value !== null && value !== false;
 }

@@ -10,11 +10,16 @@ const TICK_STEPS_MILLIS = [1, 5, 15, 30, 60, 120, 360, 720, 1440].map((minutes) 
 
 /** From the bottom up. Locks are part of the shared pledges, so only the rest of those is stacked on them. */
 const LAYERS = [
-  { kind: 'committed', label: 'Committed', getKw: (interval) => interval.committed_kw },
-  { kind: 'firm', label: 'Firm', getKw: (interval) => interval.firm_kw },
+  { kind: 'committed', label: 'Consumed', getKw: (interval) => interval.committed_kw },
+  { kind: 'firm', label: 'Firm, or pending as firm', getKw: (interval) => interval.firm_kw },
   { kind: 'locked', label: 'Shared, locked', getKw: (interval) => interval.locked_kw },
-  { kind: 'shared', label: 'Shared', getKw: (interval) => Math.max(0, interval.shared_kw - interval.locked_kw) },
+  { kind: 'shared', label: 'Shared', getKw: getUnlockedSharedKw },
 ];
+
+function getUnlockedSharedKw(interval) {
+  const unreservedKw = interval.capacity_kw - interval.committed_kw - interval.firm_kw;
+  return Math.max(0, Math.min(interval.shared_kw, unreservedKw) - interval.locked_kw);
+}
 
 export function renderEscrowChart(intervals, nowMillis) {
   const steps = intervals.map((interval) => ({

@@ -22,7 +22,7 @@ export function renderGraphPanel(index, selection) {
   }
   const selectPledge = (pledgeId) => (selection.selectedPledgeId = pledgeId);
   const controls = [
-    subgraph.isOfExcluded && 'Pledges that did not count, and what they require. ',
+    subgraph.isOfExcluded && 'Pledges that did not count or were lost, and what they require. ',
     subgraph.isTruncated && 'This is part of the graph. ',
     subgraph.edges.length > 0 && 'Select a pledge to see its neighbors.',
     selected && renderButton('Clear selection', () => selectPledge(undefined)),
@@ -31,8 +31,20 @@ export function renderGraphPanel(index, selection) {
     { id: 'graph', title: 'Dependencies', controls },
     selected && renderPledgeDetails(selected),
     html.div({ class: 'scroller' }, renderGraph(subgraph, index.isComplete, selected, selectPledge)),
-    html.footer('An arrow points to what a pledge requires. A dashed arrow is one of several alternatives.'),
+    html.footer(
+      'An arrow points to what a pledge requires. A dashed arrow is one of several alternatives. ',
+      'A red arrow points to less than the required amount.',
+      listMissedAmounts(subgraph.edges).map((text) => html.div({ class: 'critical' }, text)),
+    ),
   );
+}
+
+function listMissedAmounts(edges) {
+  const missed = edges.filter((edge) => edge.missedKw);
+  return [...Map.groupBy(missed, (edge) => edge.source)].map(([source, group]) => {
+    const requirements = group.map(({ target, missedKw }) => `${formatPower(missedKw)} at ${target.pledge.id}`);
+    return `${source.pledge.id} requires ${requirements.join(', ')}.`;
+  });
 }
 
 function renderPledgeDetails(pledge) {
@@ -72,9 +84,9 @@ function renderGraph({ nodes, edges }, isComplete, selected, selectPledge) {
       },
       svg.path({ d: 'M0 0L7 3.5L0 7Z' }),
     ),
-    edges.map(({ source, target, isAlternative }) =>
+    edges.map(({ source, target, isAlternative, missedKw }) =>
       svg.path({
-        class: isAlternative ? 'edge alternative' : 'edge',
+        class: ['edge', isAlternative && 'alternative', missedKw && 'insufficient'].filter(Boolean).join(' '),
         d: formatEdgePath(getOrigin(source), getOrigin(target)),
         'marker-end': 'url(#arrowhead)',
       }),

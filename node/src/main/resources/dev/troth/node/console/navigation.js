@@ -6,6 +6,7 @@ const { a, nav, span, strong } = html;
 
 const SECTIONS = [
   { title: 'Rounds', hash: '#/rounds', pattern: /^(#\/(rounds|decided|open)|$)/ },
+  { title: 'Deliveries', hash: '#/deliveries', pattern: /^#\/deliveries/ },
   { title: 'Resources', hash: '#/resources', pattern: /^#\/resources/ },
   { title: 'Federation', hash: '#/federation', pattern: /^#\/federation/ },
 ];

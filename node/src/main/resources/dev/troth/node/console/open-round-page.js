@@ -1,7 +1,7 @@
 import { encodeUrl } from './api.js';
 import { html } from './dom.js';
 import { formatInteger, formatPower } from './quantities.js';
-import { createDraft, parseDraft } from './round-draft.js';
+import { createDraft, editDraft, parseDraft } from './round-draft.js';
 import { formatCountdown, formatTime, getDisplayTimeZone } from './time.js';
 import { renderButton, renderNotice, renderPageHeader, renderPanel, renderProperties } from './widgets.js';
 
@@ -20,7 +20,7 @@ const FIELD_GROUPS = {
   ],
   Optional: [
     { id: 'cap', title: 'Cap (MW)', hint: 'Calls the cheapest pledges and releases the rest' },
-    { id: 'decideBy', title: 'Abort if undecided at', hint: 'Default: wait as long as necessary' },
+    { id: 'decideBy', title: 'Abort if undecided at', hint: 'From rules version 2, at most the end of delivery' },
     { id: 'audience', title: 'Organizations', hint: 'Ids separated by commas. Default: all' },
     { id: 'product', title: 'Product', hint: 'Default: shed' },
   ],
@@ -78,7 +78,7 @@ export class OpenRoundPage {
         'data-focus': isFocused,
         'aria-invalid': error && 'true',
         'aria-describedby': `${id}-note`,
-        oninput: (event) => (this.#draft[id] = event.target.value),
+        oninput: (event) => editDraft(this.#draft, id, event.target.value),
       }),
       p({ id: `${id}-note`, class: error ? 'note critical' : 'note' }, error ?? hint),
     );
@@ -107,6 +107,13 @@ export class OpenRoundPage {
       ]),
       terms.window.start < terms.deadline &&
         renderNotice('warning', 'Delivery starts before the deadline.', 'Every effect will be late.'),
+      terms.product &&
+        terms.product !== 'shed' &&
+        renderNotice(
+          'warning',
+          `Only resources whose product is exactly "${terms.product}" add to the total.`,
+          'Those with the default, "shed", add 0 MW.',
+        ),
       this.#sendError && renderSendError(this.#sendError),
       footer(
         { class: 'toolbar' },

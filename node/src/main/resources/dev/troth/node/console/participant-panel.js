@@ -1,7 +1,8 @@
 import { html } from './dom.js';
+import { renderLinkState } from './links.js';
 import { formatInteger, formatPower } from './quantities.js';
 import { isDecided } from './round-state.js';
-import { renderBadge, renderLinkState, renderPanel, renderTable } from './widgets.js';
+import { renderBadge, renderPanel, renderTable } from './widgets.js';
 
 /** Renders, at a round's home, each pledging organization's progress and its agents' responses. */
 export function renderParticipantPanel(session, round, index) {
@@ -14,24 +15,34 @@ export function renderParticipantPanel(session, round, index) {
   const columns = [
     { title: 'Organization', render: ({ id }) => id },
     { title: isDecided(round) ? 'Outcome' : 'Progress', render: ({ id }) => renderProgress(round, id) },
-    { title: 'Link', render: ({ id }) => renderLinkState(session.findPeer(id)) },
+    { title: 'Link', render: ({ id }) => renderLinkState(session, id) },
     createCountColumn('All'),
     { title: 'Pledged', isNumeric: true, render: ({ pledgedKw }) => formatPower(pledgedKw) },
   ];
   if (round.status === 'FINALIZED') {
     columns.push(
       { title: 'Committed', isNumeric: true, render: ({ committedKw }) => formatPower(committedKw) },
+      {
+        title: 'Remaining',
+        isNumeric: true,
+        render: ({ committedKw, remainingKw }) =>
+          html.span({ class: remainingKw < committedKw && 'critical' }, formatPower(remainingKw)),
+      },
       createCountColumn('Acknowledged'),
       createCountColumn('No response', 'warning'),
-      createCountColumn('Declined', 'critical'),
+      ...index.effectTotals
+        .filter(({ label }) => label !== 'Late')
+        .map(({ label, tone }) => createCountColumn(label, tone)),
     );
   }
   const appliedCount = round.applied_by?.length ?? 0;
-  const participantCount = appliedCount + (round.waiting_for?.length ?? 0);
-  const controls = isDecided(round) && `${appliedCount} of ${participantCount} have applied the outcome`;
+  const participantCount = new Set([...(round.applied_by ?? []), ...(round.waiting_for ?? [])]).size;
+  const controls = isDecided(round) && `${appliedCount} of ${participantCount} have confirmed the outcome`;
   return renderPanel(
     { id: 'participants', title: 'Organizations', controls },
     renderTable(columns, index.organizations),
+    round.status === 'FINALIZED' &&
+      html.footer("Only a pledge's own organization knows whether its effect was issued late."),
     index.otherProductKw > 0 &&
       html.footer(
         `The pledges include ${formatPower(index.otherProductKw)} of products other than ${round.product}, `,
@@ -41,11 +52,13 @@ export function renderParticipantPanel(session, round, index) {
 }
 
 function renderProgress(round, organizationId) {
-  if (round.waiting_for?.includes(organizationId)) {
-    return renderBadge('warning', isDecided(round) ? 'Not yet applied' : 'Vote outstanding');
-  }
+  const isAwaited = round.waiting_for?.includes(organizationId);
   if (round.applied_by?.includes(organizationId)) {
-    return renderBadge('good', 'Applied');
+    return isAwaited ? renderBadge('warning', 'Applied; answer outstanding') : renderBadge('good', 'Applied');
   }
-  return renderBadge('neutral', round.status === 'OPEN' ? 'Pledging' : 'No vote outstanding');
+  if (isAwaited) {
+    // The organization may have applied the outcome, and have lost its link before it could confirm that.
+    return renderBadge('warning', isDecided(round) ? 'Not confirmed' : 'Answer outstanding');
+  }
+  return renderBadge('neutral', round.status === 'OPEN' ? 'Pledging' : 'Nothing outstanding');
 }

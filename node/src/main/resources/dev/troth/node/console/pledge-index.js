@@ -1,37 +1,61 @@
 import { getOrganizationId } from './api.js';
 import { DependencyGraph } from './dependency-graph.js';
-import { isCommitted, isExcluded, sumCommittedKw, sumPledgedKw } from './pledge-state.js';
+import {
+  EFFECT_STATES,
+  findEffectState,
+  isCommitted,
+  isExcluded,
+  isLost,
+  isRemaining,
+  isUnanswered,
+  sumCommittedKw,
+  sumPledgedKw,
+} from './pledge-state.js';
 
 const FILTERS = {
   All: () => true,
-  Committed: isCommitted,
+  Remaining: isRemaining,
   'Not counted': isExcluded,
-  Acknowledged: (pledge) => pledge.effect_response === 'ACKNOWLEDGED',
-  'No response': (pledge) => isCommitted(pledge) && !pledge.effect_response,
-  Declined: (pledge) => pledge.effect_response === 'DECLINED',
+  Acknowledged: (pledge) => isRemaining(pledge) && pledge.effect_response === 'ACKNOWLEDGED',
+  'No response': isUnanswered,
+  ...Object.fromEntries(EFFECT_STATES.map((state) => [state.label, (pledge) => findEffectState(pledge) === state])),
 };
 
 /** One read of a round's pledges, with everything that takes a pass over them, so that a render takes none. */
 export class PledgeIndex {
   #lastSearch = {};
 
-  /** `isComplete` is false if the round may have pledges that are truncated, or that this user cannot see. */
-  constructor(pledges, { hasOutcome, isTruncated, isComplete, pledgedKw }) {
+  /** `round` is the first page of that read. */
+  constructor(round, pledges, { isAtHome, isTruncated, matchesTotals }) {
+    const unappliedIds = new Set(round.waiting_for).difference(new Set(round.applied_by));
+    for (const pledge of pledges.filter(isCommitted)) {
+      pledge.isUnapplied = unappliedIds.has(getOrganizationId(pledge.id)) && !pledge.effect_response;
+    }
+    this.round = round;
     this.pledges = pledges;
-    this.hasOutcome = hasOutcome;
     this.isTruncated = isTruncated;
-    this.isComplete = isComplete;
-    /** The API does not give a pledge's product, but `pledgedKw` covers only the round's. */
-    this.otherProductKw = isComplete && pledgedKw !== undefined ? sumPledgedKw(pledges) - pledgedKw : 0;
-    this.graph = new DependencyGraph(pledges);
+    /** The list has only the pledges on an agent's resources. */
+    this.isFiltered = round.pledges_filtered === true;
+    this.isComplete = isAtHome && !isTruncated && !this.isFiltered;
+    /** `{tone, label, count, kw}` for each entry of EFFECT_STATES that some committed pledge has. */
+    this.effectTotals = EFFECT_STATES.flatMap((state) => {
+      const matches = pledges.filter((pledge) => isCommitted(pledge) && findEffectState(pledge) === state);
+      return matches.length > 0 ? { ...state, count: matches.length, kw: sumCommittedKw(matches) } : [];
+    });
+    this.hasLostPledge = pledges.some(isLost);
+    this.hasSharedPledge = pledges.some((pledge) => pledge.escrow === 'SHARED' && pledge.status === 'ACCEPTED');
+    /** The API does not give a pledge's product, but `pledged_kw` covers only the round's. */
+    this.otherProductKw = this.isComplete && matchesTotals ? sumPledgedKw(pledges) - round.pledged_kw : 0;
+    this.graph = new DependencyGraph(pledges, round, this.isComplete);
     this.pledgesByFilter = applyFilters(pledges);
-    /** `{id, pledgesByFilter, pledgedKw, committedKw}` in id order. */
+    /** `{id, pledgesByFilter, pledgedKw, committedKw, remainingKw}` in id order. */
     this.organizations = [...Map.groupBy(pledges, (pledge) => getOrganizationId(pledge.id))]
       .map(([id, ownPledges]) => ({
         id,
         pledgesByFilter: applyFilters(ownPledges),
         pledgedKw: sumPledgedKw(ownPledges),
         committedKw: sumCommittedKw(ownPledges),
+        remainingKw: sumCommittedKw(ownPledges.filter(isRemaining)),
       }))
       .sort((left, right) => left.id.localeCompare(right.id, 'en'));
   }

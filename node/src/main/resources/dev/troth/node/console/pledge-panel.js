@@ -1,4 +1,3 @@
-import { getOrganizationId } from './api.js';
 import { formatCondition } from './conditions.js';
 import { html } from './dom.js';
 import { describePledge, describeResponse, isCommitted } from './pledge-state.js';
@@ -14,22 +13,26 @@ export class PledgePanel {
   #filterName = 'All';
   #searchText = '';
   #table = new PagedTable(PAGE_SIZE);
+  #declinePrompt;
+
+  constructor(declinePrompt) {
+    this.#declinePrompt = declinePrompt;
+  }
 
   render(session, round, index) {
-    const title = isHome(session, round) ? 'Pledges' : `Pledges of ${session.status.organization_id}`;
+    const scope = describeScope(session, round, index);
+    const title = `Pledges${scope}`;
     if (index.pledges.length === 0) {
-      return renderPanel(
-        { id: 'pledges', title },
-        renderEmptyState(isDecided(round) ? 'No pledges.' : 'No pledges yet.'),
-      );
+      return renderPanel({ id: 'pledges', title }, renderEmptyState(`No accepted pledges${scope}.`));
     }
     const matches = index.searchPledges(this.#filterName, this.#searchText);
     return renderPanel(
       {
         id: 'pledges',
         title,
-        controls: [this.#renderSearchField(), isDecided(round) && this.#renderFilters(round, index)],
+        controls: [this.#renderSearchField(), isDecided(round) && this.#renderFilters(index)],
       },
+      this.#declinePrompt.render(round, index),
       matches.length > 0
         ? this.#table.render(this.#listColumns(session, round), matches)
         : renderEmptyState('No pledge matches.'),
@@ -46,9 +49,9 @@ export class PledgePanel {
     });
   }
 
-  #renderFilters(round, index) {
+  #renderFilters(index) {
     const filters = Object.entries(index.pledgesByFilter).filter(
-      ([, pledges]) => round.status === 'FINALIZED' || pledges.length > 0,
+      ([name, pledges]) => name === this.#filterName || pledges.length > 0,
     );
     return filters.map(([name, pledges]) =>
       renderButton(`${name} ${formatInteger(pledges.length)}`, () => this.#setQuery(name, this.#searchText), {
@@ -70,17 +73,29 @@ export class PledgePanel {
   }
 
   #listColumns(session, round) {
-    const isOwn = (id) => getOrganizationId(id) === session.status.organization_id;
     const toBadge = ({ tone, label }) => renderBadge(tone, label);
     const renderClipped = (text) => html.div({ class: 'clipped', title: text }, text);
     return [
       {
         title: 'Pledge',
-        render: ({ id }) => renderButton(id, () => this.#selectPledge(id), { class: 'link clipped', title: id }),
+        render: ({ id }) => renderButton(id, () => this.#selectPledge(id), { class: 'link identifier' }),
       },
-      { title: 'Resource', render: ({ resource }) => (isOwn(resource) ? renderResourceLink(resource) : resource) },
+      {
+        title: 'Resource',
+        render: ({ resource }) => (session.isOwn(resource) ? renderResourceLink(resource) : resource),
+      },
       { title: 'Pledged', isNumeric: true, render: ({ kw }) => formatPower(kw) },
-      round.cap_kw && { title: 'Price', isNumeric: true, render: (pledge) => formatInteger(pledge.price_per_mwh ?? 0) },
+      round.cap_kw &&
+        round.status === 'FINALIZED' && {
+          title: 'Called',
+          isNumeric: true,
+          render: (pledge) => formatPower(pledge.committed_kw),
+        },
+      round.cap_kw && {
+        title: 'Minor units/MWh',
+        isNumeric: true,
+        render: (pledge) => formatInteger(pledge.price_per_mwh ?? 0),
+      },
       { title: 'Escrow', render: ({ escrow }) => (escrow === 'SHARED' ? 'Shared' : 'Firm') },
       { title: 'Condition', render: ({ condition }) => (condition ? renderClipped(formatCondition(condition)) : '–') },
       { title: 'Result', render: (pledge) => toBadge(describePledge(pledge)) },
@@ -89,9 +104,21 @@ export class PledgePanel {
         render: (pledge) => html.div({ class: 'wrapped' }, describePledge(pledge).reason),
       },
       round.status === 'FINALIZED' && {
-        title: 'Agent',
-        render: (pledge) => isCommitted(pledge) && toBadge(describeResponse(pledge)),
+        title: 'Response',
+        render: (pledge) => isCommitted(pledge) && toBadge(describeResponse(pledge, session.isOwn(pledge.id))),
+      },
+      {
+        title: html.span({ 'aria-label': 'Action' }),
+        render: (pledge) => this.#declinePrompt.renderButton(round, pledge),
       },
     ].filter(Boolean);
   }
+}
+
+/** Returns the words that follow "pledges" to say whose are listed. */
+function describeScope(session, round, index) {
+  if (index.isFiltered) {
+    return ` on the resources of agent ${session.status.caller.subject}`;
+  }
+  return isHome(session, round) ? '' : ` of ${session.status.organization_id}`;
 }

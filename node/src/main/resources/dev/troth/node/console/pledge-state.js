@@ -1,15 +1,40 @@
-// Interprets a pledge of the API: whether it counted, why, and how its agent responded.
+// Interprets a pledge of the API: whether it counted, why, and what became of its effect. PledgeIndex adds `isUnapplied`.
 
 import { formatPower } from './quantities.js';
 
 const DESCRIPTION_BY_DISPOSITION = {
-  COMMITTED: { tone: 'good', label: 'Committed' },
   CONDITION_UNMET: { tone: 'warning', label: 'Condition unmet', reason: 'Its condition was false' },
   CAPACITY_TAKEN: { tone: 'warning', label: 'Capacity taken', reason: 'The capacity went to another round' },
-  UNCONFIRMED: { tone: 'warning', label: 'Unconfirmed', reason: 'Its capacity was not locked within the grace period' },
+  UNCONFIRMED: { tone: 'warning', label: 'Unconfirmed', reason: 'Its organization did not confirm it in time' },
   SURPLUS: { tone: 'neutral', label: 'Surplus', reason: 'Not needed under the cap' },
   ROUND_ABORTED: { tone: 'neutral', label: 'Round aborted', reason: 'Released with the round' },
+  DECLINED: { tone: 'critical', label: 'Declined', reason: 'Declined before the decision, and left out' },
 };
+
+/** The first state that matches describes a committed pledge. Each is also a filter of the pledge table. */
+export const EFFECT_STATES = [
+  { label: 'Declined', tone: 'critical', matches: isDeclined, reason: 'Committed, but will not be delivered' },
+  { label: 'Expired', tone: 'critical', matches: isExpired, reason: 'Due after the window ended, and never issued' },
+  {
+    label: 'Condition lost',
+    tone: 'critical',
+    matches: (pledge) => pledge.condition_lost,
+    reason: 'Something that it rests on will not be delivered',
+  },
+  {
+    label: 'Deferred',
+    tone: 'warning',
+    matches: (pledge) => pledge.deferred,
+    reason: 'Not issued until the organizations that it rests on confirm',
+  },
+  {
+    label: 'Unapplied',
+    tone: 'warning',
+    matches: (pledge) => pledge.isUnapplied,
+    reason: 'Its organization has not confirmed the outcome, so its agent may not know',
+  },
+  { label: 'Late', tone: 'warning', matches: (pledge) => pledge.late, reason: 'Issued after the window began' },
+];
 
 /** The formats of a logged reason are part of the rules. An unknown one is displayed as it is. */
 const REASON_FORMATS = [
@@ -19,7 +44,15 @@ const REASON_FORMATS = [
     (_, kw, requiredKw, zone) => `Zone ${zone}: ${formatShare(kw, requiredKw)}`,
   ],
   [/^participants_at_least: (\d+) of (\d+) resources$/, 'Resources: $1 of the required $2'],
+  [
+    /^requires_pledge: (\S+) does not hold with (\d+) kW$/,
+    (_, id, kw) => `Pledge ${id} does not hold with ${formatPower(Number(kw))}`,
+  ],
   [/^requires_pledge: (\S+) does not hold$/, 'Pledge $1 does not hold'],
+  [
+    /^requires_resource: no pledge on (\S+) holds with (\d+) kW$/,
+    (_, id, kw) => `Less than ${formatPower(Number(kw))} holds on ${id}`,
+  ],
   [/^requires_resource: no (.+)$/, 'No $1'],
 ];
 
@@ -27,8 +60,36 @@ function formatShare(kw, requiredKw) {
   return `${formatPower(Number(kw))} of the required ${formatPower(Number(requiredKw))}`;
 }
 
+/** Returns whether the outcome called the pledge, whatever became of its effect. */
 export function isCommitted(pledge) {
   return pledge.disposition === 'COMMITTED';
+}
+
+export function isDeclined(pledge) {
+  return pledge.effect_response === 'DECLINED' || pledge.disposition === 'DECLINED';
+}
+
+function isExpired(pledge) {
+  return pledge.effect_response === 'EXPIRED';
+}
+
+/** Returns whether the pledge was committed, but is declined, has expired or has lost its condition. */
+export function isLost(pledge) {
+  return isCommitted(pledge) && (isDeclined(pledge) || isExpired(pledge) || pledge.condition_lost === true);
+}
+
+export function isRemaining(pledge) {
+  return isCommitted(pledge) && !isLost(pledge);
+}
+
+/** Returns the entry of EFFECT_STATES for the pledge, or undefined if nothing is known to be wrong with its effect. */
+export function findEffectState(pledge) {
+  return isCommitted(pledge) || isDeclined(pledge) ? EFFECT_STATES.find(({ matches }) => matches(pledge)) : undefined;
+}
+
+/** Returns whether the pledge has an effect that its agent should have answered, and no answer is known. */
+export function isUnanswered(pledge) {
+  return isRemaining(pledge) && !pledge.deferred && !pledge.isUnapplied && !pledge.effect_response;
 }
 
 export function sumPledgedKw(pledges) {
@@ -54,36 +115,49 @@ export function describePledge(pledge) {
   if (pledge.status === 'WITHDRAWN') {
     return pledge.replaced_by
       ? { tone: 'neutral', label: 'Replaced', reason: `Replaced by ${pledge.replaced_by}` }
-      : { tone: 'neutral', label: 'Withdrawn', reason: 'Withdrawn by its agent' };
+      : { tone: 'neutral', label: 'Withdrawn' };
+  }
+  if (isCommitted(pledge)) {
+    return findEffectState(pledge) ?? { tone: 'good', label: 'Committed', reason: explainCommitment(pledge) };
+  }
+  if (isDeclined(pledge)) {
+    return pledge.disposition ? DESCRIPTION_BY_DISPOSITION.DECLINED : { tone: 'critical', label: 'Declined' };
   }
   const description = DESCRIPTION_BY_DISPOSITION[getDisposition(pledge)];
-  return description
-    ? { ...description, reason: findDetail(pledge) ?? description.reason }
-    : { tone: 'active', label: 'Accepted' };
+  if (description) {
+    return { ...description, reason: explainExclusion(pledge) ?? description.reason };
+  }
+  return pledge.change_pending ? { tone: 'warning', label: 'Change pending' } : { tone: 'active', label: 'Accepted' };
 }
 
-function findDetail(pledge) {
-  if (pledge.reason) {
-    return REASON_FORMATS.reduce((text, [pattern, replacement]) => text.replace(pattern, replacement), pledge.reason);
-  }
-  if (pledge.taken_by) {
-    return `The capacity went to ${pledge.taken_by.join(', ')}`;
-  }
-  if (!isCommitted(pledge)) {
-    return undefined;
-  }
+function explainCommitment(pledge) {
   if (pledge.committed_kw < pledge.kw) {
     return `Reduced to ${formatPower(pledge.committed_kw)} under the cap`;
   }
   return pledge.condition ? 'Its condition held' : 'Unconditional';
 }
 
-/** Returns `{tone, label}` for a committed pledge. */
-export function describeResponse(pledge) {
-  if (pledge.effect_response) {
-    return pledge.effect_response === 'DECLINED'
-      ? { tone: 'critical', label: 'Declined' }
-      : { tone: 'good', label: 'Acknowledged' };
+function explainExclusion(pledge) {
+  if (pledge.reason) {
+    return REASON_FORMATS.reduce((text, [pattern, replacement]) => text.replace(pattern, replacement), pledge.reason);
   }
-  return { tone: 'warning', label: pledge.deferred ? 'Effect deferred' : 'No response' };
+  return pledge.taken_by && `The capacity went to ${pledge.taken_by.join(', ')}`;
+}
+
+/** Returns `{tone, label}` for a committed pledge. Only its own organization (`isOwn`) knows whether it was issued. */
+export function describeResponse(pledge, isOwn) {
+  if (pledge.effect_response === 'ACKNOWLEDGED') {
+    return { tone: isLost(pledge) ? 'warning' : 'good', label: 'Acknowledged' };
+  }
+  if (isOwn ? !pledge.effect_issued : pledge.deferred || isExpired(pledge)) {
+    return { tone: 'neutral', label: 'Not told to act' };
+  }
+  if (isDeclined(pledge)) {
+    return { tone: 'critical', label: 'Declined' };
+  }
+  // The home cannot tell whether another organization has issued such an effect.
+  if (!isOwn && (pledge.condition_lost || pledge.isUnapplied)) {
+    return { tone: 'neutral', label: 'Unknown' };
+  }
+  return { tone: 'warning', label: 'No response' };
 }

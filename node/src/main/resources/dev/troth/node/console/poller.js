@@ -1,13 +1,15 @@
 const RETRY_INTERVAL_MILLIS = 2000;
+const MAX_DELAY_MILLIS = 3000;
 
 /** Repeats a read while the tab is visible. `value` is the last result; `error` is set while reads fail. */
 export class Poller {
   value;
   error;
   isLoading = false;
-  /** The browser's time at the last result. */
-  loadedAtMillis;
 
+  /** These two are times of the browser's clock. */
+  #loadedAtMillis;
+  #staleAtMillis;
   #load;
   #getIntervalMillis;
   #onChange;
@@ -21,6 +23,15 @@ export class Poller {
     this.#onChange = onChange;
   }
 
+  /** A read that hangs, a hidden tab or a suspended computer makes `value` stale without an error. */
+  isStale() {
+    return this.value !== undefined && (this.error !== undefined || Date.now() > this.#staleAtMillis);
+  }
+
+  getAgeMillis() {
+    return Date.now() - this.#loadedAtMillis;
+  }
+
   /** Reads now, and discards the result of any read in flight. */
   async refresh() {
     if (this.#isStopped) {
@@ -28,6 +39,7 @@ export class Poller {
     }
     clearTimeout(this.#timer);
     const generation = ++this.#generation;
+    const startMillis = Date.now();
     this.isLoading = true;
     const [result] = await Promise.allSettled([this.#load()]);
     if (generation !== this.#generation) {
@@ -35,11 +47,13 @@ export class Poller {
     }
     this.isLoading = false;
     this.error = result.reason;
+    const delayMillis = this.error ? RETRY_INTERVAL_MILLIS : this.#getIntervalMillis(result.value);
     if (!this.error) {
       this.value = result.value;
-      this.loadedAtMillis = Date.now();
+      this.#loadedAtMillis = Date.now();
+      const durationMillis = this.#loadedAtMillis - startMillis;
+      this.#staleAtMillis = this.#loadedAtMillis + delayMillis + durationMillis + MAX_DELAY_MILLIS;
     }
-    const delayMillis = this.error ? RETRY_INTERVAL_MILLIS : this.#getIntervalMillis(this.value);
     this.#timer = setTimeout(() => document.hidden || this.refresh(), delayMillis);
     this.#onChange();
   }

@@ -1,5 +1,6 @@
 import { encodeUrl } from './api.js';
 import { html } from './dom.js';
+import { EffectFeed } from './effect-feed.js';
 import { renderEscrowChart } from './escrow-chart.js';
 import { formatIds, formatInteger, formatPower } from './quantities.js';
 import { formatWindow } from './time.js';
@@ -22,21 +23,18 @@ const MAX_ENTRY_COUNT = 1000;
 
 const INTERVAL_COLUMNS = [
   { title: 'Interval', render: (interval) => formatWindow(interval.window) },
-  ...['Capacity', 'Committed', 'Firm', 'Shared', 'Locked', 'Free'].map((title) => ({
-    title,
-    isNumeric: true,
-    render: (interval) => formatPower(interval[`${title.toLowerCase()}_kw`]),
-  })),
-];
-const HOLDER_COLUMNS = [
-  { title: 'Round', render: (holder) => (holder.round_id ? renderRoundLink(holder.round_id) : 'Other rounds') },
-  { title: 'Pledge', render: (holder) => holder.pledge_id ?? '–' },
-  { title: 'Power', isNumeric: true, render: (holder) => formatPower(holder.kw) },
-  { title: 'State', render: renderHoldState },
-  { title: 'Delivery', render: (holder) => formatWindow(holder.window) },
+  ...Object.entries({
+    Capacity: 'capacity_kw',
+    Consumed: 'committed_kw',
+    Firm: 'firm_kw',
+    Shared: 'shared_kw',
+    Locked: 'locked_kw',
+    Free: 'free_kw',
+  }).map(([title, field]) => ({ title, isNumeric: true, render: (interval) => formatPower(interval[field]) })),
 ];
 const BUDGET_COLUMNS = [
   { title: 'Period', render: (budget) => formatWindow(budget.period) },
+  { title: 'Set by', render: (budget) => (budget.isOfCeiling ? 'The ceiling' : 'The terms') },
   { title: 'Budget', isNumeric: true, render: (budget) => `${formatInteger(budget.energy_kwh)} kWh` },
   { title: 'Remaining', isNumeric: true, render: (budget) => `${formatInteger(budget.remaining_kwh)} kWh` },
 ];
@@ -44,6 +42,7 @@ const BUDGET_COLUMNS = [
 export class ResourcePage {
   #session;
   #poller;
+  #feed;
   #intervalTable = new PagedTable(PAGE_SIZE);
   #holderTable = new PagedTable(PAGE_SIZE);
   #budgetTable = new PagedTable(PAGE_SIZE);
@@ -51,10 +50,20 @@ export class ResourcePage {
   constructor(session, name) {
     this.title = `${session.status.organization_id}:${name}`;
     this.#session = session;
+    this.#feed = new EffectFeed(session, this.title);
     this.#poller = session.startPoller(
-      () => session.sendRequest(encodeUrl`/v1/resources/${name}`),
+      () => this.#readResource(name),
       () => INTERVAL_MILLIS,
     );
+  }
+
+  /** The feed is read second, so that it has the effect of every commitment that was issued. */
+  async #readResource(name) {
+    const resource = await this.#session.sendRequest(encodeUrl`/v1/resources/${name}`);
+    if (resource.holders?.some((holder) => holder.committed)) {
+      await this.#feed.readNewEntries();
+    }
+    return resource;
   }
 
   render() {
@@ -62,9 +71,14 @@ export class ResourcePage {
   }
 
   #renderResource(resource) {
-    const { escrow: intervals = [], holders = [], energy_balances: budgets } = resource;
+    const { escrow: intervals = [], holders = [], ceiling } = resource;
+    const budgets = listBudgets(resource);
+    const chartEndMillis = Date.parse(intervals.at(-1)?.window.end);
+    const isPartial =
+      Math.max(intervals.length, holders.length) >= MAX_ENTRY_COUNT ||
+      holders.some((holder) => Date.parse(holder.window.end) > chartEndMillis);
     return [
-      Math.max(intervals.length, holders.length) >= MAX_ENTRY_COUNT &&
+      isPartial &&
         renderNotice(
           'warning',
           'This view is partial.',
@@ -74,6 +88,7 @@ export class ResourcePage {
         { class: 'panel' },
         renderProperties([
           [resource.schedule ? 'Capacity outside the schedule' : 'Capacity', formatPower(resource.capacity_kw)],
+          ['Ceiling set by an admin', ceiling && formatCeiling(ceiling)],
           ['Product', resource.product],
           ['Zone', resource.zone],
           ['Agents', resource.agents && formatIds(resource.agents, 10)],
@@ -82,24 +97,62 @@ export class ResourcePage {
       renderPanel(
         { id: 'escrow', title: 'Escrow over time' },
         intervals.length === 0
-          ? renderEmptyState('Nothing is held.')
+          ? renderEmptyState('Nothing is held for the present or the future.')
           : [
               renderEscrowChart(intervals, this.#session.getClockMillis()),
               this.#intervalTable.render(INTERVAL_COLUMNS, intervals),
-              budgets && html.footer('Free power is also limited by the energy that remains in the budgets.'),
+              budgets &&
+                html.footer('The budgets limit the free power over a whole interval. A shorter window may admit more.'),
             ],
       ),
       holders.length > 0 &&
-        renderPanel({ id: 'holders', title: 'Holders' }, this.#holderTable.render(HOLDER_COLUMNS, holders)),
+        renderPanel(
+          { id: 'holders', title: 'Holders' },
+          this.#holderTable.render(listHolderColumns(this.#feed), holders),
+        ),
       budgets &&
         renderPanel({ id: 'budgets', title: 'Energy budgets' }, this.#budgetTable.render(BUDGET_COLUMNS, budgets)),
     ];
   }
 }
 
+function formatCeiling(ceiling) {
+  return `${formatPower(ceiling.capacity_kw)}${ceiling.schedule ? ' outside its schedule' : ''}`;
+}
+
+/** The API lists the balances of the terms' budgets, then those of the ceiling's, which may have the same periods. */
+function listBudgets({ energy_budgets: ownBudgets = [], energy_balances: balances }) {
+  const getKey = ({ period, energy_kwh: kwh }) => `${period.start} ${period.end} ${kwh}`;
+  const unmatchedKeys = new Set(ownBudgets.map(getKey));
+  return balances?.map((balance) => ({ ...balance, isOfCeiling: !unmatchedKeys.delete(getKey(balance)) }));
+}
+
+function listHolderColumns(feed) {
+  const renderEffects = (holder) =>
+    feed
+      .describeCommitment(holder)
+      .map(({ tone, label, kw }) =>
+        html.div(renderBadge(tone, kw === holder.kw ? label : `${label}: ${formatPower(kw)}`)),
+      );
+  return [
+    { title: 'Round', render: (holder) => (holder.round_id ? renderRoundLink(holder.round_id) : 'Other rounds') },
+    { title: 'Pledge', render: (holder) => holder.pledge_id ?? '–' },
+    { title: 'Power', isNumeric: true, render: (holder) => formatPower(holder.kw) },
+    { title: 'State', render: renderHoldState },
+    { title: 'Effect', render: (holder) => (holder.committed && holder.round_id ? renderEffects(holder) : '–') },
+    { title: 'Delivery', render: (holder) => formatWindow(holder.window) },
+  ];
+}
+
 function renderHoldState(holder) {
   if (holder.committed) {
-    return renderBadge('good', 'Committed');
+    return renderBadge('neutral', 'Consumed');
+  }
+  if (holder.pending) {
+    return renderBadge('warning', `Pending as ${holder.escrow === 'SHARED' ? 'shared' : 'firm'}`);
+  }
+  if (holder.exceeds_capacity) {
+    return renderBadge('critical', 'Shared, does not fit');
   }
   if (holder.escrow === 'SHARED') {
     return holder.locked ? renderBadge('warning', 'Shared, locked') : renderBadge('neutral', 'Shared');

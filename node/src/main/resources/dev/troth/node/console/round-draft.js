@@ -9,18 +9,34 @@ const QUARTER_HOUR_MILLIS = 15 * MINUTE_MILLIS;
 /** Proposes a deadline in 10 minutes, and an hour of delivery from the next quarter hour at least 5 minutes later. */
 export function createDraft(timeZone, nowMillis) {
   const roundUp = (millis, stepMillis) => Math.ceil(millis / stepMillis) * stepMillis;
-  const formatInput = (millis) => {
+  const deadline = roundUp(nowMillis + 10 * MINUTE_MILLIS, MINUTE_MILLIS);
+  const start = roundUp(deadline + 5 * MINUTE_MILLIS, QUARTER_HOUR_MILLIS);
+  const draft = { timeZone, proposedMillis: { deadline, start, end: start + 4 * QUARTER_HOUR_MILLIS } };
+  formatProposedTimes(draft);
+  return draft;
+}
+
+/** Sets a field to what the user typed. A proposed time keeps its instant in a new time zone; a typed one, its text. */
+export function editDraft(draft, field, text) {
+  draft[field] = text;
+  delete draft.proposedMillis[field];
+  if (field === 'timeZone') {
+    formatProposedTimes(draft);
+  }
+}
+
+function formatProposedTimes(draft) {
+  let timeZone;
+  try {
+    timeZone = parseTimeZone(draft.timeZone.trim());
+  } catch {
+    // The user is still typing, and parseDraft refuses the zone until it is valid.
+    return;
+  }
+  for (const [field, millis] of Object.entries(draft.proposedMillis)) {
     const { date, time } = toLocalTime(millis, timeZone);
-    return `${date} ${formatClockTime(time)}`;
-  };
-  const deadlineMillis = roundUp(nowMillis + 10 * MINUTE_MILLIS, MINUTE_MILLIS);
-  const startMillis = roundUp(deadlineMillis + 5 * MINUTE_MILLIS, QUARTER_HOUR_MILLIS);
-  return {
-    timeZone,
-    deadline: formatInput(deadlineMillis),
-    start: formatInput(startMillis),
-    end: formatInput(startMillis + 4 * QUARTER_HOUR_MILLIS),
-  };
+    draft[field] = `${date} ${formatClockTime(time)}`;
+  }
 }
 
 /** Returns `{errors}` with a message for each invalid field, and, if there is none, `name`, `timeZone` and `terms`. */

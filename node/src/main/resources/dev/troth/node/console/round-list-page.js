@@ -2,9 +2,18 @@ import { encodeUrl } from './api.js';
 import { html } from './dom.js';
 import { Listing } from './listing.js';
 import { formatIds, formatInteger, formatPower } from './quantities.js';
-import { getRemainingMillis, isHome, listAwaitedIds, renderRoundStatus } from './round-state.js';
+import {
+  describeRound,
+  findRemainingKw,
+  getRemainingMillis,
+  isCurrent,
+  isDecidedLate,
+  isHome,
+  listAwaitedIds,
+  renderRoundStatus,
+} from './round-state.js';
 import { formatCountdown, formatTime, formatWindow } from './time.js';
-import { renderLookup, renderPageHeader, renderPanel, renderRoundLink } from './widgets.js';
+import { renderPageHeader, renderPanel, renderRoundLink } from './widgets.js';
 
 const { a, span } = html;
 
@@ -17,12 +26,19 @@ export class RoundListPage {
   constructor(session, isDecided) {
     this.#session = session;
     this.#isDecided = isDecided;
-    this.#listing = new Listing(session, '/v1/rounds', { decided: isDecided }, 'rounds');
+    this.#listing = new Listing(session, {
+      path: '/v1/rounds',
+      parameters: { decided: isDecided },
+      field: 'rounds',
+      getSearchText: (round) => `${round.id} ${round.product} ${describeRound(session, round).label}`,
+      renderLookup: (text) => {
+        const roundId = text.includes(':') ? text : `${session.status.organization_id}:${text}`;
+        return a({ href: encodeUrl`#/rounds/${roundId}` }, `Look up ${roundId}`);
+      },
+    });
   }
 
   render() {
-    const { organization_id: organizationId } = this.#session.status;
-    const toRoundHash = (text) => encodeUrl`#/rounds/${text.includes(':') ? text : `${organizationId}:${text}`}`;
     const tabs = [
       a({ class: 'tab', href: '#/rounds', 'aria-current': !this.#isDecided && 'page' }, 'Undecided'),
       a({ class: 'tab', href: '#/decided', 'aria-current': this.#isDecided && 'page' }, 'Decided'),
@@ -30,12 +46,15 @@ export class RoundListPage {
     return [
       renderPageHeader(
         this.title,
-        renderLookup('Go to round id', toRoundHash),
+        this.#listing.renderSearchField('Id, product or status'),
         this.#session.canManageRounds() && a({ class: 'button primary', href: '#/open' }, 'Open a round'),
       ),
       renderPanel(
-        { id: 'rounds', title: this.#isDecided ? 'Latest decision first' : 'Earliest deadline first', controls: tabs },
-        this.#listing.render(this.#listColumns(), this.#isDecided ? 'No round has been decided.' : 'No round is open.'),
+        { id: 'rounds', title: this.#isDecided ? 'Latest outcome first' : 'Earliest deadline first', controls: tabs },
+        this.#listing.render(
+          this.#listColumns(),
+          this.#isDecided ? 'No round has been decided.' : 'No round is undecided.',
+        ),
       ),
     ];
   }
@@ -45,12 +64,23 @@ export class RoundListPage {
     const markOwn = (round, text) => [!isHome(session, round) && span({ class: 'note' }, 'ours '), text];
     const statusColumns = this.#isDecided
       ? [
-          { title: 'Committed', isNumeric: true, render: (round) => formatPower(round.committed_kw) },
-          { title: 'Decided', render: (round) => formatTime(round.decided_at) },
+          { title: 'Remaining', isNumeric: true, render: (round) => renderRemainingPower(session, round) },
+          { title: 'Committed at decision', isNumeric: true, render: (round) => formatPower(round.committed_kw) },
+          {
+            title: 'Decided',
+            render: (round) => [
+              formatTime(round.decided_at),
+              isDecidedLate(round) && span({ class: 'warning' }, ' late'),
+            ],
+          },
         ]
       : [
           { title: 'Pledged', isNumeric: true, render: (round) => markOwn(round, formatPower(round.pledged_kw)) },
-          { title: 'Pledges', isNumeric: true, render: (round) => markOwn(round, formatInteger(round.pledge_count)) },
+          {
+            title: 'Pledges accepted',
+            isNumeric: true,
+            render: (round) => markOwn(round, formatInteger(round.pledge_count)),
+          },
           {
             title: 'Closes in',
             isNumeric: true,
@@ -60,16 +90,33 @@ export class RoundListPage {
         ];
     return [
       { title: 'Round', render: (round) => renderRoundLink(round.id) },
-      { title: 'Status', render: renderRoundStatus },
+      { title: 'Status', render: (round) => renderRoundStatus(session, round) },
       { title: 'Target', isNumeric: true, render: (round) => formatPower(round.target_kw) },
       ...statusColumns,
       { title: 'Delivery', render: (round) => formatWindow(round.window) },
       {
         title: 'Waiting for',
-        render: (round) => span({ class: 'warning' }, formatIds(listAwaitedIds(session, round), 3)),
+        render: (round) =>
+          this.#isDecided && !isHome(session, round)
+            ? span({ class: 'note' }, 'Known to the home')
+            : span({ class: 'warning' }, formatIds(listAwaitedIds(session, round), 3)),
       },
     ];
   }
+}
+
+function renderRemainingPower(session, round) {
+  if (round.status !== 'FINALIZED') {
+    return '–';
+  }
+  const remainingKw = findRemainingKw(round);
+  if (remainingKw === undefined) {
+    return span({ class: 'note' }, 'Not tracked');
+  }
+  return [
+    !isCurrent(session, round) && span({ class: 'note' }, 'last heard '),
+    span({ class: remainingKw < round.target_kw && 'critical' }, formatPower(remainingKw)),
+  ];
 }
 
 function formatRemaining(remainingMillis) {

@@ -1,17 +1,17 @@
-import { encodeUrl, getOrganizationId } from './api.js';
-import { createKeyHandler, html } from './dom.js';
+import { encodeUrl } from './api.js';
+import { BundleDownload } from './bundle-download.js';
+import { CancelPrompt } from './cancel-prompt.js';
+import { DeclinePrompt } from './decline-prompt.js';
 import { renderGraphPanel } from './graph-panel.js';
 import { renderParticipantPanel } from './participant-panel.js';
 import { PledgeIndex } from './pledge-index.js';
 import { PledgePanel } from './pledge-panel.js';
-import { sumCommittedKw } from './pledge-state.js';
-import { formatCount, formatPower } from './quantities.js';
+import { renderRoundNotices } from './round-notices.js';
 import { isDecided, isHome, renderRoundStatus } from './round-state.js';
 import { renderRoundSummary } from './round-summary.js';
 import { renderButton, renderLoaded, renderNotice, renderPageHeader } from './widgets.js';
 
 const SUMMARY_INTERVAL_MILLIS = 1000;
-const SETTLED_INTERVAL_MILLIS = 30_000;
 const PLEDGES_PER_REQUEST = 5000;
 const PLEDGE_LIMIT_STEP = 50_000;
 
@@ -21,47 +21,50 @@ export class RoundPage {
   #roundId;
   #summaryPoller;
   #pledgePoller;
-  #pledgePanel = new PledgePanel();
+  #pledgePanel;
+  #cancelPrompt;
+  #bundleDownload;
   #pledgeLimit = PLEDGE_LIMIT_STEP;
-  #isConfirmingCancel = false;
-  #cancelError;
 
   constructor(session, roundId) {
     this.title = roundId;
     this.#session = session;
     this.#roundId = roundId;
-    // Each read of an open round runs the solver at the home, so both intervals grow with the round.
+    // Each read of an undecided round runs the solver at the home, so both intervals grow with the round.
     this.#summaryPoller = session.startPoller(
       () => this.#readSummary(),
-      (round) => (round.settled ? SETTLED_INTERVAL_MILLIS : Math.max(SUMMARY_INTERVAL_MILLIS, round.pledge_count / 50)),
+      (round) => Math.max(SUMMARY_INTERVAL_MILLIS, isDecided(round) ? 0 : round.pledge_count / 50),
     );
     this.#pledgePoller = session.startPoller(
       () => this.#readPledges(),
-      (index) =>
-        isOutcomeMissing(this.#summaryPoller.value, index) ? 0 : SUMMARY_INTERVAL_MILLIS + index.pledges.length,
+      (index) => (isOutdated(index, this.#summaryPoller.value) ? 0 : SUMMARY_INTERVAL_MILLIS + index.pledges.length),
     );
+    const refreshRound = () => [this.#summaryPoller, this.#pledgePoller].forEach((poller) => poller.refresh());
+    this.#pledgePanel = new PledgePanel(new DeclinePrompt(session, refreshRound));
+    this.#cancelPrompt = new CancelPrompt(session, refreshRound);
+    this.#bundleDownload = new BundleDownload(session);
   }
 
   render() {
     const round = this.#summaryPoller.value;
-    const canCancel = round && !isDecided(round) && isHome(this.#session, round) && this.#session.canManageRounds();
+    const index = this.#pledgePoller.value;
     return [
       renderPageHeader(
-        [this.#roundId, round && renderRoundStatus(round)],
-        canCancel && renderButton('Cancel round…', () => (this.#isConfirmingCancel = true)),
+        [this.#roundId, round && renderRoundStatus(this.#session, round, index?.hasLostPledge)],
+        round && [this.#cancelPrompt.renderButton(round), this.#bundleDownload.renderButton(round)],
       ),
-      canCancel && this.#isConfirmingCancel && this.#renderCancelConfirmation(),
-      this.#cancelError && round.abort_reason !== 'CANCELLED' && renderCancelError(this.#cancelError),
       renderLoaded(this.#summaryPoller, () => [
-        renderRoundSummary(this.#session, round),
-        renderLoaded(this.#pledgePoller, (index) => this.#renderPledges(round, index)),
+        this.#cancelPrompt.render(round),
+        this.#bundleDownload.render(),
+        renderRoundNotices(this.#session, round, index),
+        renderRoundSummary(this.#session, round, index),
+        renderLoaded(this.#pledgePoller, () => this.#renderPledges(round, index)),
       ]),
     ];
   }
 
   #renderPledges(round, index) {
     return [
-      renderDeclineNotice(index.pledgesByFilter.Declined),
       index.isTruncated &&
         renderNotice(
           'warning',
@@ -69,35 +72,14 @@ export class RoundPage {
           'The totals above cover the whole round; the panels below do not. ',
           renderButton('Load more', () => this.#loadMorePledges(), { class: 'link' }),
         ),
-      isHome(this.#session, round) && index.pledges.length > 0 && renderParticipantPanel(this.#session, round, index),
+      // An agent's pledges are not its organization's, so they make no totals.
+      isHome(this.#session, round) &&
+        !index.isFiltered &&
+        index.pledges.length > 0 &&
+        renderParticipantPanel(this.#session, round, index),
       this.#pledgePanel.render(this.#session, round, index),
       renderGraphPanel(index, this.#pledgePanel),
     ];
-  }
-
-  #renderCancelConfirmation() {
-    const keepRound = () => (this.#isConfirmingCancel = false);
-    return renderNotice(
-      'warning',
-      `Cancel ${this.#roundId}?`,
-      'Every pledge is released, and the round cannot be reopened.',
-      html.span(
-        { class: 'toolbar', onkeydown: createKeyHandler(['Escape'], keepRound) },
-        renderButton('Keep the round', keepRound, { 'data-focus': true }),
-        renderButton('Cancel the round', () => this.#cancelRound(), { class: 'destructive' }),
-      ),
-    );
-  }
-
-  async #cancelRound() {
-    this.#isConfirmingCancel = false;
-    this.#cancelError = undefined;
-    try {
-      await this.#session.sendRequest(encodeUrl`/v1/rounds/${this.#roundId}/cancel`, { method: 'POST' });
-    } catch (error) {
-      this.#cancelError = error;
-    }
-    this.#summaryPoller.refresh();
   }
 
   #loadMorePledges() {
@@ -107,7 +89,7 @@ export class RoundPage {
 
   async #readSummary() {
     const round = await this.#readRound(1, '');
-    if (isOutcomeMissing(round, this.#pledgePoller.value) && !this.#pledgePoller.isLoading) {
+    if (isOutdated(this.#pledgePoller.value, round) && !this.#pledgePoller.isLoading) {
       this.#pledgePoller.refresh();
     }
     return round;
@@ -115,21 +97,21 @@ export class RoundPage {
 
   async #readPledges() {
     const pledges = [];
-    let cursor = '';
-    let hasOutcome = true;
-    let pledgedKw;
+    let round, cursor;
+    let pageCount = 0;
     do {
-      const page = await this.#readRound(PLEDGES_PER_REQUEST, cursor);
+      const page = await this.#readRound(PLEDGES_PER_REQUEST, cursor ?? '');
+      round ??= page;
       pledges.push(...page.pledges);
-      hasOutcome &&= isDecided(page);
-      // The pages of an undecided round are not one snapshot, so their pledges match no total.
-      pledgedKw = hasOutcome || !cursor ? page.pledged_kw : undefined;
       cursor = page.next_cursor;
+      pageCount++;
     } while (cursor && pledges.length < this.#pledgeLimit);
-    const { organization_id: organizationId, caller } = this.#session.status;
-    const canSeeAll = getOrganizationId(this.#roundId) === organizationId && caller.role !== 'AGENT';
-    const isTruncated = Boolean(cursor);
-    return new PledgeIndex(pledges, { hasOutcome, isTruncated, isComplete: canSeeAll && !isTruncated, pledgedKw });
+    return new PledgeIndex(round, pledges, {
+      isAtHome: isHome(this.#session, round),
+      isTruncated: Boolean(cursor),
+      // The pages of an undecided round are not one snapshot, so their pledges match no total.
+      matchesTotals: isDecided(round) || pageCount === 1,
+    });
   }
 
   #readRound(limit, cursor) {
@@ -137,18 +119,10 @@ export class RoundPage {
   }
 }
 
-/** Returns whether the pledges were read before a decision that the totals already show. Either may be unread. */
-function isOutcomeMissing(round, index) {
-  return round !== undefined && isDecided(round) && index?.hasOutcome === false;
-}
-
-function renderDeclineNotice(declined) {
-  const title = `${formatPower(sumCommittedKw(declined))} declined, in ${formatCount(declined.length, 'pledge')}.`;
-  return declined.length > 0 && renderNotice('critical', title, 'A decline does not lower the committed total.');
-}
-
-function renderCancelError(error) {
-  return error.isResultUnknown
-    ? renderNotice('warning', 'The cancellation is unconfirmed:', `${error.message}. Cancelling again is safe.`)
-    : renderNotice('critical', 'Not cancelled:', error.message);
+/** Returns whether the pledges were read before a decision or a loss that the totals show. Either may be unread. */
+function isOutdated(index, round) {
+  if (!index || !round) {
+    return false;
+  }
+  return (isDecided(round) && !isDecided(index.round)) || round.remaining_kw < (index.round.remaining_kw ?? Infinity);
 }

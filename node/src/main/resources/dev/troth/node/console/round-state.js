@@ -1,13 +1,9 @@
 // Interprets a round of the API for the list and for the round's page.
 
 import { getOrganizationId } from './api.js';
+import { announcesDeclines } from './rules.js';
 import { renderBadge } from './widgets.js';
 
-const BADGE_BY_STATUS = {
-  OPEN: ['active', 'Open'],
-  CLOSING: ['warning', 'Closing'],
-  FINALIZED: ['good', 'Finalized'],
-};
 const LABEL_BY_ABORT_REASON = { TARGET_NOT_MET: 'target not met', CANCELLED: 'cancelled', EXPIRED: 'expired' };
 
 export function isDecided(round) {
@@ -19,9 +15,19 @@ export function isHome(session, round) {
   return getOrganizationId(round.id) === session.status.organization_id;
 }
 
+/** Returns whether news from the round's home can arrive. Otherwise the round may have changed since. */
+export function isCurrent(session, round) {
+  return session.isConnectedTo(getOrganizationId(round.id));
+}
+
 /** Returns the time to the deadline by the home's clock; negative after it. */
 export function getRemainingMillis(session, round) {
   return Date.parse(round.deadline) - session.getClockMillis(getOrganizationId(round.id));
+}
+
+/** An organization that has no pledge, or no link to the home, has the status OPEN until the outcome arrives. */
+export function isAwaitingDecision(session, round) {
+  return round.status === 'CLOSING' || (round.status === 'OPEN' && getRemainingMillis(session, round) <= 0);
 }
 
 /** Returns the organizations whose vote, decision or confirmation is outstanding. */
@@ -29,14 +35,40 @@ export function listAwaitedIds(session, round) {
   if (isHome(session, round)) {
     return round.waiting_for ?? [];
   }
-  const isDue = round.status === 'CLOSING' || (round.status === 'OPEN' && getRemainingMillis(session, round) <= 0);
-  return isDue ? [getOrganizationId(round.id)] : [];
+  return isAwaitingDecision(session, round) ? [getOrganizationId(round.id)] : [];
 }
 
-export function renderRoundStatus(round) {
-  if (round.status !== 'ABORTED') {
-    return renderBadge(...BADGE_BY_STATUS[round.status]);
+/** Returns the kW of a finalized round that still hold, or undefined if its rules do not track them. */
+export function findRemainingKw(round) {
+  return round.remaining_kw ?? (announcesDeclines(round.rules_version) ? round.committed_kw : undefined);
+}
+
+export function isDecidedLate(round) {
+  return round.status === 'FINALIZED' && Date.parse(round.decided_at) > Date.parse(round.window.start);
+}
+
+/** Returns `{tone, label}`. `hasLostPledge` reports a loss that the round's `remaining_kw` may not include. */
+export function describeRound(session, round, hasLostPledge = false) {
+  if (round.status === 'ABORTED') {
+    const tone = round.abort_reason === 'CANCELLED' ? 'neutral' : 'critical';
+    return { tone, label: `Aborted: ${LABEL_BY_ABORT_REASON[round.abort_reason]}` };
   }
-  const tone = round.abort_reason === 'CANCELLED' ? 'neutral' : 'critical';
-  return renderBadge(tone, `Aborted: ${LABEL_BY_ABORT_REASON[round.abort_reason]}`);
+  if (round.status === 'FINALIZED') {
+    if (round.remaining_kw < round.target_kw) {
+      return { tone: 'critical', label: 'Finalized, now below target' };
+    }
+    const isReduced = round.remaining_kw !== undefined || hasLostPledge;
+    return isReduced ? { tone: 'warning', label: 'Finalized, with losses' } : { tone: 'good', label: 'Finalized' };
+  }
+  if (isAwaitingDecision(session, round)) {
+    return { tone: 'warning', label: round.status === 'CLOSING' ? 'Closing' : 'Deadline passed' };
+  }
+  return isCurrent(session, round)
+    ? { tone: 'active', label: 'Open' }
+    : { tone: 'neutral', label: 'Open when last heard' };
+}
+
+export function renderRoundStatus(session, round, hasLostPledge) {
+  const { tone, label } = describeRound(session, round, hasLostPledge);
+  return renderBadge(tone, label);
 }

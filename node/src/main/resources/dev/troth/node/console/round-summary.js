@@ -1,79 +1,100 @@
-// The top of a round's page: what it waits for, its totals and its terms.
+// A round's totals and terms.
 
 import { getOrganizationId } from './api.js';
 import { html, svg } from './dom.js';
 import { formatCount, formatIds, formatPower } from './quantities.js';
-import { getRemainingMillis, isDecided, isHome, listAwaitedIds } from './round-state.js';
+import { findRemainingKw, getRemainingMillis, isCurrent, isDecided, isHome } from './round-state.js';
+import { expiresWithWindow } from './rules.js';
 import { formatCountdown, formatTime, formatWindow, toLocalTime } from './time.js';
-import { renderNotice, renderProperties, renderTile } from './widgets.js';
+import { renderProperties, renderTile } from './widgets.js';
 
 const { div, section, span } = html;
 
-export function renderRoundSummary(session, round) {
-  const pledgeCount = formatCount(round.pledge_count, 'pledge');
+/** `index` is absent until the pledges are read. */
+export function renderRoundSummary(session, round, index) {
   const pledgedLabel = isHome(session, round) ? 'Pledged' : `Pledged by ${session.status.organization_id}`;
-  return [
-    renderWaitNotice(session, round),
-    section(
-      { class: 'panel' },
-      div(
-        { class: 'tiles' },
-        isDecided(round) ? renderOutcomeTile(round) : renderHoldingTile(round),
-        renderTile('pledged', pledgedLabel, formatPower(round.pledged_kw), `${pledgeCount}, before conditions`),
-        renderTile(
-          'target',
-          'Target',
-          formatPower(round.target_kw),
-          round.cap_kw ? `Cap ${formatPower(round.cap_kw)}` : 'No cap',
-        ),
-        renderClockTile(session, round),
+  const pledgedNote = `${formatCount(round.pledge_count, 'pledge')} accepted; withdrawn ones add nothing`;
+  const expiryMillis = getExpiryMillis(round);
+  // The home has not received the decline yet, or the round's rules do not make it report one.
+  const hasUnreportedLoss = index?.hasLostPledge && round.remaining_kw === undefined;
+  return section(
+    { class: 'panel' },
+    div(
+      { class: 'tiles' },
+      round.status === 'FINALIZED' && renderFinalizedTile(session, round, hasUnreportedLoss),
+      round.status === 'ABORTED' && renderAbortedTile(round),
+      !isDecided(round) && renderHoldingTile(round, index),
+      renderTile('pledged', pledgedLabel, formatPower(round.pledged_kw), pledgedNote),
+      renderTile(
+        'target',
+        'Target',
+        formatPower(round.target_kw),
+        round.cap_kw ? `Cap ${formatPower(round.cap_kw)}` : 'No cap',
       ),
-      isHome(session, round) && renderMeter(round),
-      renderProperties([
-        ['Deadline', formatTime(round.deadline)],
-        ['Delivery', formatWindow(round.window)],
-        ['Aborts if undecided at', round.decide_by && formatTime(round.decide_by)],
-        ['Product', round.product],
-        ['Organizations', round.audience ? formatIds(round.audience, 8) : 'All'],
-      ]),
+      renderClockTile(session, round),
     ),
-  ];
-}
-
-function renderWaitNotice(session, round) {
-  const awaited = listAwaitedIds(session, round).map((id) =>
-    session.findPeer(id)?.reachable === false ? `${id} (unreachable)` : id,
+    isHome(session, round) && !hasUnreportedLoss && renderMeter(round),
+    renderProperties([
+      ['Deadline', formatTime(round.deadline)],
+      ['Delivery', formatWindow(round.window)],
+      ['Aborts if undecided at', !isDecided(round) && Number.isFinite(expiryMillis) && formatTime(expiryMillis)],
+      ['Product', round.product],
+      ['Organizations', round.audience ? formatIds(round.audience, 8) : 'All'],
+      ['Rules version', round.rules_version],
+    ]),
   );
-  if (awaited.length === 0) {
-    return null;
-  }
-  let explanation = 'Only the home can decide. Pledged capacity stays held until its outcome arrives.';
-  if (isDecided(round)) {
-    explanation = 'The outcome is final, but not every organization has confirmed that it applied it.';
-  } else if (isHome(session, round)) {
-    explanation = 'The deadline has passed, and votes are outstanding. Firm capacity stays held until the decision.';
-  }
-  return renderNotice('warning', `Waiting for ${formatIds(awaited, 10)}.`, explanation);
 }
 
-function renderHoldingTile(round) {
+/** Returns Infinity if the round waits as long as necessary. */
+function getExpiryMillis(round) {
+  const limits = [round.decide_by, expiresWithWindow(round.rules_version) && round.window.end];
+  return Math.min(...limits.filter(Boolean).map((time) => Date.parse(time)));
+}
+
+function renderHoldingTile(round, index) {
   if (round.holding_kw === undefined) {
     return renderTile('holding', 'Conditions hold', '–', `Known only to the home, ${getOrganizationId(round.id)}`);
   }
-  const missingKw = round.target_kw - round.holding_kw;
-  const note =
-    missingKw > 0 ? span({ class: 'warning' }, `${formatPower(missingKw)} below the target`) : 'Meets the target';
+  let note = 'Meets the target, if its pledges are confirmed';
+  if (round.holding_kw < round.target_kw) {
+    note = span({ class: 'warning' }, `${formatPower(round.target_kw - round.holding_kw)} below the target`);
+  } else if (index?.hasSharedPledge) {
+    note = 'Meets the target, but shared pledges can lose their capacity';
+  }
   return renderTile('holding', 'Conditions hold', formatPower(round.holding_kw), note);
 }
 
-function renderOutcomeTile(round) {
-  let note = round.status === 'FINALIZED' ? 'Final' : 'No pledge takes effect';
-  if (round.shortfall_kw) {
-    note = span({ class: 'critical' }, `${formatPower(round.shortfall_kw)} short of the target`);
-  } else if (round.committed_kw > round.cap_kw) {
-    note = span({ class: 'warning' }, `${formatPower(round.committed_kw - round.cap_kw)} above the cap`);
-  }
+function renderAbortedTile(round) {
+  const heldKw = round.target_kw - round.shortfall_kw;
+  const note = round.shortfall_kw
+    ? span({ class: 'critical' }, `${formatPower(heldKw)} held, ${formatPower(round.shortfall_kw)} short of the target`)
+    : 'No pledge takes effect';
   return renderTile('committed', 'Committed', formatPower(round.committed_kw), note);
+}
+
+function renderFinalizedTile(session, round, hasUnreportedLoss) {
+  const committed = formatPower(round.committed_kw);
+  if (hasUnreportedLoss) {
+    const note = span({ class: 'critical' }, `Of ${committed} committed, before the losses above`);
+    return renderTile('committed', 'Remaining', 'Unknown', note);
+  }
+  if (round.remaining_kw !== undefined) {
+    const missingKw = round.target_kw - round.remaining_kw;
+    return renderTile(
+      'committed',
+      isCurrent(session, round) ? 'Remaining' : 'Remaining when last heard',
+      span({ class: missingKw > 0 && 'critical' }, formatPower(round.remaining_kw)),
+      [
+        `Of ${committed} committed; `,
+        missingKw > 0 ? `${formatPower(missingKw)} below the target` : 'meets the target',
+      ],
+    );
+  }
+  let note = findRemainingKw(round) === undefined ? 'At the decision; declines are not subtracted' : 'No loss reported';
+  if (round.committed_kw > round.cap_kw) {
+    note = [span({ class: 'warning' }, `${formatPower(round.committed_kw - round.cap_kw)} above the cap. `), note];
+  }
+  return renderTile('committed', 'Committed', committed, note);
 }
 
 function renderClockTile(session, round) {
@@ -81,9 +102,10 @@ function renderClockTile(session, round) {
     const { date, time, offset } = toLocalTime(round.decided_at);
     return renderTile('decided', 'Decided', time, `${date} ${offset}`);
   }
+  const homeId = getOrganizationId(round.id);
   const remainingMillis = getRemainingMillis(session, round);
   const label = remainingMillis > 0 ? 'Closes in' : 'Past the deadline by';
-  const note = `By the clock of ${getOrganizationId(round.id)}`;
+  const note = session.knowsClock(homeId) ? `By the clock of ${homeId}` : `By our clock; that of ${homeId} is unknown`;
   return renderTile('countdown', label, formatCountdown(Math.abs(remainingMillis)), note);
 }
 
@@ -100,7 +122,9 @@ function renderMeter(round) {
     { class: 'meter', height: round.cap_kw ? 60 : 46, 'aria-hidden': 'true' },
     renderBar('track', scaleKw),
     renderBar('pledged', round.pledged_kw),
-    isDecided(round) ? renderBar('committed', round.committed_kw) : renderBar('holding', round.holding_kw),
+    isDecided(round)
+      ? [renderBar('shortfall', round.committed_kw), renderBar('committed', round.remaining_kw ?? round.committed_kw)]
+      : renderBar('holding', round.holding_kw),
     round.shortfall_kw && [
       renderBar('shortfall', round.target_kw),
       renderBar('holding', round.target_kw - round.shortfall_kw),

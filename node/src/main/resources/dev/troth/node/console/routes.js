@@ -1,3 +1,4 @@
+import { DeliveryPage } from './delivery-page.js';
 import { FederationPage } from './federation-page.js';
 import { OpenRoundPage } from './open-round-page.js';
 import { ResourceListPage } from './resource-list-page.js';
@@ -13,6 +14,7 @@ const ROUTES = [
   [/^#\/rounds\/([\w.-]+:[\w.-]+)$/, (session, roundId) => new RoundPage(session, roundId)],
   [/^#\/resources$/, (session) => new ResourceListPage(session)],
   [/^#\/resources\/([\w.-]+)$/, (session, name) => new ResourcePage(session, name)],
+  [/^#\/deliveries$/, (session) => new DeliveryPage(session)],
   [/^#\/federation$/, (session) => new FederationPage(session)],
 ];
 

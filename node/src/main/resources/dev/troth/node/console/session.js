@@ -1,4 +1,5 @@
-import { sendRequest } from './api.js';
+import { getOrganizationId, sendRequest } from './api.js';
+import { getReachability } from './links.js';
 import { Poller } from './poller.js';
 
 const STATUS_INTERVAL_MILLIS = 1000;
@@ -59,15 +60,39 @@ export class Session {
     return ['ADMIN', 'OPERATOR'].includes(this.status.caller.role);
   }
 
+  /** An agent sees only its own resources, and the pledges on them. */
+  isAgent() {
+    return this.status.caller.role === 'AGENT';
+  }
+
+  /** `id` has the form `organization:name`. */
+  isOwn(id) {
+    return getOrganizationId(id) === this.status.organization_id;
+  }
+
+  /** Returns whether `organizationId` is this organization, or one whose link is known to work. */
+  isConnectedTo(organizationId) {
+    return (
+      organizationId === this.status.organization_id || getReachability(this.findPeer(organizationId)) === 'REACHABLE'
+    );
+  }
+
+  knowsClock(organizationId) {
+    return (
+      organizationId === this.status.organization_id || this.findPeer(organizationId)?.clock_skew_millis !== undefined
+    );
+  }
+
   findPeer(organizationId) {
     return this.status.peers?.find((peer) => peer.organization_id === organizationId);
   }
 
-  /** Estimates an organization's clock, whatever the browser's clock is set to. */
+  /** Estimates an organization's clock, whatever the browser's clock is set to. An unknown skew counts as 0. */
   getClockMillis(organizationId = this.status.organization_id) {
     const peer = this.findPeer(organizationId);
     // A peer's skew is measured against this replica's own clock, and the offset against the majority's.
-    const skewMillis = peer?.clock_skew_millis ? peer.clock_skew_millis + this.status.clock_skew_millis : 0;
+    const skewMillis =
+      peer?.clock_skew_millis === undefined ? 0 : peer.clock_skew_millis + this.status.clock_skew_millis;
     return Date.now() + this.#clockOffsetMillis + skewMillis;
   }
 

@@ -55,28 +55,8 @@ export function renderResourceLink(resourceId) {
   return a({ href: encodeUrl`#/resources/${getName(resourceId)}` }, resourceId);
 }
 
-/** `peer` is absent for this organization. */
-export function renderLinkState(peer) {
-  if (!peer) {
-    return span({ class: 'note' }, 'This organization');
-  }
-  if (!peer.reachable) {
-    return renderBadge('critical', 'Unreachable');
-  }
-  return peer.relay_id ? renderBadge('warning', `Relayed by ${peer.relay_id}`) : renderBadge('good', 'Direct');
-}
-
 export function renderButton(text, onclick, attributes = {}) {
   return button({ type: 'button', onclick, ...attributes }, text);
-}
-
-/** Renders a field that navigates to `getHash(text)` on Enter. */
-export function renderLookup(label, getHash) {
-  const onsubmit = (event) => (location.hash = getHash(event.target.elements.lookup.value.trim()));
-  return html.form(
-    { onsubmit },
-    html.input({ name: 'lookup', required: true, placeholder: label, 'aria-label': label }),
-  );
 }
 
 /** Each column is `{title, render(item), isNumeric}`. */

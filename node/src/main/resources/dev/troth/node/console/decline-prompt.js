@@ -1,0 +1,113 @@
+import { encodeUrl } from './api.js';
+import { createKeyHandler, html } from './dom.js';
+import { isCommitted, isDeclined } from './pledge-state.js';
+import { formatPower } from './quantities.js';
+import { isAwaitingDecision, isDecided } from './round-state.js';
+import { announcesDeclines } from './rules.js';
+import { renderButton, renderNotice } from './widgets.js';
+
+const MAX_REASON_LENGTH = 1024;
+
+/** Declines one of the organization's own pledges with a reason, as when its plant has tripped. */
+export class DeclinePrompt {
+  #session;
+  #onSent;
+  #pledgeId;
+  #isSending = false;
+  #error;
+
+  constructor(session, onSent) {
+    this.#session = session;
+    this.#onSent = onSent;
+  }
+
+  /** Mirrors the API's rule, so that the table offers no decline that is certain to be refused. */
+  canDecline(round, pledge) {
+    const { caller, rules_version: blockVersion } = this.#session.status;
+    const isLive = pledge.status === 'ACCEPTED' && !isDeclined(pledge) && pledge.effect_response !== 'EXPIRED';
+    if (!isLive || !this.#session.isOwn(pledge.id) || caller.role === 'AUDITOR') {
+      return false;
+    }
+    if (!announcesDeclines(blockVersion)) {
+      return pledge.effect_issued === true && caller.role !== 'OPERATOR';
+    }
+    if (isDecided(round)) {
+      return isCommitted(pledge);
+    }
+    const isPastWithdrawal = isAwaitingDecision(this.#session, round) || pledge.withdrawal_refusal !== undefined;
+    return announcesDeclines(round.rules_version) && isPastWithdrawal;
+  }
+
+  renderButton(round, pledge) {
+    const attributes = { class: 'link', 'aria-label': `Decline ${pledge.id}`, disabled: this.#isSending };
+    return this.canDecline(round, pledge) && renderButton('Decline…', () => this.#selectPledge(pledge.id), attributes);
+  }
+
+  render(round, index) {
+    const pledge = index.graph.findPledge(this.#pledgeId);
+    if (!pledge || isDeclined(pledge)) {
+      return null;
+    }
+    const closePrompt = () => this.#selectPledge(undefined);
+    return html.form(
+      {
+        id: `decline-${pledge.id}`,
+        class: 'prompt',
+        onsubmit: (event) => this.#declinePledge(event.target.elements.reason.value.trim()),
+        onkeydown: createKeyHandler(['Escape'], closePrompt),
+      },
+      renderNotice(
+        'warning',
+        `Decline ${pledge.id}, ${formatPower(pledge.committed_kw ?? pledge.kw)} on ${pledge.resource}?`,
+        'This is final: it reports that the resource will not deliver. ',
+        announcesDeclines(round.rules_version)
+          ? 'Pledges that rest on it can lose their condition.'
+          : "Under this round's rules, other participants are not notified.",
+        html.div(
+          { class: 'toolbar' },
+          html.input({
+            name: 'reason',
+            required: true,
+            pattern: '.*\\S.*',
+            maxlength: MAX_REASON_LENGTH,
+            placeholder: 'Reason, for the log',
+            'aria-label': 'Reason',
+            autocomplete: 'off',
+            'data-focus': true,
+          }),
+          renderButton('Close', closePrompt),
+          html.button({ class: 'destructive', disabled: this.#isSending }, 'Decline the pledge'),
+        ),
+      ),
+      this.#error && renderDeclineError(this.#error, this.canDecline(round, pledge)),
+    );
+  }
+
+  #selectPledge(pledgeId) {
+    this.#pledgeId = pledgeId;
+    this.#error = undefined;
+  }
+
+  async #declinePledge(reason) {
+    const request = { method: 'PUT', body: { response: 'DECLINED', reason } };
+    this.#isSending = true;
+    this.#error = undefined;
+    try {
+      await this.#session.sendRequest(encodeUrl`/v1/effects/${this.#pledgeId}/response`, request);
+      this.#pledgeId = undefined;
+    } catch (error) {
+      this.#error = error;
+    }
+    this.#isSending = false;
+    this.#onSent();
+  }
+}
+
+function renderDeclineError(error, canRetry) {
+  if (!canRetry) {
+    return renderNotice('critical', 'Not declined:', 'the pledge has no effect to decline now.');
+  }
+  return error.isResultUnknown
+    ? renderNotice('warning', 'The decline is unconfirmed:', `${error.message}. Declining again is safe.`)
+    : renderNotice('critical', 'Not declined:', error.message);
+}

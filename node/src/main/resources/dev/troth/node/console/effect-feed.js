@@ -1,0 +1,91 @@
+// The effects whose window has not ended, and what became of them, according to the effect feed.
+
+import { announcesDeclines } from './rules.js';
+
+const PAGE_SIZE = 10_000;
+
+/** In order of precedence. */
+const DESCRIPTION_BY_REASON = {
+  DECLINED: { tone: 'critical', label: 'Declined' },
+  EXPIRED: { tone: 'critical', label: 'Expired' },
+  CONDITION_LOST: { tone: 'critical', label: 'Condition lost' },
+  TARGET_LOST: { tone: 'warning', label: 'Issued; round below target' },
+};
+
+/** Reads the feed once from its start, and then from its cursor. */
+export class EffectFeed {
+  #session;
+  #resourceId;
+  #cursor = '';
+  /** By round id, a map from effect id to `{id, roundId, resource, kw, window, isLate, reasons}`. */
+  #effectsByRoundId = new Map();
+
+  /** Without `resourceId`, it covers every resource that the user may see. */
+  constructor(session, resourceId = '') {
+    this.#session = session;
+    this.#resourceId = resourceId;
+  }
+
+  /** Reads to the end of the feed. Applying a page twice changes nothing, so reads may overlap. */
+  async readNewEntries() {
+    // An idle organization's block time, by which it lists commitments, can be earlier than its clock.
+    const blockTimeMillis = Date.parse(this.#session.status.block_time);
+    const hasEnded = (entry) => Date.parse(entry.window.end) <= blockTimeMillis;
+    let page;
+    do {
+      const query = new URLSearchParams({ resource: this.#resourceId, limit: PAGE_SIZE, after: this.#cursor });
+      page = await this.#session.sendRequest(`/v1/effects?${query}`);
+      for (const effect of page.effects.filter((each) => !hasEnded(each))) {
+        this.#getEffect(effect.id, effect).isLate = effect.late;
+      }
+      for (const notice of page.notices.filter((each) => !hasEnded(each))) {
+        this.#getEffect(notice.effect_id, notice).reasons.add(notice.reason);
+      }
+      this.#cursor = page.next_cursor;
+    } while (page.has_more);
+  }
+
+  /** Returns the effects whose window has not ended by the organization's clock, earliest start first. */
+  listComingEffects() {
+    const nowMillis = this.#session.getClockMillis();
+    // The effects of a round share its window.
+    return [...this.#effectsByRoundId.values()]
+      .map((effects) => [...effects.values()])
+      .filter(([first]) => Date.parse(first.window.end) > nowMillis)
+      .sort(([left], [right]) => Date.parse(left.window.start) - Date.parse(right.window.start))
+      .flat();
+  }
+
+  /** Returns `{tone, label}`. */
+  describeEffect({ isLate, reasons }) {
+    const reason = Object.keys(DESCRIPTION_BY_REASON).find((each) => reasons.has(each));
+    if (reason) {
+      return DESCRIPTION_BY_REASON[reason];
+    }
+    const label = isLate ? 'Issued late' : 'Issued';
+    return announcesDeclines(this.#session.status.rules_version)
+      ? { tone: isLate ? 'warning' : 'good', label }
+      : { tone: 'neutral', label: `${label}; may be declined` };
+  }
+
+  /** Returns `{tone, label, kw}` for each state among the effects of a committed holder that names its round. */
+  describeCommitment(holder) {
+    const effects = [...(this.#effectsByRoundId.get(holder.round_id)?.values() ?? [])];
+    const parts = effects.map((effect) => ({ ...this.describeEffect(effect), kw: effect.kw }));
+    // The effect is deferred, or the pledge was declined before the outcome and not committed.
+    const unissuedKw = holder.kw - sumKw(effects);
+    if (unissuedKw > 0) {
+      parts.push({ tone: 'warning', label: 'Not issued', kw: unissuedKw });
+    }
+    return [...Map.groupBy(parts, (part) => part.label).values()].map((group) => ({ ...group[0], kw: sumKw(group) }));
+  }
+
+  #getEffect(id, { round_id: roundId, resource, kw, window }) {
+    const effects = this.#effectsByRoundId.get(roundId) ?? this.#effectsByRoundId.set(roundId, new Map()).get(roundId);
+    return effects.get(id) ?? effects.set(id, { id, roundId, resource, kw, window, reasons: new Set() }).get(id);
+  }
+}
+
+function sumKw(items) {
+  return items.reduce((kw, item) => kw + item.kw, 0);
+}

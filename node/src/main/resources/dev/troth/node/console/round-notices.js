@@ -1,0 +1,50 @@
+// The notices at the top of a round's page: what it waits for, and what went wrong after its decision.
+
+import { getOrganizationId } from './api.js';
+import { formatWithLink } from './links.js';
+import { formatCount, formatIds, formatPower } from './quantities.js';
+import { isCurrent, isDecided, isDecidedLate, isHome, listAwaitedIds } from './round-state.js';
+import { renderNotice } from './widgets.js';
+
+/** `index` is absent until the pledges are read. */
+export function renderRoundNotices(session, round, index) {
+  const isFinalized = round.status === 'FINALIZED';
+  return [
+    renderWaitNotice(session, round),
+    round.status !== 'ABORTED' &&
+      !isCurrent(session, round) &&
+      renderNotice(
+        'warning',
+        `No news from the home, ${formatWithLink(session, getOrganizationId(round.id))}.`,
+        isFinalized ? 'Less may remain than this page shows.' : 'It may have decided or cancelled the round.',
+      ),
+    isDecidedLate(round) && renderNotice('warning', 'Decided after delivery began.', 'No effect was issued in time.'),
+    index && renderEffectNotice(index),
+  ];
+}
+
+function renderWaitNotice(session, round) {
+  const awaited = listAwaitedIds(session, round).map((id) => formatWithLink(session, id));
+  if (awaited.length === 0) {
+    return null;
+  }
+  let explanation = 'Only the home can decide. Pledged capacity stays held until its outcome arrives.';
+  if (isDecided(round)) {
+    explanation = 'The outcome is final, but not every organization has confirmed it or its deferred effects.';
+  } else if (isHome(session, round)) {
+    explanation = 'Votes or confirmations are outstanding. Firm capacity stays held until the decision.';
+  }
+  return renderNotice('warning', `Waiting for ${formatIds(awaited, 10)}.`, explanation);
+}
+
+function renderEffectNotice({ effectTotals, isComplete }) {
+  const formatTotal = ({ label, kw, count }) => `${label}: ${formatPower(kw)} in ${formatCount(count, 'pledge')}.`;
+  return (
+    effectTotals.length > 0 &&
+    renderNotice(
+      effectTotals[0].tone,
+      effectTotals.map(formatTotal).join(' '),
+      !isComplete && 'Among the pledges below only.',
+    )
+  );
+}

@@ -1,0 +1,16 @@
+// The console's only comparisons of rules versions.
+
+/** Version 2 announces declines: an operator can send one, also before the outcome, and the home reports what remains. */
+export function announcesDeclines(rulesVersion) {
+  return rulesVersion >= 2;
+}
+
+/** Returns whether an undecided round aborts when its window ends. */
+export function expiresWithWindow(rulesVersion) {
+  return rulesVersion >= 2;
+}
+
+/** Returns whether the replacement of a required pledge must reach that pledge's amount by default. */
+export function requiresNamedAmount(rulesVersion) {
+  return rulesVersion >= 2;
+}
