@@ -59,3 +59,24 @@ The scenario in `OverloadTest` offers 20 MB/s of commands to a group whose syncs
 draft expected a round to close within 4 s of its deadline, and failed. The group went through five elections in 6 s,
 and the decision came about 6.5 s after the deadline. The cause was the simulation's small log segments, which multiplied the
 syncs ([simulation.md](simulation.md#review-of-the-changed-tests)).
+
+## Conditions at their home, and the sum over all homes
+
+25,000 valid pledges with 1,024-node conditions exhausted every home replica's heap at the deadline, and again at each restart. The
+limit counted a round's encoded bytes, 5 a node. Closing kept each parsed condition and an object for each leaf, over 100 bytes a node.
+
+| Step | Result with 2 GiB of heap |
+| --- | --- |
+| Leaves and gates in primitive arrays, and no parsed condition retained. A pledge is charged 64 bytes a node against 1 GiB for the home, and a round may use half | No replica exits. 7,066 pledges are accepted, but their closing stalls the home for 1.8 s, and an unrelated pledge is late |
+| A round may use 128 MiB plus 512 bytes a pledge, and the timer budget counts a large condition as many pledges | 1,778 accepted; the slowest unrelated effect takes 481 ms |
+| The same input spread over 100 rounds | 9,421 accepted and none late, but an unrelated round at the same deadline waits 2.5 s behind them |
+
+Each is one run on a loaded machine. The remaining delay needs compiling before the deadline, or beside the fold.
+
+An organization may use twice what is still free. A fixed share would be too small for the one organization that brings half of the traffic,
+and a single pool would let one agent close the home to all. The refusal is `ROUND_FULL`, which a participant of version 1 accepts. It has no
+figure in its text, because a bundle cannot show the home's other rounds; replay takes it at its word, as it does a discontinuity.
+
+Every organization holds every home's rounds, so 60 limits of 256 MiB came to 15 GiB. A receiver cannot refuse an honest announcement, so the
+home's own limit falls with the size of the federation. A receiver allows the limit of half as many members, because the two add a new
+organization at different times.
