@@ -49,5 +49,5 @@ remove that, but version 1 must keep it, so the code would have three paths in p
 
 - Simulation: 300 seeds that start at version 1 pass with both profiles. They have 6,960 replica upgrades, 396 rollbacks and 1,887
   activations, and 3,440 version 1 rounds that opened in version 2 blocks. Each of four planted bugs fails within the first 9 seeds.
-- `tools/upgrade-check`: 5 organizations of 0.1.0, about 400 pledges/s, 100,200 accepted pledges. The slowest acknowledgement during 19
-  restarts took 0.70 s.
+- `tools/upgrade-check`: 5 organizations of 0.1.0, about 400 pledges/s, and 19 restarts, on a busy shared machine. Two runs passed, with
+  100,200 and 110,384 accepted pledges. The slowest acknowledgement took 0.70 and 1.40 s.

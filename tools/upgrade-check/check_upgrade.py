@@ -192,7 +192,7 @@ def main() -> int:
         "--new-release", type=Path, default=Path(__file__).resolve().parents[2], help="default: this tree"
     )
     parser.add_argument("--base-port", default=os.environ.get("TROTH_BASE_PORT", "7400"), help="the first of 30 ports")
-    parser.add_argument("--open-seconds", type=int, default=180, help="must outlast the upgrade of three organizations")
+    parser.add_argument("--open-seconds", type=int, default=240, help="must outlast the upgrade of three organizations")
     options = parser.parse_args()
     old, new = Release(options.old_release.resolve()), Release(options.new_release.resolve())
     directory = Path(tempfile.mkdtemp(prefix="troth-upgrade-"))
