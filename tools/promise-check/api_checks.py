@@ -7,16 +7,17 @@ from collections.abc import Iterator
 import bundles
 from client import UNKNOWN_RESULT_STATUSES, get_error_code, is_name_bound
 from history import History, group_by
+from identifiers import get_organization_id
 from probes import STALE_TOKEN_SECONDS
 from views import (
     CLOCK_TOLERANCE_SECONDS,
     SUMMARY_FIELDS,
     get_summary,
     get_terms,
+    is_decided,
     parse_window,
     select_fields,
 )
-from workload import is_decided
 
 # A view of a resource leaves out its later intervals.
 MAX_ESCROW_INTERVALS = 1000
@@ -111,26 +112,50 @@ def check_cancellations(history):
             yield f"{round_id} refused a cancellation while it was undecided, and is {outcome.get('status')}"
 
 
+def find_commitment_errors(history: History, entry: dict, pledges: list[dict]) -> Iterator[str]:
+    """Compares a resource's view with its `pledges`. Past commitments may have been pruned."""
+    consumers = [
+        (*parse_window(history.round_terms[each["round_id"]]["window"]), history.get_consumed_range(each["id"]))
+        for each in pledges
+    ]
+    intervals = [(*parse_window(each["window"]), each["committed_kw"]) for each in entry["response"].get("escrow", [])]
+    for instant, _, _ in intervals if len(intervals) == MAX_ESCROW_INTERVALS else intervals + consumers:
+        reported = sum(kw for start, end, kw in intervals if start <= instant < end)
+        least, most = (sum(kw[bound] for start, end, kw in consumers if start <= instant < end) for bound in (0, 1))
+        if instant > entry["received_at"] and not least <= reported <= most:
+            yield f"{entry['resource']} has committed_kw={reported} at {instant}, expected {least} to {most}"
+
+
+def check_agent_views(history: History) -> Iterator[str]:
+    """An agent sees only its own pledges, and gets the outcome's receipt unless that has details of another's."""
+    for entry in filter(is_decided, history.get_successes("read_round_as_agent")):
+        view, outcome = entry["response"], history.outcomes[entry["round"]]
+        pledges = [each for each in outcome["pledges"] if get_organization_id(each["id"]) == entry["organization"]]
+        own_ids = [each["id"] for each in pledges if each["resource"].endswith("-resource-0")]
+        is_withheld = any(
+            "reason" in each or "taken_by" in each or each.get("committed_kw", each["kw"]) != each["kw"]
+            for each in pledges
+            if each["id"] not in own_ids
+        )
+        reported = (
+            [each["id"] for each in view.get("pledges", [])],
+            "pledges_filtered" in view,
+            "receipt_withheld" in view,
+            "receipt" in view,
+        )
+        if reported != (expected := (own_ids, True, is_withheld, not is_withheld)):
+            yield f"{entry['round']} has (pledges, filtered, withheld, receipt)={reported}, expected {expected}"
+
+
 def check_final_views(history):
-    """After the faults, the filtered feeds, commitments, declines and lists of rounds agree with the outcomes."""
+    """After the faults, the filtered feeds, commitments and lists of rounds agree with the outcomes."""
     effects_by_resource = group_by(history.effects, lambda effect: effect["resource"])
     for resource_id, pages in group_by(history.get_successes("filter_feed"), lambda each: each["resource"]).items():
         if [effect for page in pages for effect in page["response"]["effects"]] != effects_by_resource[resource_id]:
             yield f"the feed with resource={resource_id} differs from the whole feed"
+    pledges_by_resource = group_by(history.listed_pledges.values(), lambda pledge: pledge["resource"])
     for entry in (each for each in history.get_successes("read_resource") if each.get("final")):
-        effects = [(*parse_window(each["window"]), each["kw"]) for each in effects_by_resource[entry["resource"]]]
-        escrow = entry["response"].get("escrow", [])
-        intervals = [(*parse_window(each["window"]), each["committed_kw"]) for each in escrow]
-        for instant, _, _ in intervals if len(intervals) == MAX_ESCROW_INTERVALS else intervals + effects:
-            reported, expected = (
-                sum(kw for start, end, kw in each if start <= instant < end) for each in (intervals, effects)
-            )
-            if reported != expected:
-                yield f"{entry['resource']} has committed_kw={reported} at {instant}, expected {expected}"
-    declined_ids = {entry["response"]["id"] for entry in history.get_successes("decline_effect")}
-    for entry in (each for each in history.get_successes("read_pledge") if each.get("final")):
-        if entry["pledge"] in declined_ids and entry["response"].get("effect_response") != "DECLINED":
-            yield f"the decline of {entry['pledge']} is missing at {entry['replica']}"
+        yield from find_commitment_errors(history, entry, pledges_by_resource[entry["resource"]])
     for entry in history.get_entries("list_rounds"):
         listed = Counter((each["id"], *select_fields(each, SUMMARY_FIELDS).values()) for each in entry["rounds"])
         expected = Counter(

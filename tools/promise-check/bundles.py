@@ -25,7 +25,9 @@ DISPOSITIONS = (
     "WITHDRAWN",
     "ROUND_ABORTED",
     "SURPLUS",
+    "DECLINED",
 )
+EFFECT_RESPONSES = {1: "ACKNOWLEDGED", 2: "DECLINED", 3: "EXPIRED"}
 
 decode_block = create_decoder(
     {
@@ -40,6 +42,7 @@ decode_bundle = create_decoder(
     {1: ("round_id", bytes.decode), 2: ("blocks", [decode_block]), 3: ("key_histories", [decode_key_history])}
 )
 decode_numbers = create_decoder({1: ("numbers", decode_packed_varints)})
+decode_organization_ids = create_decoder({1: ("organization_ids", [bytes.decode])})
 decode_offer = create_decoder({1: ("name", bytes.decode), 2: ("terms", decode_pledge_terms)})
 decode_dispositions = create_decoder(
     {
@@ -52,17 +55,25 @@ decode_event = create_decoder(
     {
         1: ("cause", create_decoder({1: ("sender", bytes.decode), 2: ("sequence", int)})),
         3: ("offer_answered", create_decoder({1: ("offer", decode_offer), 2: ("number", int)})),
-        7: ("votes_received", create_decoder({1: ("ready", decode_packed_varints)})),
+        6: ("votes_requested", decode_numbers),
+        7: ("votes_received", create_decoder({1: ("ready", decode_packed_varints), 5: ("request_time_millis", int)})),
         8: ("locks_released", decode_numbers),
-        11: ("parked", bytes),
         12: (
             "decided",
             create_decoder({1: ("summary", decode_outcome_summary), 2: ("dispositions", decode_dispositions)}),
         ),
-        13: ("applied", bytes),
+        13: ("applied", create_decoder({4: ("time_millis", int), 5: ("outcome_hash", bytes)})),
         14: ("activated", decode_numbers),
         15: ("settled", bytes),
+        16: ("effect_reported", create_decoder({1: ("number", int), 2: ("response", EFFECT_RESPONSES.get)})),
         18: ("precommitted", decode_numbers),
+        19: ("confirmation_requested", decode_organization_ids),
+        20: ("confirmed", create_decoder({1: ("request_time_millis", int)})),
+        21: ("confirmation_timed_out", bytes),
+        22: ("activation_applied", decode_numbers),
+        23: ("notice_sent", create_decoder({2: ("numbers", decode_packed_varints)})),
+        24: ("previous_hash", bytes),
+        25: ("asked_early", decode_organization_ids),
     }
 )
 decode_run = create_decoder(
@@ -70,7 +81,7 @@ decode_run = create_decoder(
         1: ("actor_id", bytes.decode),
         2: ("first_sequence", int),
         3: ("previous_height", int),
-        7: ("events", [decode_event]),
+        7: ("events", [bytes]),
     }
 )
 
@@ -85,6 +96,7 @@ def select_key_history(key_histories: dict[str, list[dict]], certificate: dict) 
 
 
 def verify_causes(receipt_verifier, key_histories, block, events, home_id):
+    """Adds the certified message to each `cause` of `events`."""
     locations = [event["cause"] for event in events if "cause" in event]
     for location, cause in zip(locations, block.get("causes", []), strict=True):
         batch = block["batches"][cause.get("batch_index", 0)]
@@ -94,6 +106,7 @@ def verify_causes(receipt_verifier, key_histories, block, events, home_id):
         proven = (certified.sender, certified.receiver, certified.sequence)
         claimed = (location["sender"], home_id, location.get("sequence", 0))
         require(proven == claimed, f"a cause proves (sender, receiver, sequence)={proven}, expected {claimed}")
+        location["message"] = certified.message
 
 
 def verify_bundle(receipt_verifier, round_id, content):
@@ -121,7 +134,7 @@ def verify_bundle(receipt_verifier, round_id, content):
             require(
                 position == expected, f"(actor_id, first_sequence, previous_height)={position}, expected {expected}"
             )
-            events += [{**event, "block_time": header[6] / 1000} for event in run["events"]]
+            events += [{**decode_event(each), "bytes": each, "time_millis": header[6]} for each in run["events"]]
             previous_height = header[4]
         verify_causes(receipt_verifier, key_histories, block, events[first_event_index:], home_id)
     sequences = {}
@@ -151,7 +164,7 @@ def get_decision(events):
 
 
 def get_precommitted_numbers(events):
-    return [number for event in events if "precommitted" in event for number in event["precommitted"]["numbers"]]
+    return list_numbers(events, "precommitted")
 
 
 def get_pledge_ids(events: list[dict]) -> dict[int, str]:
@@ -163,12 +176,15 @@ def get_deferred_numbers(events: list[dict]) -> list[int]:
     return [each["number"] for each in details if each.get("deferred")]
 
 
-def get_ready_numbers(events: list[dict]) -> set[int]:
-    """Returns the pledges whose vote was READY at the decision."""
-    numbers: set[int] = set()
-    for event in itertools.takewhile(lambda each: "decided" not in each, events):
-        numbers.update(event.get("votes_received", {}).get("ready", []))
-        numbers.difference_update(event.get("locks_released", {}).get("numbers", []))
-        if "parked" in event:
-            numbers.clear()
-    return numbers
+def get_undelivered_numbers(events: list[dict]) -> set[int]:
+    """Returns the pledges that `events` report as declined or expired."""
+    reports = (event["effect_reported"] for event in events if "effect_reported" in event)
+    return {each["number"] for each in reports if each["response"] != "ACKNOWLEDGED"}
+
+
+def select_events_before(events: list[dict], *kinds: str) -> list[dict]:
+    return list(itertools.takewhile(lambda event: event.keys().isdisjoint(kinds), events))
+
+
+def list_numbers(events: list[dict], kind: str) -> list[int]:
+    return [number for event in events for number in event.get(kind, {}).get("numbers", [])]

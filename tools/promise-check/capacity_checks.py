@@ -17,9 +17,11 @@ from views import (
     compute_overlap_seconds,
     contains_instant,
     get_capacity_kw,
+    get_energy_kwh,
+    get_limit_kw,
+    is_decided,
     parse_window,
 )
-from workload import is_decided
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,10 @@ class Hold:
     is_firm: bool
     kw: int
     committed_kw: int
+    # The least and the most that it consumes for good, which a decline can make more than `committed_kw`.
+    min_consumed_kw: int
+    max_consumed_kw: int
+    may_be_declined: bool
     # Whether the answer was INSUFFICIENT_CAPACITY, in which case nothing was held.
     is_refused: bool
     # The admission was decided between these two times.
@@ -40,7 +46,7 @@ class Hold:
     answered_at: float
     # The escrow was `kw` from `answered_at` until at least this time.
     held_until: float
-    # From this time on, the escrow was `committed_kw`.
+    # From this time on, the escrow was what it consumes for good.
     resolved_at: float
     # The pledge was not locked before this time.
     closing_at: float
@@ -84,6 +90,9 @@ def create_holds(history: History) -> dict[str, list[Hold]]:
             is_firm=request["escrow"] == "FIRM",
             kw=max(each["request"]["kw"] for each in answers or submissions),
             committed_kw=listed.get("committed_kw", 0),
+            min_consumed_kw=history.get_consumed_range(pledge_id)[0],
+            max_consumed_kw=history.get_consumed_range(pledge_id)[1],
+            may_be_declined=bool(history.declines.get(pledge_id)),
             is_refused=any(get_error_code(each) == "INSUFFICIENT_CAPACITY" for each in answers),
             sent_at=find_first_time(submissions, "sent_at"),
             answered_at=find_first_time(answers),
@@ -98,14 +107,14 @@ def create_holds(history: History) -> dict[str, list[Hold]]:
 def compute_maximum_kw(hold: Hold, start: float, end: float) -> int:
     if hold.is_refused or end < hold.sent_at:
         return 0
-    return hold.committed_kw if hold.resolved_at < start else hold.kw
+    return hold.max_consumed_kw if hold.resolved_at < start else hold.kw
 
 
 def compute_minimum_kw(hold: Hold, start: float, end: float) -> int:
     """Returns the kW that were held for a firm pledge, or committed, throughout the interval."""
     if start < (hold.answered_at if hold.is_firm else hold.resolved_at):
         return 0
-    return hold.kw if hold.is_firm and end < hold.held_until else hold.committed_kw
+    return hold.kw if hold.is_firm and end < hold.held_until else hold.min_consumed_kw
 
 
 def compute_upper_bound(
@@ -130,13 +139,17 @@ def select_holds_at(holds: list[Hold], instant: float) -> list[tuple[Hold, float
     return [(each, 1) for each in holds if contains_instant(each.window, instant)]
 
 
+def weigh_by_overlap(holds: list[Hold], period: dict) -> list[tuple[Hold, float]]:
+    return [(each, compute_overlap_seconds(period, each.window)) for each in holds]
+
+
 class TermsTimeline:
     """The interval in which each PUT of one resource may have been in force."""
 
     def __init__(self, history: History, resource_id: str) -> None:
         views = [
             each
-            for each in history.get_successes("read_resource", "change_capacity")
+            for each in history.get_successes("read_resource", "change_capacity", "move_budget")
             if each["resource"] == resource_id
         ]
         self._intervals = []
@@ -145,24 +158,24 @@ class TermsTimeline:
             replaced_at = find_first_time(each for each in views if each["response"]["version"] > version)
             self._intervals.append((entry["sent_at"], replaced_at, entry["request"]))
 
-    def find_capacities(self, instant: float, start: float, end: float) -> list[int]:
-        """Returns each capacity at `instant` that may have been in force at some time from `start` to `end`."""
-        return [
-            get_capacity_kw(terms, instant) for first, last, terms in self._intervals if first <= end and start <= last
-        ]
+    def find_terms(self, start: float, end: float) -> list[dict]:
+        """Returns the terms that may have been in force at some time from `start` to `end`."""
+        return [terms for first, last, terms in self._intervals if first <= end and start <= last]
 
 
 def iterate_constraints(
-    history: History, timeline: TermsTimeline, hold: Hold, holds: list[Hold]
+    timeline: TermsTimeline, hold: Hold, holds: list[Hold]
 ) -> Iterator[tuple[list[tuple[Hold, float]], list[int]]]:
     """Yields the weighted holds and the possible limits of each instant and energy budget that `hold` must fit."""
     rivals = [each for each in holds if compute_overlap_seconds(each.window, hold.window)]
+    possible_terms = timeline.find_terms(hold.sent_at, hold.answered_at)
     for instant in {max(parse_window(each.window)[0], parse_window(hold.window)[0]) for each in rivals}:
-        yield select_holds_at(rivals, instant), timeline.find_capacities(instant, hold.sent_at, hold.answered_at)
-    for budget in history.resource_terms[hold.resource_id].get("energy_budgets", []):
-        if compute_overlap_seconds(budget["period"], hold.window):
-            weighted_holds = [(each, compute_overlap_seconds(budget["period"], each.window)) for each in holds]
-            yield weighted_holds, [3600 * budget["energy_kwh"]]
+        yield select_holds_at(rivals, instant), [get_capacity_kw(each, instant) for each in possible_terms]
+    periods = {
+        each["period"]["start"]: each["period"] for terms in possible_terms for each in terms.get("energy_budgets", [])
+    }
+    for period in (each for each in periods.values() if compute_overlap_seconds(each, hold.window)):
+        yield weigh_by_overlap(holds, period), [3600 * get_energy_kwh(each, period) for each in possible_terms]
 
 
 def may_exceed_limit(hold: Hold, weighted_holds: list[tuple[Hold, float]], limit: int) -> bool:
@@ -183,7 +196,7 @@ def check_admissions(history: History) -> Iterator[str]:
         timeline = TermsTimeline(history, resource_id)
         for hold in holds:
             interval, listed = (hold.sent_at, hold.answered_at), history.listed_pledges.get(hold.pledge_id)
-            constraints = iterate_constraints(history, timeline, hold, holds)
+            constraints = iterate_constraints(timeline, hold, holds)
             if hold.is_refused:
                 if not any(
                     may_exceed_limit(hold, weighted_holds, min(limits)) for weighted_holds, limits in constraints
@@ -198,21 +211,42 @@ def check_admissions(history: History) -> Iterator[str]:
 
 
 def check_capacity_changes(history: History) -> Iterator[str]:
-    """A capacity is never below what is held or committed, and only such a change gets CAPACITY_IN_USE."""
+    """A limit is never below what is held, or committed and not declined. Only such a change gets CAPACITY_IN_USE."""
     holds_by_resource = create_holds(history)
     for resource_id, entries in group_by(history.get_entries("change_capacity"), lambda each: each["resource"]).items():
         holds, timeline = holds_by_resource[resource_id], TermsTimeline(history, resource_id)
+        undeclined = [each for each in holds if not each.may_be_declined]
         for entry in entries:
-            [step], interval = entry["request"]["schedule"], (entry["sent_at"], entry["received_at"])
-            rivals, capacity_kw = select_holds_at(holds, parse_window(step["window"])[0]), step["capacity_kw"]
-            if entry["status"] == 200 and (escrow_kw := compute_lower_bound(rivals, *interval)) > capacity_kw:
-                yield f"{resource_id} accepted {step} with an escrow of at least {escrow_kw} kW"
-            escrow_kw = compute_upper_bound(rivals, *interval, counts_unlocked=False)
-            if get_error_code(entry) == "CAPACITY_IN_USE" and escrow_kw <= capacity_kw:
-                yield f"{resource_id} refused {step} with an escrow of at most {escrow_kw} kW"
+            request, interval = entry["request"], (entry["sent_at"], entry["received_at"])
+            [limit] = request.get("schedule") or request["energy_budgets"]
+            window = limit.get("window") or limit["period"]
+            instant, limit_kw = parse_window(window)[0], get_limit_kw(request, window)
+            escrow_kw = compute_lower_bound(select_holds_at(undeclined, instant), *interval)
+            if entry["status"] == 200 and escrow_kw > limit_kw:
+                yield f"{resource_id} accepted {limit} with an escrow of at least {escrow_kw} kW"
+            escrow_kw = compute_upper_bound(select_holds_at(holds, instant), *interval, counts_unlocked=False)
+            if get_error_code(entry) == "CAPACITY_IN_USE" and escrow_kw <= limit_kw:
+                yield f"{resource_id} refused {limit} with an escrow of at most {escrow_kw} kW"
         for hold in (each for each in holds if each.committed_kw):
             instant, interval = parse_window(hold.window)[0], (hold.resolved_at, hold.resolved_at)
-            escrow_kw = compute_lower_bound(select_holds_at(holds, instant), *interval)
-            capacity_kw = max(timeline.find_capacities(instant, *interval))
-            if escrow_kw > capacity_kw:
-                yield f"{hold.pledge_id} is committed with an escrow of {escrow_kw} kW, capacity_kw={capacity_kw}"
+            escrow_kw = compute_lower_bound(select_holds_at(undeclined, instant), *interval)
+            limit_kw = max(get_limit_kw(each, hold.window) for each in timeline.find_terms(*interval))
+            if escrow_kw > limit_kw:
+                yield f"{hold.pledge_id} is committed with an escrow of {escrow_kw} kW and a limit of {limit_kw} kW"
+
+
+def check_energy_balances(history: History) -> Iterator[str]:
+    """A budget counts every hold and commitment in its period, also one that was pruned before the budget was put."""
+    holds_by_resource = create_holds(history)
+    for entry in history.get_successes("read_resource"):
+        interval = (entry["sent_at"], entry["received_at"])
+        for balance in entry["response"].get("energy_balances", []):
+            weighted_holds = [
+                each for each in weigh_by_overlap(holds_by_resource[entry["resource"]], balance["period"]) if each[1]
+            ]
+            least_kwh = compute_lower_bound(weighted_holds, *interval) / 3600
+            most_kwh = compute_upper_bound(weighted_holds, *interval, counts_unlocked=False) / 3600
+            # `remaining_kwh` is rounded, and is 0 if declined commitments exceed a lowered budget.
+            low_kwh, high_kwh = (max(0, balance["energy_kwh"] - each) for each in (most_kwh, least_kwh))
+            if not low_kwh - 1 < balance["remaining_kwh"] < high_kwh + 1:
+                yield f"{entry['resource']} reported {balance}, with {least_kwh} to {most_kwh} kWh in escrow"

@@ -10,11 +10,17 @@ import api_checks
 import capacity_checks
 import checks
 import clearing_checks
+import confirmation_checks
+import hash_checks
 import key_set_checks
+import notice_checks
+import planted_capacity_errors  # noqa: F401
 import planted_errors  # noqa: F401 (importing it registers the errors)
+import planted_notice_errors  # noqa: F401
+import refusal_checks
 from bundles import get_precommitted_numbers
 from client import get_error_code, parse_time
-from history import History, load_entries
+from history import RESPONSE_OPERATIONS, History, load_entries
 from planting import run_planted_errors
 from receipts import ReceiptVerifier
 from views import CLOCK_TOLERANCE_SECONDS
@@ -31,9 +37,18 @@ CHECKS = [
     checks.check_liveness,
     clearing_checks.check_right_answers,
     clearing_checks.check_merit_order,
-    clearing_checks.check_deferred_effects,
+    confirmation_checks.check_fresh_decisions,
+    confirmation_checks.check_deferred_effects,
+    notice_checks.check_declines,
+    notice_checks.check_notices,
+    notice_checks.check_expiry,
+    notice_checks.check_settlement,
     capacity_checks.check_admissions,
     capacity_checks.check_capacity_changes,
+    capacity_checks.check_energy_balances,
+    refusal_checks.check_ceiling,
+    refusal_checks.check_references,
+    refusal_checks.check_retryable_errors,
     key_set_checks.check_key_sets,
     api_checks.check_names,
     api_checks.check_resource_writes,
@@ -41,7 +56,9 @@ CHECKS = [
     api_checks.check_stale_tokens,
     api_checks.check_cancellations,
     api_checks.check_final_views,
+    api_checks.check_agent_views,
     api_checks.check_bundles,
+    hash_checks.check_round_hashes,
 ]
 
 
@@ -50,9 +67,18 @@ def count_results(entries):
 
 
 def print_coverage(history, entry_count):
-    requests = history.get_entries("submit_pledge", "withdraw_pledge", "cancel_round")
+    requests = history.get_entries("submit_pledge", "withdraw_pledge", "cancel_round", *RESPONSE_OPERATIONS)
     probes = history.get_entries(
-        "repeat_pledge", "repeat_round", "write_resource", "change_capacity", "use_token", "use_token_stale"
+        "repeat_pledge",
+        "repeat_round",
+        "write_resource",
+        "change_capacity",
+        "use_token",
+        "use_token_stale",
+        "move_budget",
+        "exceed_ceiling",
+        "name_unknown_round",
+        "name_unknown_organization",
     )
     counters = {
         "faults": Counter(entry["kind"] for entry in history.get_entries("fault")),
@@ -70,6 +96,9 @@ def print_coverage(history, entry_count):
         "probes": count_results(probes),
         "outcomes": Counter(each.get("abort_reason", each["status"]) for each in history.outcomes.values()),
         "dispositions": Counter(str(each.get("disposition")) for each in history.listed_pledges.values()),
+        "notices": Counter(
+            f"{each['reason']} {'issued' if each['issued'] else 'unissued'}" for each in history.notices
+        ),
         "audits": Counter(" ".join(entry["command"][:2]) for entry in history.get_entries("audit")),
     }
     print(f"{entry_count} entries, {len(history.effects)} effects, {len(history.receipts)} receipts")

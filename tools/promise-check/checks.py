@@ -2,9 +2,11 @@
 
 from collections import Counter
 
+from bundles import get_precommitted_numbers
 from client import get_error_code, parse_time
-from history import PLEDGE_OPERATIONS, ROUND_OPERATIONS, group_by
+from history import PLEDGE_OPERATIONS, RESPONSE_OPERATIONS, ROUND_OPERATIONS, History, group_by
 from identifiers import get_organization_id
+from refusal_checks import may_name_ended_pledge
 from views import (
     ACKNOWLEDGED_STATUSES,
     CLOCK_TOLERANCE_SECONDS,
@@ -12,11 +14,11 @@ from views import (
     compute_overlap_seconds,
     get_summary,
     get_terms,
+    is_decided,
     parse_window,
     select_fields,
 )
 from wire import decode_outcome_summary, decode_pledge_terms, decode_protobuf
-from workload import is_decided
 
 
 def check_one_outcome(history):
@@ -39,11 +41,15 @@ def check_one_outcome(history):
                 yield f"{entry['organization']} reported {reported} for {pledge['id']}; its home ended with {expected}"
     for round_id, outcome in history.outcomes.items():
         decided_at, reason = parse_time(outcome["decided_at"]), outcome.get("abort_reason")
-        decide_by = history.round_terms[round_id].get("decide_by")
+        terms = history.round_terms[round_id]
+        expiry = min(terms["window"]["end"], terms.get("decide_by", terms["window"]["end"]), key=parse_time)
         if reason == "CANCELLED" and round_id not in cancelled_round_ids:
             yield f"{round_id} is CANCELLED without a request"
-        if reason == "EXPIRED" and (not decide_by or decided_at < parse_time(decide_by)):
-            yield f"{round_id} is EXPIRED at {outcome['decided_at']} with decide_by={decide_by}"
+        if reason == "EXPIRED" and decided_at < parse_time(expiry):
+            yield f"{round_id} is EXPIRED at {outcome['decided_at']}, before {expiry}"
+        is_precommitted = get_precommitted_numbers(history.valid_bundles.get(round_id, []))
+        if outcome["status"] == "FINALIZED" and decided_at >= parse_time(expiry) and not is_precommitted:
+            yield f"{round_id} is FINALIZED at {outcome['decided_at']}, but it expired at {expiry}"
         if reason != "CANCELLED" and decided_at < history.get_deadline(round_id):
             yield f"{round_id} was decided at {outcome['decided_at']}, before its deadline"
 
@@ -78,7 +84,10 @@ def check_durability(history):
 
 
 def check_atomic_effects(history):
-    """Promise 3: the feeds hold exactly the committed pledges of the finalized rounds."""
+    """Promise 3: the feeds hold exactly the committed pledges of the finalized rounds.
+
+    A notice stands for an effect that was cancelled. `check_notices` judges its reason.
+    """
     expected_effects = {}
     for round_id, outcome in history.outcomes.items():
         window = parse_window(history.round_terms[round_id]["window"])
@@ -87,17 +96,44 @@ def check_atomic_effects(history):
             if outcome["status"] != "FINALIZED":
                 yield f"{pledge['id']} is COMMITTED in {round_id}, which is {outcome['status']}"
     effects = {
-        each["id"]: (each["round_id"], each["resource"], each["kw"], parse_window(each["window"]))
-        for each in history.effects
+        each.get("id") or each["effect_id"]: (
+            each["round_id"],
+            each["resource"],
+            each["kw"],
+            parse_window(each["window"]),
+        )
+        for each in [notice for notice in history.notices if not notice["issued"]] + history.effects
     }
     for effect_id in sorted(expected_effects.keys() | effects.keys()):
         if effects.get(effect_id) != expected_effects.get(effect_id):
             yield f"effect {effect_id} is {effects.get(effect_id)}, expected {expected_effects.get(effect_id)}"
 
 
+def compute_declined_kw(history: History, entry: dict, window: dict) -> int:
+    """Returns the declined kW in `window` that a change of capacity before the read `entry` may have disregarded."""
+    changes = (each for each in history.resource_writes[entry["resource"]] if "schedule" in each["request"])
+    if not any(each["sent_at"] < entry["received_at"] for each in changes):
+        return 0
+    return sum(
+        history.get_consumed_range(key)[1]
+        for key, pledge in history.listed_pledges.items()
+        if pledge["resource"] == entry["resource"]
+        and compute_overlap_seconds(history.round_terms[pledge["round_id"]]["window"], window)
+        and any(each["sent_at"] < entry["received_at"] for each in history.declines[key])
+    )
+
+
 def check_no_double_count(history):
-    """Promise 4: effects fit each resource's capacity at every instant, and each of its energy budgets."""
-    for resource_id, effects in group_by(history.effects, lambda effect: effect["resource"]).items():
+    """Promise 4: effects and declined holds fit each resource's capacity at every instant, and its energy budgets."""
+    consumers = {
+        key: {
+            **each,
+            "kw": history.get_consumed_range(key)[0],
+            "window": history.round_terms[each["round_id"]]["window"],
+        }
+        for key, each in history.listed_pledges.items()
+    } | {each["id"]: each for each in history.effects}
+    for resource_id, effects in group_by(consumers.values(), lambda effect: effect["resource"]).items():
         terms = history.resource_terms[resource_id]
         intervals = [(*parse_window(effect["window"]), effect["kw"]) for effect in effects]
         for instant, _, _ in intervals:
@@ -112,7 +148,8 @@ def check_no_double_count(history):
                 yield f"{resource_id} has effects of {energy_kwh} kWh in {budget}"
     for entry in history.get_successes("read_resource"):
         for interval in entry["response"].get("escrow", []):
-            if interval["committed_kw"] + interval["firm_kw"] + interval["locked_kw"] > interval["capacity_kw"]:
+            excess_kw = interval["committed_kw"] + interval["firm_kw"] + interval["locked_kw"] - interval["capacity_kw"]
+            if excess_kw > 0 and excess_kw > compute_declined_kw(history, entry, interval["window"]):
                 yield f"{entry['resource']} reported {interval}"
 
 
@@ -254,9 +291,13 @@ def check_liveness(history):
         "read_resource",
         "write_resource",
         "change_capacity",
+        "move_budget",
+        "read_round_as_agent",
+        *RESPONSE_OPERATIONS,
         "revoke_token",
     ):
         # An outage can delay an open_round past its own deadline.
         is_late_opening = entry["operation"] == "open_round" and entry["status"] == 400
-        if entry["status"] in (400, 401, 403, 500) and not is_late_opening:
+        is_expected = is_late_opening or (entry["status"] == 400 and may_name_ended_pledge(history, entry))
+        if entry["status"] in (400, 401, 403, 500) and not is_expected:
             yield f"a valid {entry['operation']} at {entry['organization']} returned {entry['response']}"

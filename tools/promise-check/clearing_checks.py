@@ -1,29 +1,34 @@
-"""Recomputes what each round had to decide: its pledges, their amounts, and which effects wait."""
+"""Recomputes what each round had to decide: its pledges and their amounts."""
 
-from collections.abc import Iterator
 from dataclasses import replace
 
-import bundles
-from history import PLEDGE_OPERATIONS, History, group_by
-from identifiers import get_organization_id
+from history import History, group_by
 from oracle import Bid, Member, get_total_kw, select_by_merit, solve_conditions
 from views import (
-    CLOCK_TOLERANCE_SECONDS,
     compute_overlap_seconds,
-    get_capacity_kw,
     get_grace_seconds,
+    get_limit_kw,
     get_waited_seconds,
-    parse_window,
 )
+
+# No vote could have committed these.
+IMPOSSIBLE_DISPOSITIONS = ("WITHDRAWN", "DECLINED", "CAPACITY_TAKEN")
 
 
 def create_members(history, outcome, excluded_dispositions):
     members = {}
     for pledge in (each for each in outcome["pledges"] if each.get("disposition") not in excluded_dispositions):
         resource = history.resource_terms[pledge["resource"]]
-        ids = frozenset({pledge["id"], pledge.get("replaces")})
-        counted_kw = pledge["kw"] if resource["product"] == "shed" else 0
-        members[pledge["id"]] = Member(ids, pledge["resource"], resource["zone"], counted_kw, pledge.get("condition"))
+        # The workload replaces no replacement. Only its capped rounds have a `min_kw`.
+        chain = [each for each in outcome["pledges"] if each["id"] in (pledge["id"], pledge.get("replaces"))]
+        members[pledge["id"]] = Member(
+            required_kw_by_id={each["id"]: each.get("min_kw", each["kw"]) for each in chain},
+            resource=pledge["resource"],
+            zone=resource["zone"],
+            kw=pledge["kw"],
+            has_round_product=resource["product"] == "shed",
+            condition=pledge.get("condition"),
+        )
     return members
 
 
@@ -32,23 +37,23 @@ def select_called(members: dict[str, Member], outcome: dict) -> dict[str, Member
     amounts = {
         each["id"]: each["committed_kw"] for each in outcome["pledges"] if each.get("disposition") == "COMMITTED"
     }
-    return {
-        key: replace(each, counted_kw=min(each.counted_kw, amounts[key]))
-        for key, each in members.items()
-        if key in amounts
-    }
+    return {key: replace(each, kw=amounts[key]) for key, each in members.items() if key in amounts}
+
+
+def get_called_members(history: History, outcome: dict) -> dict[str, Member]:
+    return select_called(create_members(history, outcome, ()), outcome)
 
 
 def find_outcome_errors(history, round_id, outcome):
     terms = history.round_terms[round_id]
     pledges = {pledge["id"]: pledge for pledge in outcome["pledges"]}
     if outcome.get("abort_reason") == "TARGET_NOT_MET":
-        possible_kw = get_total_kw(solve_conditions(create_members(history, outcome, ("WITHDRAWN", "CAPACITY_TAKEN"))))
+        possible_kw = get_total_kw(solve_conditions(create_members(history, outcome, IMPOSSIBLE_DISPOSITIONS)))
         if not 0 < terms["target_kw"] - possible_kw == outcome.get("shortfall_kw"):
             yield f"shortfall_kw={outcome.get('shortfall_kw')}, but {possible_kw} of {terms['target_kw']} kW held"
     if outcome["status"] != "FINALIZED":
         return
-    holding = solve_conditions(create_members(history, outcome, ("WITHDRAWN", "CAPACITY_TAKEN", "UNCONFIRMED")))
+    holding = solve_conditions(create_members(history, outcome, (*IMPOSSIBLE_DISPOSITIONS, "UNCONFIRMED")))
     selected = ("COMMITTED", "SURPLUS") if "cap_kw" in terms else ("COMMITTED",)
     if holding.keys() != {key for key, pledge in pledges.items() if pledge.get("disposition") in selected}:
         yield f"the pledges that are {selected} are not the greatest fixed point {sorted(holding)}"
@@ -70,12 +75,12 @@ def could_be_taken(history, pledge, rival_requests):
     span = budgets[0]["period"] if budgets else window
     demand_kw = 0
     for entry in rival_requests:
-        is_committed = history.listed_pledges.get(entry["pledge"], {}).get("disposition") == "COMMITTED"
-        may_compete = is_committed or entry["request"]["escrow"] == "FIRM" or entry["round"] == pledge["round_id"]
+        may_consume = history.get_consumed_range(entry["pledge"])[1] > 0
+        may_compete = may_consume or entry["request"]["escrow"] == "FIRM" or entry["round"] == pledge["round_id"]
         if may_compete and compute_overlap_seconds(history.round_terms[entry["round"]]["window"], span):
             demand_kw += entry["request"]["kw"]
     writes = history.resource_writes[pledge["resource"]]
-    return demand_kw > min(get_capacity_kw(each["request"], parse_window(window)[0]) for each in writes)
+    return demand_kw > min(get_limit_kw(each["request"], window) for each in writes)
 
 
 def check_right_answers(history):
@@ -108,7 +113,7 @@ def get_expected_calls(history, outcome):
     is_confirmed = get_waited_seconds(history, outcome) < get_grace_seconds(history, outcome)
     if "cap_kw" not in terms or outcome["status"] != "FINALIZED" or not is_confirmed:
         return None
-    holding = solve_conditions(create_members(history, outcome, ("WITHDRAWN", "CAPACITY_TAKEN", "UNCONFIRMED")))
+    holding = solve_conditions(create_members(history, outcome, (*IMPOSSIBLE_DISPOSITIONS, "UNCONFIRMED")))
     bids = [
         Bid(each["id"], each["kw"], each.get("min_kw", each["kw"]), each.get("price_per_mwh", 0))
         for each in outcome["pledges"]
@@ -124,51 +129,3 @@ def check_merit_order(history):
         called = {each["id"]: each["committed_kw"] for each in outcome["pledges"] if "committed_kw" in each}
         if expected is not None and called != expected:
             yield f"{round_id} called {called}, expected {expected}"
-
-
-def is_supported(pledge_id: str, called: dict[str, Member], ready_ids: set[str], applied_ids: set[str]) -> bool:
-    """Whether the condition holds among `ready_ids`, and the pledges of its own organization and of `applied_ids`."""
-    organization_ids = applied_ids | {get_organization_id(pledge_id)}
-    return pledge_id in solve_conditions(
-        {key: each for key, each in called.items() if key in ready_ids or get_organization_id(key) in organization_ids}
-    )
-
-
-def find_deferral_errors(history: History, outcome: dict, events: list[dict]) -> Iterator[str]:
-    pledge_ids = bundles.get_pledge_ids(events)
-    ready_ids = {pledge_ids[number] for number in bundles.get_ready_numbers(events)}
-    if not history.round_terms[outcome["id"]].get("confirm_firm_pledges", True):
-        ready_ids |= {each["id"] for each in outcome["pledges"] if each["escrow"] == "FIRM"}
-    called = select_called(create_members(history, outcome, ()), outcome)
-    confirmed = solve_conditions({key: each for key, each in called.items() if key in ready_ids})
-    deferred_ids = {pledge_ids[number] for number in bundles.get_deferred_numbers(events)}
-    for pledge_id in called.keys() - deferred_ids:
-        if not is_supported(pledge_id, called, ready_ids, set()):
-            yield f"{pledge_id} is not deferred, but its condition depends on an organization that did not vote"
-    for pledge_id in deferred_ids & confirmed.keys():
-        yield f"{pledge_id} is deferred, but its condition holds among the READY pledges"
-    applied_ids: set[str] = set()
-    for event in events:
-        if "applied" in event:
-            applied_ids.add(event["cause"]["sender"])
-        for pledge_id in (pledge_ids[number] for number in event.get("activated", {}).get("numbers", [])):
-            if not is_supported(pledge_id, called, ready_ids, applied_ids):
-                yield f"{pledge_id} was activated when only {sorted(applied_ids)} had applied the outcome"
-
-
-def check_deferred_effects(history: History) -> Iterator[str]:
-    """No agent is told to act before each organization that its condition depends on has voted or applied."""
-    for round_id, events in history.valid_bundles.items():
-        yield from find_deferral_errors(history, history.outcomes[round_id], events)
-    issued = [
-        (each["id"], page) for page in history.get_successes("follow_feed") for each in page["response"]["effects"]
-    ]
-    issued += [
-        (entry["pledge"], entry)
-        for entry in history.get_successes(*PLEDGE_OPERATIONS)
-        if entry["response"].get("disposition") == "COMMITTED" and not entry["response"].get("deferred")
-    ]
-    for pledge_id, entry in issued:
-        early_seconds = history.activation_times.get(pledge_id, 0) - entry["received_at"]
-        if early_seconds > CLOCK_TOLERANCE_SECONDS:
-            yield f"{entry['operation']} showed the effect of {pledge_id} {early_seconds:.3f} s before its activation"

@@ -93,10 +93,11 @@ def read_final_state(workload):
     settled_round_ids = [round_id for round_id, is_settled in zip(round_ids, settled_flags, strict=True) if is_settled]
     organizations = client.cluster.organizations.values()
     replicas = [(each.id, replica_id) for each in organizations for replica_id in each.replica_urls]
-    resource_ids = workload.dedicated_resource_ids + workload.resource_ids
+    resource_ids = list(workload.resource_terms)
     run_in_parallel(read_round, round_ids)
     run_in_parallel(read_pledge, list(workload.pledge_rounds))
     run_in_parallel(partial(workload.read_resource, client.call, final=True), resource_ids)
+    run_in_parallel(workload.notice_rounds.put_and_read_budget, workload.organization_ids)
     run_in_parallel(read_feed, replicas)
     run_in_parallel(read_filtered_feed, resource_ids)
     run_in_parallel(list_rounds, replicas)

@@ -9,9 +9,10 @@ from bundles import get_pledge_ids, verify_bundle
 from client import parse_time
 from identifiers import get_organization_id
 from receipts import InvalidReceipt
-from workload import is_decided
+from views import is_decided
 
 PLEDGE_OPERATIONS = ("submit_pledge", "withdraw_pledge", "read_pledge")
+RESPONSE_OPERATIONS = ("decline_effect", "acknowledge_effect")
 ROUND_OPERATIONS = ("open_round", "cancel_round", "read_round")
 PROOF_ERRORS = (InvalidReceipt, LookupError, ValueError)
 
@@ -35,7 +36,11 @@ class History:
         self.resource_terms = {entry["resource"]: entry["request"] for entry in self.get_entries("put_resource")}
         # The PUTs that may have set the terms of each resource that has pledges.
         self.resource_writes = group_by(
-            (each for each in self.get_entries("put_resource", "change_capacity") if each["status"] != 409),
+            (
+                each
+                for each in self.get_entries("put_resource", "change_capacity", "move_budget")
+                if each["status"] != 409
+            ),
             lambda entry: entry["resource"],
         )
         self.organization_ids = sorted({get_organization_id(each) for each in self.resource_terms})
@@ -53,11 +58,34 @@ class History:
         self.listed_pledges = {each["id"]: each for outcome in self.outcomes.values() for each in outcome["pledges"]}
 
         # Each replica's whole feed at the end, by (organization, replica).
-        self.feeds = defaultdict(list)
+        self.feeds, self.notice_feeds = defaultdict(list), defaultdict(list)
         for entry in self.get_successes("read_feed"):
             self.feeds[entry["organization"], entry["replica"]] += entry["response"]["effects"]
+            self.notice_feeds[entry["organization"], entry["replica"]] += entry["response"]["notices"]
         self.organization_feeds = {organization_id: feed for (organization_id, _), feed in self.feeds.items()}
         self.effects = [effect for feed in self.organization_feeds.values() for effect in feed]
+        self.organization_notices = {organization_id: feed for (organization_id, _), feed in self.notice_feeds.items()}
+        self.notices = [notice for feed in self.organization_notices.values() for notice in feed]
+
+        # Each pledge as its own organization reported it at the end.
+        self.final_pledges = {
+            each["pledge"]: each["response"] for each in self.get_successes("read_pledge") if each.get("final")
+        }
+        self.declines = group_by(self.get_entries("decline_effect"), lambda entry: entry["pledge"])
+
+    def get_effect_response(self, pledge_id: str) -> str | None:
+        return self.final_pledges.get(pledge_id, {}).get("effect_response")
+
+    def get_consumed_range(self, pledge_id: str) -> tuple[int, int]:
+        """Returns the least and the most kW that a pledge consumes for good.
+
+        A decline before the outcome consumes all that is held or locked, but clients do not see a lock.
+        """
+        pledge = self.listed_pledges.get(pledge_id, {})
+        committed_kw = pledge.get("committed_kw", 0)
+        if not pledge or self.get_effect_response(pledge_id) != "DECLINED":
+            return committed_kw, committed_kw
+        return committed_kw or (pledge["kw"] if pledge["escrow"] == "FIRM" else 0), pledge["kw"]
 
     def get_entries(self, *operations):
         return [entry for operation in operations for entry in self._entries[operation]]
@@ -104,7 +132,7 @@ class History:
     def activation_times(self) -> dict[str, float]:
         """The home's block time when it activated each deferred effect, by pledge id."""
         return {
-            get_pledge_ids(events)[number]: event["block_time"]
+            get_pledge_ids(events)[number]: event["time_millis"] / 1000
             for events in self.valid_bundles.values()
             for event in events
             for number in event.get("activated", {}).get("numbers", [])

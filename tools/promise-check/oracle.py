@@ -2,18 +2,24 @@
 
 from dataclasses import dataclass, replace
 
+COMPOSITE_KINDS = ("all_of", "any_of", "at_least")
+
 
 @dataclass(frozen=True)
 class Member:
     """A pledge, as conditions see it."""
 
-    # Its own id, and the ids of the pledges that it replaced.
-    ids: frozenset
+    # The kW that `requires_pledge` asks for by default, by its own id and those of the pledges that it replaced.
+    required_kw_by_id: dict
     resource: str
     zone: str
-    # 0 for a pledge of another product than the round's.
-    counted_kw: int
+    kw: int
+    has_round_product: bool
     condition: dict
+
+    @property
+    def counted_kw(self) -> int:
+        return self.kw if self.has_round_product else 0
 
 
 @dataclass(frozen=True)
@@ -33,7 +39,7 @@ def get_total_kw(members):
 def evaluate_condition(condition, members):
     if not condition:
         return True
-    [(kind, value)] = condition.items()
+    [(kind, value)] = (each for each in condition.items() if each[0] != "min_kw")
     match kind:
         case "total_at_least_kw":
             return get_total_kw(members) >= value
@@ -42,11 +48,20 @@ def evaluate_condition(condition, members):
         case "participants_at_least":
             return len({each.resource for each in members.values()}) >= value
         case "requires_pledge":
-            return any(value in each.ids for each in members.values())
+            return any(
+                each.kw >= condition.get("min_kw", each.required_kw_by_id[value])
+                for each in members.values()
+                if value in each.required_kw_by_id
+            )
         case "requires_resource":
-            return any(value == each.resource for each in members.values())
+            return sum(each.kw for each in members.values() if each.resource == value) >= condition.get("min_kw", 1)
     results = [evaluate_condition(child, members) for child in value["conditions"]]
     return sum(results) >= {"all_of": len(results), "any_of": 1, "at_least": value.get("count")}[kind]
+
+
+def list_leaves(condition: dict) -> list[dict]:
+    children = next((value["conditions"] for key, value in condition.items() if key in COMPOSITE_KINDS), None)
+    return [leaf for child in children for leaf in list_leaves(child)] if children else [condition]
 
 
 def solve_conditions(members):
@@ -70,9 +85,9 @@ def select_by_merit(members, bids, target_kw, cap_kw):
             if get_total_kw(remaining) >= target_kw:
                 members = remaining
                 continue
-        members = {**members, bid.id: replace(members[bid.id], counted_kw=max(bid.min_kw, bid.kw - excess_kw))}
+        members = {**members, bid.id: replace(members[bid.id], kw=max(bid.min_kw, bid.kw - excess_kw))}
         if solve_conditions(members) != members:
             return None
     if get_total_kw(members) > cap_kw:
         return None
-    return {bid.id: members[bid.id].counted_kw or bid.kw for bid in bids if bid.id in members}
+    return {bid.id: members[bid.id].kw for bid in bids if bid.id in members}

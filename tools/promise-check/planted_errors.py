@@ -1,18 +1,16 @@
-"""The errors that `check_history.py --plant-errors` must catch."""
+"""Errors in rounds, pledges and receipts that `check_history.py --plant-errors` must catch."""
 
 from base64 import b64decode, b64encode
 from collections.abc import Callable
 
 import api_checks
-import capacity_checks
 import checks
 import clearing_checks
 import key_set_checks
-from bundles import get_decided_event, get_pledge_ids, get_precommitted_numbers
-from history import History
+import refusal_checks
+from bundles import get_precommitted_numbers
 from identifiers import get_organization_id
 from planting import has_result, plant_error
-from workload import CAPACITY_KW
 
 
 def find_pledge(entry, disposition, escrow="FIRM"):
@@ -288,14 +286,13 @@ def lose_effect_in_filtered_feed(entry):
     entry["response"]["effects"].pop()
 
 
-@plant_error(api_checks.check_final_views, lambda entry: entry.get("final") and entry["response"].get("escrow"))
+def is_final_resource(suffix: str) -> Callable[[dict], bool]:
+    return lambda entry: entry.get("final") and entry["response"].get("escrow") and entry["resource"].endswith(suffix)
+
+
+@plant_error(api_checks.check_final_views, is_final_resource("dependent"))
 def forget_commitment(entry):
     entry["response"]["escrow"].pop(0)
-
-
-@plant_error(api_checks.check_final_views, lambda entry: entry.get("final") and "effect_response" in entry["response"])
-def forget_decline(entry):
-    del entry["response"]["effect_response"]
 
 
 @plant_error(api_checks.check_final_views, lambda entry: entry["operation"] == "list_rounds")
@@ -321,73 +318,42 @@ def release_precommitted_lock(entry):
         pledge.pop("committed_kw", None)
 
 
-def has_deferred_effect(history: History, outcome: dict) -> bool:
-    return any(pledge["id"] in history.activation_times for pledge in outcome["pledges"])
-
-
-plant_deferral_error = plant_error(
-    clearing_checks.check_deferred_effects, is_home_read, has_deferred_effect, alters_events=True
-)
-
-
-@plant_deferral_error
-def omit_deferral(events: list[dict]) -> None:
-    del get_decided_event(events)["dispositions"]["details"]
-
-
-@plant_deferral_error
-def defer_confirmed_effect(events: list[dict]) -> None:
-    events[:] = [event for event in events if "parked" not in event and "locks_released" not in event]
-    events.insert(0, {"votes_received": {"ready": list(get_pledge_ids(events))}})
-
-
-@plant_deferral_error
-def activate_before_applied(events: list[dict]) -> None:
-    events.sort(key=lambda event: "applied" in event)
-
-
-@plant_deferral_error
-def issue_effect_before_activation(events: list[dict]) -> None:
-    for event in (each for each in events if "activated" in each):
-        event["block_time"] += 30
-
-
-def is_dependent_pledge(entry: dict) -> bool:
-    """Its resource has at most 20 of 100 kW in escrow."""
-    return is_acknowledgement(entry) and entry["request"]["resource"].endswith("dependent")
-
-
-@plant_error(capacity_checks.check_admissions, is_dependent_pledge)
-def refuse_pledge_that_fits(entry: dict) -> None:
-    entry.update(status=409, response={"code": "INSUFFICIENT_CAPACITY"})
-
-
-@plant_error(capacity_checks.check_admissions, is_dependent_pledge)
-def accept_pledge_above_capacity(entry: dict) -> None:
-    entry["request"]["kw"] = CAPACITY_KW + 1
+@plant_error(refusal_checks.check_references, has_result("name_unknown_organization", 400))
+def admit_unknown_reference(entry: dict) -> None:
+    entry["status"] = 200
 
 
 @plant_error(
-    capacity_checks.check_admissions,
-    lambda entry: entry["operation"] == "put_resource" and entry["resource"].endswith("3"),
+    refusal_checks.check_retryable_errors,
+    lambda entry: has_result("name_unknown_round", 404)(entry) and entry["response"]["retryable"],
 )
-def hold_capacity_twice(entry: dict) -> None:
-    entry["request"]["capacity_kw"] -= 20
+def report_unknown_round_as_final(entry: dict) -> None:
+    entry["response"]["retryable"] = False
 
 
-@plant_error(capacity_checks.check_capacity_changes, has_result("change_capacity", "CAPACITY_IN_USE"))
-def refuse_capacity_above_escrow(entry: dict) -> None:
-    entry["request"]["schedule"][0]["capacity_kw"] = 10 * CAPACITY_KW
+@plant_error(api_checks.check_agent_views, lambda entry: "receipt_withheld" in entry["response"])
+def show_withheld_receipt(entry: dict) -> None:
+    entry["response"]["receipt"] = entry["response"].pop("receipt_withheld")
 
 
 @plant_error(
-    capacity_checks.check_capacity_changes,
-    lambda entry: entry.get("final") and entry["response"].get("escrow") and entry["resource"].endswith("variable"),
+    api_checks.check_agent_views,
+    lambda entry: entry["operation"] == "read_round_as_agent" and "receipt" in entry["response"],
 )
-def lower_capacity_below_escrow(entry: dict) -> None:
-    interval = entry["response"]["escrow"][0]
-    step = {"window": interval["window"], "capacity_kw": interval["committed_kw"] - 1}
-    entry.update(operation="change_capacity", request={"capacity_kw": CAPACITY_KW, "schedule": [step]})
+def withhold_receipt_without_cause(entry: dict) -> None:
+    entry["response"]["receipt_withheld"] = entry["response"].pop("receipt")
+
+
+def find_committed_amount_condition(entry: dict) -> dict | None:
+    pledges = (each for each in entry["response"].get("pledges", []) if each.get("disposition") == "COMMITTED")
+    return next((each["condition"] for each in pledges if "min_kw" in each.get("condition", {})), None)
+
+
+@plant_error(
+    clearing_checks.check_right_answers, lambda entry: is_home_read(entry) and find_committed_amount_condition(entry)
+)
+def ignore_condition_amount(entry: dict) -> None:
+    find_committed_amount_condition(entry)["min_kw"] *= 1000
 
 
 def has_key_history(entry: dict) -> bool:

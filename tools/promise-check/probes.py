@@ -1,4 +1,4 @@
-"""Requests that run beside the rounds: old names again, abandoned writes of a resource, and revoked tokens."""
+"""Requests that run beside the rounds: old and unknown names, writes of a resource, and revoked tokens."""
 
 import itertools
 import random
@@ -24,8 +24,9 @@ def create_probes(workload):
     probes = [
         partial(probe, workload, each.id)
         for each in organizations
-        for probe in (repeat_names, revoke_tokens, read_stale_after_revocation)
+        for probe in (repeat_names, revoke_tokens, read_stale_after_revocation, exceed_ceiling, name_unknown_ids)
     ]
+    probes += [partial(workload.notice_rounds.move_budget, each.id) for each in organizations]
     return probes + [
         partial(write_resource, workload, each.id, replica_id)
         for each in organizations
@@ -88,6 +89,37 @@ def write_resource(workload, organization_id, replica_id, is_finished):
             timeout_seconds=random.choice(ABANDON_TIMEOUTS_SECONDS),
         )
         put(body={"capacity_kw": next(capacities), "if_version": version}, replica_id=random.choice(other_replica_ids))
+
+
+def exceed_ceiling(workload, organization_id: str, is_finished: Event) -> None:
+    """Has the agent raise each limit of a resource that has energy budgets."""
+    resource_id = f"{organization_id}:{workload.prefix}-resource-4"
+    ceiling = workload.resource_terms[resource_id]
+    first_budget, *other_budgets = ceiling["energy_budgets"]
+    changes = [
+        {"capacity_kw": ceiling["capacity_kw"] + 1},
+        {"schedule": [{"window": first_budget["period"], "capacity_kw": ceiling["capacity_kw"] + 1}]},
+        {"energy_budgets": [{**first_budget, "energy_kwh": first_budget["energy_kwh"] + 1}, *other_budgets]},
+        {"energy_budgets": other_budgets},
+    ]
+    while not is_finished.wait(1):
+        terms = {**ceiling, **random.choice(changes), "if_version": 1}
+        workload.put_resource(workload.client.call_once, "exceed_ceiling", resource_id, terms, as_agent=True)
+
+
+def name_unknown_ids(workload, organization_id: str, is_finished: Event) -> None:
+    """Pledges to a round that does not exist, and with a condition on an organization that does not."""
+    call = partial(workload.client.call_once, token=workload.agent_tokens[organization_id])
+    pledge = {"resource": f"{organization_id}:{workload.prefix}-resource-0", "kw": 1}
+    while not is_finished.wait(1):
+        round_id = f"{random.choice(workload.organization_ids)}:{workload.prefix}-unknown"
+        path = f"/v1/rounds/{round_id}/pledges/{workload.prefix}-unknown"
+        call("name_unknown_round", organization_id, "PUT", path, pledge, round=round_id)
+        if bound_entries := workload.bound_entries[organization_id]:
+            round_id = bound_entries[-1]["round"]
+            path = f"/v1/rounds/{round_id}/pledges/{workload.prefix}-reference-{secrets.token_hex(8)}"
+            body = {**pledge, "condition": {random.choice(["requires_pledge", "requires_resource"]): "unknown:name"}}
+            call("name_unknown_organization", organization_id, "PUT", path, body, round=round_id)
 
 
 def create_token(client: RecordingClient, organization_id: str, name: str) -> str:

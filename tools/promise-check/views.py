@@ -1,5 +1,7 @@
 """Reads terms, times and summaries from requests and responses."""
 
+import math
+
 from client import parse_time
 
 # How far a home's block time may be from the recording host's clock. A replica further off is an outlier.
@@ -7,6 +9,10 @@ CLOCK_TOLERANCE_SECONDS = 1
 SUMMARY_FIELDS = ("status", "committed_kw", "abort_reason", "shortfall_kw", "decided_at")
 TERMS_FIELDS = ("resource", "kw", "escrow", "condition", "replaces", "min_kw", "price_per_mwh")
 ACKNOWLEDGED_STATUSES = ("ACCEPTED", "WITHDRAWN")
+
+
+def is_decided(entry):
+    return entry["response"].get("status") in ("FINALIZED", "ABORTED")
 
 
 def select_fields(view, fields):
@@ -32,6 +38,20 @@ def get_capacity_kw(terms: dict, instant: float) -> int:
     return next(steps, terms)["capacity_kw"]
 
 
+def get_energy_kwh(terms: dict, period: dict) -> float:
+    return next((each["energy_kwh"] for each in terms.get("energy_budgets", []) if each["period"] == period), math.inf)
+
+
+def get_limit_kw(terms: dict, window: dict) -> float:
+    """Returns the most kW that fit in `window`, which must equal any step or period that it overlaps."""
+    start, end = parse_window(window)
+    return min(get_capacity_kw(terms, start), get_energy_kwh(terms, window) * 3600 / (end - start))
+
+
+def parse_millis(text: str) -> int:
+    return round(1000 * parse_time(text))
+
+
 def get_terms(pledge):
     """Returns the terms of a request or a response, in canonical form."""
     terms = {field: pledge[field] for field in TERMS_FIELDS if pledge.get(field)}
@@ -41,7 +61,7 @@ def get_terms(pledge):
 def get_summary(view):
     """Returns a decided round's OutcomeSummary."""
     summary = {field: view[field] for field in SUMMARY_FIELDS if view.get(field) and field != "decided_at"}
-    return {**summary, "decided_at_millis": round(1000 * parse_time(view["decided_at"]))}
+    return {**summary, "decided_at_millis": parse_millis(view["decided_at"])}
 
 
 def get_grace_seconds(history, outcome):

@@ -2,6 +2,9 @@
 
 from base64 import b64decode, b64encode
 
+DECIDED_STATUSES = {3: "FINALIZED", 4: "ABORTED"}
+ABORT_REASONS = {1: "TARGET_NOT_MET", 2: "CANCELLED", 3: "EXPIRED"}
+
 
 def read_varint(data, position):
     """Returns the value at `position`, and the position after it."""
@@ -82,6 +85,7 @@ def decode_condition(data):
             6: ("all_of", create_decoder({1: ("conditions", [decode_condition])})),
             7: ("any_of", create_decoder({1: ("conditions", [decode_condition])})),
             8: ("at_least", create_decoder({1: ("count", int), 2: ("conditions", [decode_condition])})),
+            9: ("min_kw", int),
         }
     )
     return decode_fields(data)
@@ -100,9 +104,9 @@ decode_pledge_terms = create_decoder(
 )
 decode_outcome_summary = create_decoder(
     {
-        1: ("status", {3: "FINALIZED", 4: "ABORTED"}.get),
+        1: ("status", DECIDED_STATUSES.get),
         2: ("committed_kw", int),
-        3: ("abort_reason", {1: "TARGET_NOT_MET", 2: "CANCELLED", 3: "EXPIRED"}.get),
+        3: ("abort_reason", ABORT_REASONS.get),
         4: ("shortfall_kw", int),
         5: ("decided_at_millis", int),
     }

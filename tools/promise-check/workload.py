@@ -10,7 +10,10 @@ from threading import Event
 
 from client import UNKNOWN_RESULT_STATUSES, format_time, is_name_bound
 from identifiers import get_organization_id, get_pledge_path
+from notice_workload import NoticeRounds
 from probes import create_probes
+from timing import choose_deadline, sleep_until
+from views import is_decided
 
 HOUR_SECONDS = 3600
 CAPACITY_KW = 100
@@ -22,20 +25,9 @@ PERIOD_SECONDS = 3 * HOUR_SECONDS
 ROUNDS_PER_CONTENDED_PERIOD = 24
 # Likewise, one round whose pledges depend on those of other organizations.
 ROUNDS_PER_DEPENDENT_ROUND = 6
+# Likewise, one round whose pledges are declined or expire.
+ROUNDS_PER_NOTICE_ROUND = 2
 ZONES = ["north", "south"]
-
-
-def is_decided(entry):
-    return entry["response"].get("status") in ("FINALIZED", "ABORTED")
-
-
-def sleep_until(epoch_seconds):
-    time.sleep(max(0, epoch_seconds - time.time()))
-
-
-def choose_deadline():
-    """Deadlines are multiples of 2 s, so that contending rounds close together."""
-    return (int(time.time()) // 2 + 4) * 2
 
 
 class Workload:
@@ -48,6 +40,8 @@ class Workload:
         self.prefix = f"check{seed}"
         self.first_period_start = (int(time.time()) // HOUR_SECONDS + 48) * HOUR_SECONDS
         self.agent_tokens = {organization_id: secrets.token_hex(24) for organization_id in self.organization_ids}
+        # Of a second agent in each organization, which only resource 0 lists.
+        self.restricted_tokens = {organization_id: secrets.token_hex(24) for organization_id in self.organization_ids}
         self.resource_ids = [
             f"{organization_id}:{self.prefix}-resource-{index}"
             for organization_id in self.organization_ids
@@ -57,6 +51,9 @@ class Workload:
         self.dedicated_resource_ids = [
             f"{each}:{self.prefix}-{suffix}" for each in self.organization_ids for suffix in ("dependent", "variable")
         ]
+        self.notice_rounds = NoticeRounds(self)
+        # As the admin put them, by resource id.
+        self.resource_terms = {}
         self.audiences = {}
         self.pledge_rounds = {}
         # The entries that bound the name of a round or a pledge, by organization.
@@ -81,6 +78,8 @@ class Workload:
             self.spawn_task(self.run_round, round_index)
             if round_index % ROUNDS_PER_DEPENDENT_ROUND == 0:
                 self.spawn_task(self.run_dependent_round, round_index)
+            if round_index % ROUNDS_PER_NOTICE_ROUND == 0:
+                self.spawn_task(self.notice_rounds.run_round, round_index)
             if round_index % ROUNDS_PER_CONTENDED_PERIOD == 0:
                 period_index = self.first_contended_period + round_index // ROUNDS_PER_CONTENDED_PERIOD
                 for offset in range(ROUNDS_PER_PERIOD):
@@ -93,16 +92,21 @@ class Workload:
             is_finished.set()
         for follower in followers:
             follower.result()
+        self.notice_rounds.flush_streams()
 
     def spawn_task(self, function, *arguments):
         self._futures.append(self._executor.submit(function, *arguments))
 
     def register_agents_and_resources(self):
-        for organization_id, secret in self.agent_tokens.items():
-            body = {"role": "AGENT", "secret": secret}
-            self.client.call("create_token", organization_id, "PUT", f"/v1/tokens/{self.prefix}", body)
+        restricted_name = f"{self.prefix}-restricted"
+        for name, tokens in ((self.prefix, self.agent_tokens), (restricted_name, self.restricted_tokens)):
+            for organization_id, secret in tokens.items():
+                body = {"role": "AGENT", "secret": secret}
+                self.client.call("create_token", organization_id, "PUT", f"/v1/tokens/{name}", body)
         for index, resource_id in enumerate(self.resource_ids):
             terms = self.create_resource_terms(ZONES[index % 2])
+            if index % RESOURCES_PER_ORGANIZATION == 0:
+                terms["agents"].append(restricted_name)
             if index % RESOURCES_PER_ORGANIZATION == 4:
                 terms["energy_budgets"] = [
                     {"period": self.create_window(period_index, 0, PERIOD_SECONDS), "energy_kwh": 110}
@@ -110,16 +114,24 @@ class Workload:
                 ]
             if index % RESOURCES_PER_ORGANIZATION == 5:
                 terms["product"] = "line"
-            self.put_resource(self.client.call, "put_resource", resource_id, terms)
+            self.register_resource(resource_id, terms)
         for resource_id in self.dedicated_resource_ids:
-            self.put_resource(self.client.call, "put_resource", resource_id, self.create_resource_terms())
+            self.register_resource(resource_id, self.create_resource_terms())
+        self.notice_rounds.register_operators_and_resources()
+
+    def register_resource(self, resource_id: str, terms: dict) -> None:
+        self.resource_terms[resource_id] = terms
+        self.put_resource(self.client.call, "put_resource", resource_id, terms)
 
     def create_resource_terms(self, zone: str = ZONES[0]) -> dict:
         return {"capacity_kw": CAPACITY_KW, "zone": zone, "agents": [self.prefix], "product": "shed"}
 
-    def put_resource(self, call: Callable[..., dict], operation: str, resource_id: str, terms: dict) -> dict:
+    def put_resource(
+        self, call: Callable[..., dict], operation: str, resource_id: str, terms: dict, as_agent: bool = False
+    ) -> dict:
         organization_id, name = resource_id.split(":")
-        return call(operation, organization_id, "PUT", f"/v1/resources/{name}", terms, resource=resource_id)
+        path, token = f"/v1/resources/{name}", self.agent_tokens[organization_id] if as_agent else None
+        return call(operation, organization_id, "PUT", path, terms, token, resource=resource_id, as_agent=as_agent)
 
     def read_resource(self, call: Callable[..., dict], resource_id: str, **labels: bool) -> dict:
         organization_id, name = resource_id.split(":")
@@ -150,12 +162,13 @@ class Workload:
     def create_condition(self, generator, target_kw, pledge_ids, resource_ids, depth=0):
         kind = generator.randrange(8 if depth < 2 else 5)
         if kind < 5:
+            amount = generator.choice([{}, {"min_kw": generator.randrange(1, 50)}])
             return [
                 {"total_at_least_kw": generator.randrange(1, 2 * target_kw)},
                 {"zone_total_at_least": {"zone": generator.choice(ZONES), "kw": generator.randrange(1, target_kw)}},
                 {"participants_at_least": generator.randrange(1, 8)},
-                {"requires_pledge": generator.choice(pledge_ids)},
-                {"requires_resource": generator.choice(resource_ids)},
+                {"requires_pledge": generator.choice(pledge_ids), **amount},
+                {"requires_resource": generator.choice(resource_ids), **amount},
             ][kind]
         children = [self.create_condition(generator, target_kw, pledge_ids, resource_ids, depth + 1) for _ in range(3)]
         return [
@@ -237,7 +250,11 @@ class Workload:
             self.spawn_task(submit_and_observe, f"{organization_id}:{name}-1", {**pledge, "condition": condition})
 
     def run_capacity_changes(self, organization_id: str, end_time: float) -> None:
-        """In each period, 3 rounds take pledges of one resource while its capacity for their window changes."""
+        """In each period, 3 rounds take pledges of one resource while its capacity or energy for their window changes.
+
+        In every second organization the agent makes the changes, below the admin's ceiling.
+        """
+        as_agent = self.organization_ids.index(organization_id) % 2 == 1
         generator = random.Random(f"{self.seed}:variable:{organization_id}")
         resource_id = f"{organization_id}:{self.prefix}-variable"
         for period_index in itertools.takewhile(lambda _: time.time() < end_time, itertools.count()):
@@ -259,9 +276,14 @@ class Workload:
                 )
             while time.time() < deadline + 1:
                 version = self.read_resource(self.client.call, resource_id)["response"]["version"]
-                schedule = [{"window": window, "capacity_kw": generator.randrange(10, CAPACITY_KW)}]
-                changed_terms = {**self.create_resource_terms(), "schedule": schedule, "if_version": version}
-                self.put_resource(self.client.call_once, "change_capacity", resource_id, changed_terms)
+                # The window lasts one hour, so either limit allows the same kW.
+                amount = generator.randrange(10, CAPACITY_KW)
+                limits = [
+                    {"schedule": [{"window": window, "capacity_kw": amount}]},
+                    {"energy_budgets": [{"period": window, "energy_kwh": amount}]},
+                ]
+                changed_terms = {**self.create_resource_terms(), **generator.choice(limits), "if_version": version}
+                self.put_resource(self.client.call_once, "change_capacity", resource_id, changed_terms, as_agent)
                 time.sleep(random.uniform(0, 0.8))
             # The next period's schedule restores this window's capacity, so the rounds must close first.
             for round_id in round_ids:
@@ -330,9 +352,21 @@ class Workload:
                 replacement.pop("min_kw", None)
                 self.submit_pledge(round_id, deadline, f"{pledge_id}-replacement", replacement)
             self.read_pledge(round_id, pledge_id)
-        if generator.random() < 0.15:
-            sleep_until(deadline + generator.uniform(0, 15))
+        is_repeated, repeat_time = generator.random() < 0.15, deadline + generator.uniform(0, 15)
+        if answer["status"] == 200 and draw > 0.92:
+            sleep_until(deadline + generator.uniform(0, 0.25))
+            self.respond_to_effect(self.client.call, round_id, pledge_id, "DECLINED")
+        if is_repeated:
+            sleep_until(repeat_time)
             self.submit_pledge(round_id, deadline, pledge_id, terms)
+
+    def respond_to_effect(
+        self, call: Callable[..., dict], round_id: str, pledge_id: str, response: str, token: str | None = None
+    ) -> dict:
+        """By default the admin responds."""
+        operation = "decline_effect" if response == "DECLINED" else "acknowledge_effect"
+        arguments = (get_organization_id(pledge_id), "PUT", f"/v1/effects/{pledge_id}/response", {"response": response})
+        return call(operation, *arguments, token, round=round_id, pledge=pledge_id)
 
     def call_as_agent(self, call, operation, method, round_id, pledge_id, body=None):
         organization_id = get_organization_id(pledge_id)
@@ -367,6 +401,8 @@ class Workload:
         self.wait_for_outcome(round_id, deadline, organization_id)
         self.client.call_once("read_round", organization_id, "GET", path, round=round_id)
         self.client.call_once("read_round", organization_id, "GET", f"{path}?stale=true", round=round_id, stale=True)
+        token = self.restricted_tokens[organization_id]
+        self.client.call_once("read_round_as_agent", organization_id, "GET", path, None, token, round=round_id)
         resource_id = random.choice(
             [each for each in self.resource_ids if get_organization_id(each) == organization_id]
         )
@@ -383,6 +419,5 @@ class Workload:
         cursor = ""
         while not is_finished.wait(0.1):
             effects, cursor = self.read_feed_page(self.client.call_once, "follow_feed", organization_id, cursor)
-            for effect in (each for each in effects if each["resource"] in self.resource_ids and random.random() < 0.1):
-                path = f"/v1/effects/{effect['id']}/response"
-                self.client.call_once("decline_effect", organization_id, "PUT", path, {"response": "DECLINED"})
+            for effect in (each for each in effects if random.random() < 0.1):
+                self.respond_to_effect(self.client.call_once, effect["round_id"], effect["id"], "DECLINED")
