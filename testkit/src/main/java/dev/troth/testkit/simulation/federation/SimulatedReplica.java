@@ -36,6 +36,7 @@ final class SimulatedReplica {
     private long requestCount;
     private int outageCount;
     private boolean decommissioned;
+    private boolean publishedBlock;
 
     /** {@code requiredHeight} is the last height that the organization had certified when the process started. */
     private record Program(Replica replica, TrothService service, long requiredHeight) {}
@@ -85,6 +86,7 @@ final class SimulatedReplica {
         program = machine.startProgram(environment -> {
             var replica = new Replica(environment, config);
             replica.addListener(monitor);
+            replica.addListener(_ -> publishedBlock = true);
             var service = new TrothService(environment, replica);
             replica.start();
             return new Program(
@@ -110,6 +112,11 @@ final class SimulatedReplica {
         decommissioned = true;
         machine.losePower();
         resetClientConnections();
+    }
+
+    /** Returns whether any process of this replica has. */
+    boolean hasPublishedBlock() {
+        return publishedBlock;
     }
 
     boolean isDecommissioned() {
