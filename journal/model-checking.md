@@ -58,4 +58,12 @@ rests on a silent organization". Spin refutes that in `stale-activation`: the ou
 a `Confirm` for another deferred effect, and it times out. No protocol can recall the outcome, and B's commitment stands.
 For declines the stronger form holds, because a notice follows.
 
-Sixteen configurations with 15 million states have no violation, and all 43 planted bugs are caught.
+## Early requests
+
+The lead is not modelled: each organization is first asked at any moment before the deadline, or never, which covers every
+lead. A deadline can always pass, so "every round settles" cannot show that an open round blocks an earlier one. A lock
+that survives its withdrawal, or a recall that waits for the deadline, would only delay. The deadline's step therefore
+asserts that, with idle actors and no timers, the round of the highest priority has settled. That catches both.
+
+Twenty-one configurations with 25 million states have no violation, and all 57 planted bugs are caught. The whole run
+took 2 min 50 s on four cores of a loaded machine.

@@ -16,6 +16,7 @@
 #include "confirmation.pml"
 #include "settlement.pml"
 #include "round.pml"
+#include "early.pml"
 #include "evaluation.pml"
 #include "escrow.pml"
 #include "effects.pml"
@@ -40,7 +41,7 @@ inline countTimeout() {
 proctype Round(byte round) {
 end:
     do
-    :: d_step { phase[round] == OPEN -> phase[round] = ATTEMPT; requestEvaluation(round) }
+    :: d_step { phase[round] == OPEN -> checkBeforeDeadline(); phase[round] = ATTEMPT; requestEvaluation(round) }
     :: d_step { HAS(dueRounds, round) -> evaluateRound(round) }
     :: atomic {
         phase[round] == ATTEMPT && MAY_TIME_OUT ->
@@ -48,7 +49,7 @@ end:
         phase[round] = GRACE_ELAPSED;
         requestEvaluation(round)
     }
-    :: atomic { IS_AWAITING(round) && MAY_TIME_OUT -> countTimeout(); timeOutConfirmation(round) }
+    :: atomic { phase[round] != OPEN && IS_AWAITING(round) && MAY_TIME_OUT -> countTimeout(); timeOutConfirmation(round) }
     :: d_step { MAY_PRECOMMIT(round) -> tryPrecommit(round) }
     /* The window ends, by the home's clock. */
     :: d_step {
@@ -68,7 +69,7 @@ end:
 /* An answer's age and a participant's clock may change at any moment, but matter only to the steps that read them. */
 #define MAY_BECOME_STALE(round, organization) \
     (staleAnswerCount < MAX_STALE_ANSWER_COUNT && (PLEDGES_OF(round, organization) & FRESH & ~homePledges) != 0 && \
-    (HAS(dueRounds, round) || HAS_LOCKS_TO_PRECOMMIT(round)))
+    phase[round] != OPEN && (HAS(dueRounds, round) || HAS_LOCKS_TO_PRECOMMIT(round)))
 #define MAY_END_WINDOW(round, organization) \
     (HAS(expirableRounds, round) && (PLEDGES_OF(round, organization) & homeCommitted & ~windowEnded) != 0 && \
     (toEscrow[STREAM(round, organization)] ? [OUTCOME, _, _, _] || toEscrow[STREAM(round, organization)] ? [ACTIVATE, _, _, _]))
@@ -78,6 +79,7 @@ end:
     do
     :: d_step { nempty(toHome[STREAM(round, organization)]) -> receiveAtHome(round, organization) }
     :: d_step { nempty(toEscrow[STREAM(round, organization)]) -> receiveAtEscrow(round, organization); skip }
+    :: d_step { MAY_ASK_EARLY(round, organization) -> askEarly(round, organization); skip }
     :: d_step { MAY_BECOME_STALE(round, organization) -> staleAnswerCount++; stale = stale | PLEDGES_OF(round, organization) }
     :: d_step { MAY_END_WINDOW(round, organization) -> windowEnded = windowEnded | PLEDGES_OF(round, organization) }
     od
@@ -106,10 +108,7 @@ end:
  */
 proctype Faults() {
 end:
-    d_step {
-        (declinable | cancellableRounds | expirableRounds) != 0 && (messageCount | dueRounds | dueOrganizations) == 0 ->
-        faultsEnabled = false
-    }
+    d_step { (declinable | cancellableRounds | expirableRounds) != 0 && IS_IDLE -> faultsEnabled = false }
 }
 
 init {

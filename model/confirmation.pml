@@ -1,7 +1,8 @@
 /* Fresh confirmation at the home. */
 
 /* Confirmations.findStale. */
-#define NOT_FRESH (answered & ~homePledges & (stale | awaited | (BUG == SILENT_IS_FRESH -> 0 : silent)))
+#define NOT_FRESH \
+    ((stale | awaited | (BUG == SILENT_IS_FRESH -> 0 : silent)) & (BUG == UNANSWERED_IS_FRESH -> answered : ALL_PLEDGES))
 
 /* Confirmations.isAwaiting. */
 #define IS_AWAITING(round) ((awaited & pledgesOfRound[round]) != 0)
@@ -13,7 +14,7 @@
 #define CARRYING_VOTES(round) \
     (pledgesOfRound[round] & ready & ~(HAS_PRECOMMITTED(round) || BUG == SILENT_ASKED_AGAIN -> 0 : silent))
 
-/* RoundEvaluation.needsConfirmation and ConfirmationRules.isConfirmed. Requires that `pledges` meet the target. */
+/* ConfirmationRules.isSufficient, and RoundEvaluation.needsConfirmation for `pledges` that meet the target. */
 #define IS_SUFFICIENT(round, pledges) (MEETS_TARGET(round, pledges) && solve[pledges] == (pledges))
 #define NEEDS_CONFIRMATION(round, pledges) (!HAS_PRECOMMITTED(round) && !IS_SUFFICIENT(round, (pledges) & ~NOT_FRESH))
 
@@ -28,6 +29,14 @@ inline requestConfirmation(round, pledges) {
         :: else
         fi
     }
+}
+
+/* ConfirmationRules.confirmCarrying. `carrying` has no silent organization, and the awaited ones are not asked again. */
+#define MAY_CONFIRM(round, pledges) IS_SUFFICIENT(round, (pledges) & ~awaited)
+
+inline confirmCarrying(round) {
+    changed = carrying & ~(BUG == AWAITED_ASKED_AGAIN -> 0 : awaited);
+    requestConfirmation(round, changed)
 }
 
 /* Confirmations.recordAnswer. An answer that is old when it arrives is one that becomes stale in the next step. */

@@ -21,15 +21,17 @@ inline getFreeKw(organization, slots, countedLocks) {
     }
 }
 
-/* SharedClaim.getFittingKw: sets fittingKw, and leaves in freeKw what is unreserved in the round's window. */
+/* SharedClaim.getFittingKw: sets fittingKw and fittingPledges, and leaves in freeKw what is unreserved in the round's window. */
 inline getFittingKw(round, organization) {
     getFreeKw(organization, window[round], 0);
     fittingKw = 0;
+    fittingPledges = 0;
     for (other : 0 .. PLEDGE_COUNT - 1) {
         if
         :: HAS(PLEDGES_OF(round, organization) & ~firm, other) && lockState[other] != TAKEN &&
                 fittingKw + heldKw[other] <= freeKw ->
-            fittingKw = fittingKw + heldKw[other]
+            fittingKw = fittingKw + heldKw[other];
+            fittingPledges = fittingPledges | BIT(other)
         :: else
         fi
     }
@@ -39,7 +41,8 @@ inline getFittingKw(round, organization) {
 inline getAdmissionLimitKw(pledge) {
     if
     :: HAS(firm, pledge) ->
-        getFreeKw(ownerOf[pledge], window[roundOf[pledge]], (BUG == FIRM_PLEDGE_IGNORES_SHARED -> 0 : ALL_PLEDGES));
+        set = (BUG == FIRM_PLEDGE_IGNORES_SHARED || BUG == FIRM_PLEDGE_IGNORES_LOCKS -> 0 : ALL_PLEDGES);
+        getFreeKw(ownerOf[pledge], window[roundOf[pledge]], set);
         limitKw = freeKw;
         for (rival : 0 .. ROUND_COUNT - 1) {
             getFittingKw(rival, ownerOf[pledge]);
@@ -66,8 +69,12 @@ inline submitPledge(pledge) {
     first = replaces[pledge];
     second = (first == NONE -> kw[pledge] : (kw[pledge] > kw[first] -> kw[pledge] - kw[first] : 0));
     getAdmissionLimitKw(pledge);
+    /* Admission.isStillFitting: an original that does not fit has no capacity for its replacement to take over. */
+    third = (first == NONE || HAS(firm | fittingPledges, first) || (BUG == TAKEN_ORIGINAL_FITS && lockState[first] == TAKEN) ->
+            second : kw[pledge]);
     if
-    :: second == 0 || second <= limitKw ->
+    :: second == 0 || third <= limitKw ->
+        CHECK(SOUND_ADMISSION, second == 0 || HAS(firm, pledge) || kw[pledge] <= freeKw);
         heldKw[pledge] = second;
         changePending = changePending | (first == NONE -> 0 : BIT(first));
         if

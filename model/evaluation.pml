@@ -1,4 +1,4 @@
-/* The round actor's evaluation, from the deadline to the decision. */
+/* The round actor's evaluation, and its rules from the deadline to the decision. */
 
 /* RoundActor.applyDecision and RoundMessages.sendOutcome. An organization without an accepted pledge gets the outcome too. */
 inline decideRound(round, status) {
@@ -19,6 +19,8 @@ inline decideRound(round, status) {
     recalled = recalled & ~pledgesOfRound[round];
     taken = taken & ~pledgesOfRound[round];
     homeExcluded = homeExcluded & ~pledgesOfRound[round];
+    askedEarly = askedEarly & ~pledgesOfRound[round];
+    retriedRounds = retriedRounds & ~BIT(round);
     endedRounds = endedRounds & ~BIT(round)
 }
 
@@ -42,17 +44,18 @@ inline finalizeRound(round) {
  */
 #define CARRYING(round) solve[CARRYING_VOTES(round)]
 #define HAS_LOCKS_TO_PRECOMMIT(round) \
-    ((phase[round] == ATTEMPT || phase[round] == GRACE_ELAPSED) && (CARRYING(round) & ~firm & ~homePrecommitted) != 0 && \
+    ((phase[round] == ATTEMPT || phase[round] == GRACE_ELAPSED || (phase[round] == OPEN && BUG == EARLY_PRECOMMIT)) && \
+    (CARRYING(round) & ~firm & ~homePrecommitted) != 0 && \
     (MEETS_TARGET(round, CARRYING(round)) || BUG == PRECOMMIT_BELOW_TARGET))
 #define MAY_PRECOMMIT(round) \
     (!HAS(dueRounds, round) && HAS_LOCKS_TO_PRECOMMIT(round) && \
-    !(IS_AWAITING(round) && NEEDS_CONFIRMATION(round, CARRYING(round))))
+    (!NEEDS_CONFIRMATION(round, CARRYING(round)) || MAY_CONFIRM(round, CARRYING(round)) || BUG == PRECOMMIT_BELOW_TARGET))
 
 inline tryPrecommit(round) {
     carrying = CARRYING(round);
     if
     :: NEEDS_CONFIRMATION(round, carrying) && BUG != STALE_VOTE_PRECOMMITS && BUG != PRECOMMIT_BELOW_TARGET ->
-        requestConfirmation(round, carrying)
+        confirmCarrying(round)
     :: else ->
         if
         :: !HAS_PRECOMMITTED(round) -> checkIrrevocableStep(round, carrying)
@@ -66,19 +69,13 @@ inline tryPrecommit(round) {
     dueRounds = dueRounds | ((pledgesOfRound[round] & NOT_FRESH) != 0 -> BIT(round) : 0)
 }
 
-/* RoundEvaluation.releaseLocks with requeue. */
-inline requeueRecalled(round) {
-    changed = pledgesOfRound[round] & recalled;
-    removeVotes(changed);
-    outstanding = outstanding | changed;
-    sendToOwners(round, REQUEUE, changed)
-}
-
 /* RoundEvaluation.decideWhileParked. Clears hasEvent if the round must wait. */
 inline decideWhileParked(round) {
     changed = pledgesOfRound[round] & ready;
     if
-    :: MEETS_TARGET(round, solve[(changed | idle) & ~silent]) -> phase[round] = ATTEMPT
+    :: MEETS_TARGET(round, solve[(changed | idle) & ~silent]) ->
+        phase[round] = ATTEMPT;
+        retriedRounds = retriedRounds | (earlyRounds & BIT(round))
     :: else ->
         removeVotes(changed);
         sendToOwners(round, RELEASE, changed & ~firm);
@@ -95,10 +92,18 @@ inline decideDuringAttempt(round) {
     isConfirmed = !NEEDS_CONFIRMATION(round, carrying) || BUG == STALE_VOTE_FINALIZES;
     if
     :: isComplete && isConfirmed -> finalizeRound(round)
-    :: isComplete && !isConfirmed && !IS_AWAITING(round) -> requestConfirmation(round, carrying)
+    :: isComplete && !isConfirmed && MAY_CONFIRM(round, carrying) -> confirmCarrying(round)
     :: !isComplete && phase[round] == GRACE_ELAPSED && !IS_AWAITING(round) -> phase[round] = PARKED
     :: else -> requeueRecalled(round); hasEvent = false
     fi
+}
+
+/* Closing.requestVotes and needsPrepare. In the first attempt, an early Confirm stands for the firm pledges' Prepare. */
+inline requestVotes(round) {
+    changed = (HAS(retriedRounds, round) -> 0 : idle & firm & (BUG == FIRM_READY_UNASKED -> firm : askedEarly));
+    ready = ready | changed;
+    outstanding = outstanding | (idle & ~changed);
+    sendToOwners(round, PREPARE, idle & ~changed)
 }
 
 /* RoundTimers.getExpiryMillis. */
@@ -114,9 +119,7 @@ inline decideWhileClosing(round) {
     :: else ->
         if
         :: phase[round] == PARKED -> decideWhileParked(round)
-        :: phase[round] != PARKED && idle != 0 ->
-            outstanding = outstanding | idle;
-            sendToOwners(round, PREPARE, idle)
+        :: phase[round] != PARKED && idle != 0 -> requestVotes(round)
         :: else -> decideDuringAttempt(round)
         fi
     fi
@@ -127,7 +130,8 @@ inline evaluateRound(round) {
     hasEvent = true;
     do
     :: hasEvent && IS_DECIDED(round) -> decideSettlement(round)
-    :: hasEvent && !IS_DECIDED(round) -> decideWhileClosing(round)
+    :: hasEvent && phase[round] == OPEN -> decideEarly(round); hasEvent = false
+    :: hasEvent && phase[round] != OPEN && !IS_DECIDED(round) -> decideWhileClosing(round)
     :: else -> break
     od;
     dueRounds = dueRounds & ~BIT(round)

@@ -4,7 +4,10 @@
 inline releaseWithdrawn(pledge) {
     withdrawn = withdrawn | BIT(pledge);
     changePending = changePending & ~BIT(pledge);
-    heldKw[pledge] = 0
+    if
+    :: BUG == WITHDRAWAL_KEEPS_LOCK -> heldKw[pledge] = 0
+    :: else -> endHold(pledge)
+    fi
 }
 
 /* HomeMessages.decidePledgeAnswer. */
@@ -12,6 +15,7 @@ inline receivePledgeAnswer(pledge) {
     CHECK_MESSAGE(kind == OFFER_REFUSED || !HAS(closed, pledge));
     accepted = accepted | (kind == OFFER_ACCEPTED -> BIT(pledge) : 0);
     heldKw[pledge] = (kind == OFFER_ACCEPTED -> kw[pledge] : 0);
+    lockState[pledge] = (BUG == UNSOLICITED_LOCK && HAS(accepted & ~firm, pledge) -> QUEUED : UNLOCKED);
     if
     :: replaces[pledge] != NONE && kind == OFFER_ACCEPTED -> releaseWithdrawn(replaces[pledge])
     :: replaces[pledge] != NONE && kind == OFFER_REFUSED -> changePending = changePending & ~BIT(replaces[pledge])
@@ -19,11 +23,13 @@ inline receivePledgeAnswer(pledge) {
     fi
 }
 
+#define IS_PREPARE (kind == PREPARE || kind == EARLY_PREPARE)
+
 /* HomeMessages.decidePrepare, decideReleaseLocks and findReleasableLocks, for one listed pledge that is not declined. */
 inline changeLock(pledge) {
     if
-    :: kind == PREPARE && HAS(firm, pledge) -> confirmedFirm = confirmedFirm | BIT(pledge)
-    :: kind == PREPARE && !HAS(firm, pledge) -> CHECK_MESSAGE(lockState[pledge] == UNLOCKED); lockState[pledge] = QUEUED
+    :: IS_PREPARE && HAS(firm, pledge) -> confirmedFirm = confirmedFirm | BIT(pledge)
+    :: IS_PREPARE && !HAS(firm, pledge) -> CHECK_MESSAGE(lockState[pledge] == UNLOCKED); lockState[pledge] = QUEUED
     :: kind == REQUEUE -> CHECK_MESSAGE(IS_RELEASABLE(pledge)); lockState[pledge] = QUEUED
     :: kind == RELEASE -> CHECK_MESSAGE(IS_RELEASABLE(pledge)); lockState[pledge] = UNLOCKED
     :: kind == PRECOMMIT -> CHECK_MESSAGE(IS_RELEASABLE(pledge)); lockState[pledge] = PRECOMMITTED
@@ -34,9 +40,9 @@ inline changeLock(pledge) {
 
 inline receiveLockMessage(round, organization) {
     CHECK_MESSAGE(IS_SUBSET(first, accepted & ~resolved & ~withdrawn));
-    closed = closed | (kind == PREPARE -> PLEDGES_OF(round, organization) : 0);
+    closed = closed | (kind == PREPARE || BUG == EARLY_PREPARE_CLOSES -> PLEDGES_OF(round, organization) : 0);
     /* The echo only ends staleness, so a configuration without stale answers omits it. */
-    echoDue = echoDue | (kind == PREPARE && MAX_STALE_ANSWER_COUNT > 0 -> PLEDGES_OF(round, organization) : 0);
+    echoDue = echoDue | (IS_PREPARE && MAX_STALE_ANSWER_COUNT > 0 -> PLEDGES_OF(round, organization) : 0);
     for (current : 0 .. PLEDGE_COUNT - 1) {
         if
         :: HAS(first, current) && (!HAS(declined, current) || BUG == DECLINED_PLEDGE_QUEUED) -> changeLock(current)
@@ -72,6 +78,7 @@ inline receiveOutcome(round, organization) {
 /* HomeMessages.decideEvents. An answer carries a pledge's index. */
 inline receiveAtEscrow(round, organization) {
     receiveMessage(toEscrow[STREAM(round, organization)]);
+    reached = reached | (IS_PREPARE || kind == CONFIRM || kind == OUTCOME -> PLEDGES_OF(round, organization) : 0);
     if
     :: kind == OFFER_ACCEPTED || kind == OFFER_REFUSED -> receivePledgeAnswer(first)
     :: kind == WITHDRAW_ACCEPTED -> CHECK_MESSAGE(HAS(changePending & ~closed, first)); releaseWithdrawn(first)

@@ -1,8 +1,8 @@
 /* The properties. They read the state of all actors at once, which no actor can. */
 
 mtype = {
-    ALL_PROPERTIES, NO_DOUBLE_COUNT, NO_INVALID_MESSAGE, SOUND_DECISION, FRESH_DECISION, SOUND_EFFECT, FRESH_EFFECT,
-    COMPLETE_NOTICES, SOUND_SETTLEMENT, AGREEMENT, FIRM_COUNTED, SOUND_PRECOMMIT, NO_DEADLOCK, NO_LIVELOCK,
+    ALL_PROPERTIES, NO_DOUBLE_COUNT, NO_INVALID_MESSAGE, SOUND_ADMISSION, SOUND_DECISION, FRESH_DECISION, SOUND_EFFECT,
+    FRESH_EFFECT, COMPLETE_NOTICES, SOUND_SETTLEMENT, AGREEMENT, FIRM_COUNTED, SOUND_PRECOMMIT, NO_DEADLOCK, NO_LIVELOCK,
     NO_MUTUAL_ABORT
 };
 
@@ -26,7 +26,8 @@ inline checkCapacity() {
                 checkedSet = checkedSet |
                         (HAS(window[checkedRound], checkedSlot) -> PLEDGES_OF(checkedRound, ownerOf[checkedPledge]) : 0)
             }
-            CHECK(NO_DOUBLE_COUNT, totalKw[checkedSet & (homeCommitted | consumedByDecline)] <= capacityKw[ownerOf[checkedPledge]])
+            CHECK(NO_DOUBLE_COUNT,
+                    totalKw[checkedSet & (homeCommitted | consumedByDecline)] <= capacityKw[ownerOf[checkedPledge]])
         }
     }
 }
@@ -43,7 +44,7 @@ inline checkDecision(round) {
         CHECK(SOUND_DECISION, !HAS(homeCommitted, checkedPledge) ||
                 totalKw[requiredPledges[checkedPledge] & homeCommitted] >= requiredKw[checkedPledge])
     }
-    CHECK(SOUND_DECISION, MEETS_TARGET(round, solve[MEMBERS(round) & closed]));
+    CHECK(SOUND_DECISION, MEETS_TARGET(round, solve[MEMBERS(round) & reached]));
     CHECK(FRESH_DECISION, MEETS_TARGET(round, solve[MEMBERS(round) & ~silent]));
     if
     :: !HAS_PRECOMMITTED(round) -> checkIrrevocableStep(round, MEMBERS(round))
@@ -55,15 +56,15 @@ inline checkDecision(round) {
 inline checkDueEffects(round, pledges) {
     checkedSet = MEMBERS(round) & ~homeDeclined;
     for (checkedPledge : 0 .. PLEDGE_COUNT - 1) {
-        CHECK(FRESH_EFFECT, !HAS((pledges) & checkedSet, checkedPledge) ||
-                HAS(solve[solve[checkedSet & FRESH] | (checkedSet & pledgesOfOrganization[ownerOf[checkedPledge]])], checkedPledge))
+        CHECK(FRESH_EFFECT, !HAS((pledges) & checkedSet, checkedPledge) || HAS(
+                solve[solve[checkedSet & FRESH] | (checkedSet & pledgesOfOrganization[ownerOf[checkedPledge]])], checkedPledge))
     }
 }
 
 /* An agent acts at most once, within the window, and only if its condition holds among owners that were reached. */
 inline checkIssuedEffects(round, pledges) {
     CHECK(SOUND_EFFECT, ((pledges) & (effectIssued | declined | conditionLost | windowEnded)) == 0);
-    CHECK(SOUND_EFFECT, IS_SUBSET(pledges, solve[homeCommitted & closed]));
+    CHECK(SOUND_EFFECT, IS_SUBSET(pledges, solve[homeCommitted & reached]));
     CHECK(SOUND_SETTLEMENT, (pledges) == 0 || !HAS(settledRounds, round));
     /* If the home has learned of a decline since it made the effect due, the notice is on its way. */
     CHECK(COMPLETE_NOTICES, IS_SUBSET(pledges, solve[homeCommitted & ~homeDeclined] | homeLost) || HAS(noticeDueRounds, round))
@@ -85,6 +86,11 @@ inline checkNotices() {
         CHECK(COMPLETE_NOTICES, !HAS(checkedSet, checkedPledge) ||
                 HAS(targetLost, checkedPledge) == !MEETS_TARGET(checkedRound, checkedSet & pledgesOfRound[checkedRound]))
     }
+}
+
+/* The round of the highest priority settles by messages alone, without waiting for another round's deadline. */
+inline checkBeforeDeadline() {
+    CHECK(NO_DEADLOCK, timersEnabled || !IS_IDLE || phase[0] == OPEN || HAS(settledRounds, 0))
 }
 
 /* Holds once no message is in flight, no actor has work and no timer runs. */

@@ -1,20 +1,42 @@
 /* The round actor's handling of messages from participants. */
 
-/* Forgets the requests and the locks of `pledges`. */
+/* VoteTable.removeVote. */
 inline removeVotes(pledges) {
     ready = ready & ~(pledges);
     outstanding = outstanding & ~(pledges);
     recalled = recalled & ~(pledges)
 }
 
-/* ParticipantMessages.checkVotes and Closing.addVotes. VOTES carries the READY, the IDLE and the TAKEN pledges. */
+/* RoundEvaluation.releaseLocks with requeue. */
+inline requeueRecalled(round) {
+    changed = (BUG == EARLY_RECALL_IGNORED && phase[round] == OPEN -> 0 : pledgesOfRound[round] & recalled);
+    removeVotes(changed);
+    outstanding = outstanding | changed;
+    sendToOwners(round, REQUEUE, changed)
+}
+
+/* RoundActor.withdrawPledge. */
+inline withdrawAtHome(pledges) {
+    homeWithdrawn = homeWithdrawn | (pledges);
+    set = (BUG == WITHDRAWAL_KEEPS_VOTE -> 0 : pledges);
+    removeVotes(set);
+    /* Nothing reads it again, and clearing it merges equivalent states. */
+    taken = taken & ~set
+}
+
+/* ParticipantMessages.checkVotes and VoteTable.addVotes. VOTES carries the READY, the IDLE and the TAKEN pledges. */
 inline receiveVotes(round, organization) {
-    CHECK_MESSAGE(IS_SUBSET(first | second | third, outstanding | homeDeclined));
+    set = (BUG == VOTE_AFTER_WITHDRAWAL_REJECTED -> 0 : homeWithdrawn & askedEarly);
+    CHECK_MESSAGE(IS_SUBSET(first | second | third, outstanding | homeDeclined | set));
     ready = ready | (first & (BUG == VOTE_AFTER_DECLINE_COUNTS -> first : outstanding));
     taken = taken | (third & outstanding);
     outstanding = outstanding & ~(first | second | third);
     recordAnswer(round, organization, kind == ECHOING_VOTES);
-    requestEvaluation(round)
+    /* Before the deadline, any later evaluation asks again for an IDLE pledge. */
+    if
+    :: second != 0 -> requestEarlyEvaluation(round)
+    :: else -> requestEvaluation(round)
+    fi
 }
 
 /* ParticipantMessages.checkEffectReport, RoundActor.applyReport and Closing.applyDecline. */
@@ -27,7 +49,7 @@ inline receiveReport(round) {
         recordDeclined(round, set);
         updateSettlement(round)
     :: else ->
-        /* Closing.retainsDeclined. */
+        /* A precommit may rest on these, so they stay in the round. */
         set = ((HAS_PRECOMMITTED(round) && BUG != DECLINE_BREAKS_PRECOMMIT) || BUG == DECLINED_PLEDGE_COMMITTED ->
                 first & (firm | ready) : 0);
         removeVotes(first);
@@ -43,22 +65,24 @@ inline receiveAtHome(round, organization) {
     if
     :: kind == OFFER && phase[round] == OPEN ->
         homeAccepted = homeAccepted | BIT(first);
-        homeWithdrawn = homeWithdrawn | (replaces[first] == NONE -> 0 : BIT(replaces[first]));
-        sendMessage(toEscrow[STREAM(round, organization)], OFFER_ACCEPTED, first, 0, 0)
+        changed = (replaces[first] == NONE -> 0 : BIT(replaces[first]));
+        withdrawAtHome(changed);
+        sendMessage(toEscrow[STREAM(round, organization)], OFFER_ACCEPTED, first, 0, 0);
+        requestEarlyEvaluation(round)
     :: kind == OFFER && phase[round] != OPEN ->
         sendMessage(toEscrow[STREAM(round, organization)], OFFER_REFUSED, first, 0, 0)
     :: kind == WITHDRAW ->
         CHECK_MESSAGE(HAS(homeAccepted & ~homeWithdrawn & ~homeDeclined, first));
         if
         :: phase[round] == OPEN || BUG == LATE_WITHDRAWAL_ACCEPTED ->
-            homeWithdrawn = homeWithdrawn | BIT(first);
+            withdrawAtHome(BIT(first));
             sendMessage(toEscrow[STREAM(round, organization)], WITHDRAW_ACCEPTED, first, 0, 0)
         :: else -> sendMessage(toEscrow[STREAM(round, organization)], WITHDRAW_REFUSED, first, 0, 0)
         fi
     :: (kind == VOTES || kind == ECHOING_VOTES) && !IS_DECIDED(round) -> receiveVotes(round, organization)
     :: kind == RECALL && !IS_DECIDED(round) ->
         recalled = recalled | (first & ready & ~homeDeclined & ~(BUG == PRECOMMIT_RECALLED -> 0 : homePrecommitted));
-        requestEvaluation(round)
+        requestEarlyEvaluation(round)
     :: kind == CONFIRMED && HAS_CONFIRMATIONS(round) -> receiveConfirmed(round, organization)
     :: kind == APPLIED ->
         CHECK_MESSAGE((homeApplied & first) == 0 && second == (homeCommitted & first));

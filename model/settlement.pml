@@ -56,7 +56,8 @@ inline decideActivation(round) {
 inline decideSettlement(round) {
     if
     :: HAS(noticeDueRounds, round) -> sendNotice(round)
-    :: !HAS(noticeDueRounds, round) && (pledgesOfRound[round] & homeDeferred) != 0 && (pledgesOfRound[round] & homeApplied) != 0 ->
+    :: !HAS(noticeDueRounds, round) && (pledgesOfRound[round] & homeDeferred) != 0 &&
+            (pledgesOfRound[round] & homeApplied) != 0 ->
         decideActivation(round)
     :: else ->
         set = homeDeferred | (homeAccepted & ~homeApplied) | (BUG == SETTLED_BEFORE_ACTIVATED -> 0 : homeActivating);

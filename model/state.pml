@@ -6,7 +6,7 @@ hidden byte capacityKw[ORGANIZATION_COUNT], pledgesOfOrganization[ORGANIZATION_C
 hidden byte roundOf[PLEDGE_COUNT], ownerOf[PLEDGE_COUNT], kw[PLEDGE_COUNT], replaces[PLEDGE_COUNT];
 hidden byte requiredPledges[PLEDGE_COUNT], requiredKw[PLEDGE_COUNT]; /* 0 kW means no condition. */
 hidden byte firm, homePledges, acceptedAtStart, withdrawable, declinable;
-hidden byte cancellableRounds, expirableRounds, minFinalizedCount;
+hidden byte earlyRounds, cancellableRounds, expirableRounds, minFinalizedCount;
 hidden byte totalKw[SET_COUNT], solve[SET_COUNT];
 
 #define PLEDGES_OF(round, organization) (pledgesOfRound[round] & pledgesOfOrganization[organization])
@@ -16,14 +16,14 @@ hidden byte totalKw[SET_COUNT], solve[SET_COUNT];
 mtype = {
     OFFER, WITHDRAW, VOTES, ECHOING_VOTES, RECALL, CONFIRMED, APPLIED, ACTIVATED, EFFECT_DECLINED, EFFECT_EXPIRED,
     OFFER_ACCEPTED, OFFER_REFUSED, WITHDRAW_ACCEPTED, WITHDRAW_REFUSED, PREPARE, RELEASE, REQUEUE, PRECOMMIT,
-    CONFIRM, OUTCOME, ACTIVATE, NOTICE
+    EARLY_PREPARE, CONFIRM, OUTCOME, ACTIVATE, NOTICE
 };
 #define STREAM_CAPACITY 8
 #define STREAM(round, organization) ((round) * ORGANIZATION_COUNT + (organization))
 chan toHome[ROUND_COUNT * ORGANIZATION_COUNT] = [STREAM_CAPACITY] of { mtype, byte, byte, byte };
 chan toEscrow[ROUND_COUNT * ORGANIZATION_COUNT] = [STREAM_CAPACITY] of { mtype, byte, byte, byte };
 
-/* The round actors (RoundActor, Closing, Settlement). */
+/* The round actors (RoundActor, VoteTable, Closing, Settlement). */
 #define OPEN 0
 #define ATTEMPT 1
 #define GRACE_ELAPSED 2
@@ -36,6 +36,8 @@ byte homePrecommitted, homeActivating, homeLost, dueRounds, noticeDueRounds, set
 byte homeDeclined;   /* The pledges that were reported as declined or expired. */
 byte homeExcluded;   /* The declined pledges that an undecided round leaves out. */
 byte endedRounds;    /* The undecided rounds whose window has ended, by the home's clock. */
+byte askedEarly;     /* The pledges whose organization was asked before the deadline. */
+byte retriedRounds;  /* The undecided rounds that asked early and are past their first attempt. */
 #define IS_DECIDED(round) (phase[round] >= FINALIZED)
 #define HAS_PRECOMMITTED(round) ((homePrecommitted & pledgesOfRound[round]) != 0)
 #define ACTIVE(round) (pledgesOfRound[round] & homeAccepted & ~homeWithdrawn & ~homeExcluded)
@@ -55,7 +57,8 @@ byte answered, stale, awaited, silent;
 byte lockState[PLEDGE_COUNT], heldKw[PLEDGE_COUNT];
 byte submitted, accepted, withdrawn, changePending, withdrawalRequested, resolved, committed, effectIssued;
 byte queueExpired;   /* The pledges whose queued_until has passed. */
-byte closed;         /* The pledges whose organization has received their round's Prepare or Outcome. */
+byte closed;         /* The pledges whose organization has received an Outcome, or a Prepare that is not early. */
+byte reached;        /* The same for any Prepare, Confirm or Outcome. Only the properties read it. */
 byte confirmedFirm;  /* The firm pledges whose READY vote leaves with the next lock pass. */
 byte echoDue;        /* The pledges whose organization echoes a Prepare with the next lock pass. */
 byte windowEnded;    /* The pledges whose window has ended, by their organization's clock. */
@@ -67,10 +70,11 @@ byte dueOrganizations;
 
 bool timersEnabled, faultsEnabled = true;
 byte messageCount, earlyTimeoutCount, staleAnswerCount;
+#define IS_IDLE ((messageCount | dueRounds | dueOrganizations) == 0)
 
 /* Local variables of the inline procedures. None is live between two steps. */
 hidden mtype kind;
-hidden byte first, second, third, set, changed, current, other, slot, receiver, rival, fittingKw;
+hidden byte first, second, third, set, changed, current, other, slot, receiver, rival, fittingKw, fittingPledges;
 hidden byte possible, idle, carrying, finalSet, fresh, holding, hasEvent, isComplete, isConfirmed;
 hidden byte readyVotes, idleVotes, takenVotes, recalls, blockedRounds;
 hidden short usedKw, freeKw, limitKw;
@@ -147,7 +151,12 @@ inline sendToOwners(round, messageKind, pledges) {
     }
 }
 
-/* RoundActor.requestEvaluation. */
+/* RoundActor.requestEvaluation, for an input that matters only after the deadline. */
 inline requestEvaluation(round) {
     dueRounds = dueRounds | (phase[round] == OPEN -> 0 : BIT(round))
+}
+
+/* The same for an input that also matters to early requests. */
+inline requestEarlyEvaluation(round) {
+    dueRounds = dueRounds | (phase[round] == OPEN && (askedEarly & pledgesOfRound[round]) == 0 -> 0 : BIT(round))
 }
