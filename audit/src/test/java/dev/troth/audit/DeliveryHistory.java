@@ -5,12 +5,14 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.Escrow;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
+import dev.troth.proto.WithdrawPledgeRequest;
 import java.util.List;
 
 /**
@@ -38,6 +40,7 @@ public final class DeliveryHistory extends ScriptedHistory {
         history.outlastWindows();
         history.setBudgetAfterPruning();
         history.putAsAgent();
+        history.askEarly();
         return history;
     }
 
@@ -140,6 +143,33 @@ public final class DeliveryHistory extends ScriptedHistory {
             terms.setCapacityKw(capacityKw);
             b.executeCommands(agent, List.of(fleet.build()), timeMillis);
         }
+    }
+
+    /**
+     * A slow answer gives c a lead of about 1 s. In its next round, a withdraws a pledge that is locked already, and b
+     * answers the early request only after the deadline.
+     */
+    private void askEarly() {
+        openRound(c, "c:slow", createRoundTerms(10, 320_000, createWindow(6, 7)).setGraceMillis(3_000));
+        submit(b, createPledge("c:slow", "slow-answer", createTerms("b:plant", 10)));
+        isolated.add(b);
+        skipTo(320_000);
+        isolated.clear();
+        skipTo(320_800);
+        openRound(
+                c, "c:early", createRoundTerms(10, 330_000, createWindow(7, 8)).setGraceMillis(3_000));
+        submit(b, createPledge("c:early", "unanswered", createTerms("b:plant", 10)));
+        submit(a, createPledge("c:early", "locked", createTerms("a:plant", 10).setEscrow(Escrow.ESCROW_SHARED)));
+        isolated.add(b);
+        skipTo(329_200);
+        submit(
+                a,
+                Command.newBuilder()
+                        .setWithdrawPledge(WithdrawPledgeRequest.newBuilder()
+                                .setRoundId("c:early")
+                                .setName("locked")));
+        isolateUntil(b, 331_000);
+        skipTo(331_000);
     }
 
     /** Small steps keep the home from taking the wait for its own outage. It delivers nothing after the last. */

@@ -38,6 +38,8 @@ public enum Check {
     LIVENESS,
     /** A round finalizes or precommits only on recent answers, and every request for one is answered at once. */
     FRESH_CONFIRMATION,
+    /** Before its deadline, a round only asks each organization once, asks idle shared pledges, and releases locks. */
+    EARLY_REQUESTS,
     /** A round is settled only when every effect is known to be issued or cancelled. */
     SETTLEMENT,
     /** Nothing is decided or issued for a window that has ended, and nothing expires earlier. */

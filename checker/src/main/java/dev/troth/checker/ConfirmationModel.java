@@ -4,12 +4,12 @@ import static dev.troth.checker.Check.FRESH_CONFIRMATION;
 
 import dev.troth.proto.RoundEvent;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -32,6 +32,7 @@ final class ConfirmationModel {
     private final Map<String, Long> confirmMillis = new HashMap<>();
 
     private final Set<String> silentIds = new HashSet<>();
+    private long lastConfirmMillis;
     private int requestCount;
 
     ConfirmationModel(RoundModel round, Violations violations) {
@@ -42,6 +43,12 @@ final class ConfirmationModel {
     /** Call it after the checks of {@code event}, which use the state before it. */
     void apply(RoundEvent event, String sender, long timeMillis) {
         switch (event.getKindCase()) {
+            case ASKED_EARLY -> {
+                recordPrepare(event.getAskedEarly().getNumbersList(), timeMillis);
+                if (Terms.confirmsFirmPledges(round.terms)) {
+                    recordConfirms(event.getAskedEarly().getOrganizationIdsList(), timeMillis);
+                }
+            }
             case VOTES_REQUESTED -> recordPrepare(event.getVotesRequested().getNumbersList(), timeMillis);
             case VOTES_RECEIVED -> recordEcho(sender, event.getVotesReceived().getRequestTimeMillis(), timeMillis);
             case APPLIED -> {
@@ -109,7 +116,7 @@ final class ConfirmationModel {
     private void recordPrepare(List<Integer> numbers, long timeMillis) {
         numbers.stream()
                 .map(round::findPledge)
-                .filter(Objects::nonNull)
+                .filter(pledge -> pledge != null && !round.earlyRequests.isReadyUnasked(pledge))
                 .map(pledge -> pledge.organizationId)
                 .distinct()
                 .forEach(id -> prepareMillis
@@ -136,29 +143,46 @@ final class ConfirmationModel {
     }
 
     private void applyRequest(List<String> organizationIds, long timeMillis) {
-        if (isAwaiting()) {
-            report("sent Confirm while it awaited another");
+        if (isAwaiting() && (round.outcome != null || !areSufficient(organizationIds))) {
+            report("sent Confirm while it awaited another that it needs");
         }
         if (!Terms.confirmsFirmPledges(round.terms) || (round.precommitted && round.outcome == null)) {
             report("sent a Confirm that no step needs");
         }
+        recordConfirms(organizationIds, timeMillis);
+        requestCount++;
+    }
+
+    /** Returns whether the answers of {@code organizationIds} alone would confirm the carrying set. */
+    private boolean areSufficient(List<String> organizationIds) {
+        RoundSolver solver = round.getSolver();
+        BitSet carrying = solver.solveOffered(solver::canCarry);
+        BitSet answering = solver.select(pledge ->
+                pledge.organizationId.equals(round.homeId) || organizationIds.contains(pledge.organizationId));
+        answering.and(carrying);
+        return answering.equals(carrying)
+                || (round.terms.getCapKw() == 0
+                        && solver.conditions.solve(answering).equals(answering)
+                        && solver.conditions.getTotalKw(answering) >= round.terms.getTargetKw());
+    }
+
+    private void recordConfirms(List<String> organizationIds, long timeMillis) {
         for (String id : organizationIds) {
+            lastConfirmMillis = timeMillis;
             if (id.equals(round.homeId) || confirmMillis.put(id, timeMillis) != null) {
                 report("sent Confirm to " + id + ", which is the home or owes an answer");
             }
         }
-        requestCount++;
     }
 
     private void applyTimeout(long timeMillis) {
         if (!isAwaiting()) {
             report("timed out without an awaited confirmation");
         }
-        confirmMillis.forEach((id, requestMillis) -> {
-            if (silentIds.add(id) && timeMillis < requestMillis + Terms.getGraceMillis(round.terms)) {
-                report("counted " + id + " as silent before its grace had elapsed");
-            }
-        });
+        if (timeMillis < lastConfirmMillis + Terms.getGraceMillis(round.terms)) {
+            report("counted an organization as silent before its grace had elapsed");
+        }
+        silentIds.addAll(confirmMillis.keySet());
     }
 
     private void report(String detail) {

@@ -204,6 +204,7 @@ final class EscrowModel {
             violations.add(EXACTLY_ONCE, "%s withdrew a pledge that is %s", getId(name), pledge.status);
         }
         pledge.status = PLEDGE_STATUS_WITHDRAWN;
+        pledge.setLocked(false);
         pledge.setClaimedKw(0);
     }
 

@@ -1,6 +1,7 @@
 package dev.troth.checker;
 
 import dev.troth.proto.Disposition;
+import dev.troth.proto.Offer;
 import dev.troth.proto.Vote;
 import dev.troth.protocol.Identifiers;
 
@@ -10,6 +11,9 @@ final class HomePledge {
     final String name;
     final int number;
     final long fingerprint;
+    final boolean shared;
+    /** What the pledge adds to the round's total. */
+    final long countedKw;
 
     boolean withdrawn;
     Vote vote = Vote.VOTE_IDLE;
@@ -25,11 +29,15 @@ final class HomePledge {
     /** A notice has named the pledge. */
     boolean lost;
 
-    HomePledge(String organizationId, String name, int number, long fingerprint) {
+    HomePledge(String organizationId, int number, Offer offer, String product) {
         this.organizationId = organizationId;
-        this.name = name;
+        this.name = offer.getName();
         this.number = number;
-        this.fingerprint = fingerprint;
+        this.fingerprint = Terms.getFingerprint(offer.getTerms());
+        this.shared = Terms.isShared(offer.getTerms());
+        this.countedKw = Terms.getProduct(offer.getProduct()).equals(Terms.getProduct(product))
+                ? offer.getTerms().getKw()
+                : 0;
     }
 
     boolean isCommitted() {

@@ -1,6 +1,7 @@
 package dev.troth.checker;
 
 import static dev.troth.checker.Check.CERTIFIED_TERMS;
+import static dev.troth.checker.Check.EARLY_REQUESTS;
 import static dev.troth.checker.Check.EXPIRY;
 import static dev.troth.checker.Check.FRESH_CONFIRMATION;
 import static dev.troth.checker.Check.NOTICES;
@@ -10,18 +11,21 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.checker.BlockContext.Message;
+import dev.troth.proto.Activated;
 import dev.troth.proto.Confirm;
+import dev.troth.proto.Confirmed;
 import dev.troth.proto.Event;
 import dev.troth.proto.Notice;
 import dev.troth.proto.StreamMessage;
-import dev.troth.proto.Votes;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Checks the messages that one version 2 block sends, against its events and the messages that it delivered. */
 final class MessageChecker {
@@ -32,6 +36,9 @@ final class MessageChecker {
     private final BlockContext block;
     private final Violations violations;
     private final Map<Expected, Integer> expectedCounts = new HashMap<>();
+
+    /** The times of each round's Prepare messages that no Votes has echoed. One echo also answers the earlier ones. */
+    private final Map<String, NavigableSet<Long>> prepareMillisByRound = new HashMap<>();
 
     MessageChecker(OrganizationModel organization, BlockContext block, Violations violations) {
         this.organization = organization;
@@ -55,6 +62,16 @@ final class MessageChecker {
         }
         unansweredExpiries.forEach(roundId -> violations.add(
                 EXPIRY, "%s reported an expiry in %s only after Applied or Activated", organization.id, roundId));
+        prepareMillisByRound.forEach((roundId, unanswered) -> {
+            if (!unanswered.isEmpty()) {
+                violations.add(
+                        FRESH_CONFIRMATION,
+                        "block %d of %s did not echo a Prepare of %s",
+                        block.getHeight(),
+                        organization.id,
+                        roundId);
+            }
+        });
         expectedCounts.keySet().forEach(missing -> report("did not send", missing));
     }
 
@@ -76,7 +93,10 @@ final class MessageChecker {
                 expect(memberId, round.id, StreamMessage.newBuilder().setNotice(own));
             }
         }
-        for (String memberId : event.getRound().getConfirmationRequested().getOrganizationIdsList()) {
+        List<String> confirmingIds = event.getRound().hasAskedEarly() && Terms.confirmsFirmPledges(round.terms)
+                ? event.getRound().getAskedEarly().getOrganizationIdsList()
+                : event.getRound().getConfirmationRequested().getOrganizationIdsList();
+        for (String memberId : confirmingIds) {
             Confirm.Builder confirm = Confirm.newBuilder().setTimeMillis(block.getTimeMillis());
             expect(memberId, round.id, StreamMessage.newBuilder().setConfirm(confirm));
         }
@@ -92,17 +112,25 @@ final class MessageChecker {
         if (participation == null || !participation.version.includesVersion2()) {
             return;
         }
-        StreamMessage.Builder reply = StreamMessage.newBuilder();
-        switch (body.getKindCase()) {
-            case PREPARE ->
-                reply.getVotesBuilder().setRequestTimeMillis(body.getPrepare().getTimeMillis());
-            case CONFIRM ->
-                reply.getConfirmedBuilder()
-                        .setRequestTimeMillis(body.getConfirm().getTimeMillis());
-            default ->
-                reply.getActivatedBuilder().addAllNumbers(body.getActivate().getNumbersList());
+        if (body.hasPrepare()) {
+            prepareMillisByRound
+                    .computeIfAbsent(participation.roundId, _ -> new TreeSet<>())
+                    .add(body.getPrepare().getTimeMillis());
+        } else if (body.hasConfirm()) {
+            Confirmed.Builder reply = Confirmed.newBuilder()
+                    .setRequestTimeMillis(body.getConfirm().getTimeMillis());
+            expect(
+                    message.peerId(),
+                    participation.roundId,
+                    StreamMessage.newBuilder().setConfirmed(reply));
+        } else {
+            Activated.Builder reply =
+                    Activated.newBuilder().addAllNumbers(body.getActivate().getNumbersList());
+            expect(
+                    message.peerId(),
+                    participation.roundId,
+                    StreamMessage.newBuilder().setActivated(reply));
         }
-        expect(message.peerId(), participation.roundId, reply);
     }
 
     private void expect(String peerId, String roundId, StreamMessage.Builder body) {
@@ -118,11 +146,11 @@ final class MessageChecker {
         switch (body.getKindCase()) {
             case CONFIRM, CONFIRMED, ACTIVATED, NOTICE -> takeExpected(message.peerId(), body);
             case VOTES -> {
-                long echoedMillis = body.getVotes().getRequestTimeMillis();
-                if (echoedMillis != 0) {
-                    Votes.Builder echo = Votes.newBuilder().setRequestTimeMillis(echoedMillis);
-                    takeExpected(
-                            message.peerId(), body.toBuilder().setVotes(echo).build());
+                NavigableSet<Long> unanswered = prepareMillisByRound.get(roundId);
+                if (unanswered != null) {
+                    unanswered
+                            .headSet(body.getVotes().getRequestTimeMillis(), true)
+                            .clear();
                 }
             }
             case OFFER -> {
@@ -132,6 +160,13 @@ final class MessageChecker {
                         "an Offer",
                         body.getTermsHash(),
                         participation == null ? ByteString.EMPTY : participation.termsHash);
+            }
+            case PREPARE -> {
+                RoundModel round = organization.homeRounds.get(roundId);
+                if (round != null
+                        && body.getPrepare().getEarly() != (block.getTimeMillis() < round.terms.getDeadlineMillis())) {
+                    violations.add(EARLY_REQUESTS, "round %s sent a Prepare whose early flag is wrong", roundId);
+                }
             }
             case PLEDGE_ANSWER, OUTCOME -> checkHashOfHome(roundId, body);
             default -> {}

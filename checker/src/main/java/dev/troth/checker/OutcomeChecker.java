@@ -94,12 +94,12 @@ final class OutcomeChecker {
         for (HomePledge pledge : round.pledges) {
             boolean holds = holding.get(pledge.number - 1);
             boolean valid = switch (pledge.disposition) {
-                case DISPOSITION_COMMITTED -> holds && (!solver.isShared(pledge) || pledge.vote == Vote.VOTE_READY);
+                case DISPOSITION_COMMITTED -> holds && (!pledge.shared || pledge.vote == Vote.VOTE_READY);
                 case DISPOSITION_SURPLUS -> holds && terms.getCapKw() != 0;
                 case DISPOSITION_CONDITION_UNMET -> !holds && !pledge.withdrawn;
                 case DISPOSITION_CAPACITY_TAKEN -> isTaken(pledge);
                 case DISPOSITION_UNCONFIRMED ->
-                    graceElapsed && solver.isShared(pledge) && !pledge.withdrawn && pledge.vote != Vote.VOTE_READY;
+                    graceElapsed && pledge.shared && !pledge.withdrawn && pledge.vote != Vote.VOTE_READY;
                 case DISPOSITION_WITHDRAWN -> pledge.withdrawn;
                 case DISPOSITION_DECLINED -> pledge.leftOut;
                 default -> false;
@@ -185,7 +185,7 @@ final class OutcomeChecker {
                     round.id,
                     pledge.getId(),
                     pledge.disposition,
-                    solver.isShared(pledge),
+                    pledge.shared,
                     pledge.withdrawn,
                     pledge.leftOut,
                     pledge.vote);
@@ -193,6 +193,6 @@ final class OutcomeChecker {
     }
 
     private boolean isTaken(HomePledge pledge) {
-        return solver.isShared(pledge) && pledge.vote == Vote.VOTE_TAKEN;
+        return pledge.shared && pledge.vote == Vote.VOTE_TAKEN;
     }
 }

@@ -25,6 +25,7 @@ import dev.troth.proto.Vote;
 import dev.troth.proto.Votes;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one round's log at its home, and checks each event against those before it. */
 final class RoundModel {
+    private static final Set<RoundEvent.KindCase> VERSION_2_KINDS =
+            EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY);
+
     final String id;
     final String homeId;
     final RoundTerms terms;
@@ -51,6 +55,11 @@ final class RoundModel {
     boolean settled;
 
     boolean precommitted;
+
+    /** The total of the pledges that are not withdrawn. */
+    long pledgedKw;
+
+    final EarlyRequestModel earlyRequests;
 
     // The next three fields are null in version 1.
     final @Nullable ConfirmationModel confirmations;
@@ -78,6 +87,7 @@ final class RoundModel {
         this.version = RulesVersion.decode(opened.getRulesVersion());
         this.lastHeardMillis = lastHeardMillis;
         this.violations = violations;
+        this.earlyRequests = new EarlyRequestModel(this, violations);
         boolean version2 = version.includesVersion2();
         this.confirmations = version2 ? new ConfirmationModel(this, violations) : null;
         this.settlement = version2 ? new SettlementModel(this, violations) : null;
@@ -86,6 +96,10 @@ final class RoundModel {
 
     /** Takes every event, {@code opened} included. {@code sender} is the organization whose message caused it, if any. */
     void apply(RoundEvent event, String sender, long timeMillis) {
+        earlyRequests.apply(event, timeMillis);
+        if (!version.includesVersion2() && VERSION_2_KINDS.contains(event.getKindCase())) {
+            violations.add(RULES_VERSION, "version 1 round %s logged %s", id, event.getKindCase());
+        }
         switch (event.getKindCase()) {
             case OFFER_ANSWERED -> applyOfferAnswered(event.getOfferAnswered(), sender, timeMillis);
             case WITHDRAW_ANSWERED -> {
@@ -93,9 +107,14 @@ final class RoundModel {
                     applyWithdrawal(event.getWithdrawAnswered().getNumber(), timeMillis);
                 }
             }
-            case VOTES_REQUESTED -> setVotes(event.getVotesRequested().getNumbersList(), Vote.VOTE_ASKED);
+            case ASKED_EARLY -> setVotes(event.getAskedEarly().getNumbersList(), Vote.VOTE_ASKED);
+            case VOTES_REQUESTED ->
+                applyVotesRequested(event.getVotesRequested().getNumbersList());
             case VOTES_RECEIVED -> applyVotes(event.getVotesReceived());
-            case LOCKS_RELEASED -> setVotes(event.getLocksReleased().getNumbersList(), Vote.VOTE_IDLE);
+            case LOCKS_RELEASED ->
+                setVotes(
+                        event.getLocksReleased().getNumbersList(),
+                        event.getLocksReleased().getRequeue() ? Vote.VOTE_ASKED : Vote.VOTE_IDLE);
             case PARKED ->
                 pledges.stream()
                         .filter(pledge -> pledge.vote == Vote.VOTE_READY)
@@ -109,18 +128,7 @@ final class RoundModel {
             }
             case ACTIVATED -> applyActivation(event.getActivated().getNumbersList(), timeMillis);
             case SETTLED -> settled = true;
-            case CONFIRMATION_REQUESTED, CONFIRMED, CONFIRMATION_TIMED_OUT, ACTIVATION_APPLIED, NOTICE_SENT -> {
-                if (!version.includesVersion2()) {
-                    violations.add(RULES_VERSION, "version 1 round %s logged %s", id, event.getKindCase());
-                }
-            }
-            case OPENED,
-                    ATTEMPT_STARTED,
-                    RECALL_RECEIVED,
-                    GRACE_RESTARTED,
-                    GRACE_ELAPSED,
-                    EFFECT_REPORTED,
-                    KIND_NOT_SET -> {}
+            default -> {}
         }
         if (confirmations != null && settlement != null && hashes != null) {
             confirmations.apply(event, sender, timeMillis);
@@ -196,8 +204,8 @@ final class RoundModel {
                     pledges.size() + 1);
         }
         offers.add(offer.toByteString());
-        pledges.add(
-                new HomePledge(sender, offer.getName(), pledges.size() + 1, Terms.getFingerprint(offer.getTerms())));
+        pledges.add(new HomePledge(sender, pledges.size() + 1, offer, terms.getProduct()));
+        pledgedKw += pledges.getLast().countedKw;
         if (!offer.getTerms().getReplaces().isEmpty()) {
             applyWithdrawal(indexesById.getOrDefault(offer.getTerms().getReplaces(), -1) + 1, timeMillis);
         }
@@ -209,8 +217,18 @@ final class RoundModel {
             violations.add(EXACTLY_ONCE, "round %s withdrew number %d, which is not a live pledge", id, number);
         } else if (isOpen(timeMillis)) {
             pledge.withdrawn = true;
+            pledgedKw -= pledge.countedKw;
         } else {
             violations.add(ACKNOWLEDGED_IS_COUNTED, "closed round %s let %s withdraw", id, pledge.getId());
+        }
+    }
+
+    private void applyVotesRequested(List<Integer> numbers) {
+        for (int number : numbers) {
+            HomePledge pledge = findPledge(number);
+            setVotes(
+                    List.of(number),
+                    pledge != null && earlyRequests.isReadyUnasked(pledge) ? Vote.VOTE_READY : Vote.VOTE_ASKED);
         }
     }
 

@@ -49,16 +49,12 @@ final class RoundSolver {
         return conditions.getTotalKw(members, this::getCalledKw);
     }
 
-    boolean isShared(HomePledge pledge) {
-        return Terms.isShared(offers.get(pledge.number - 1).getTerms());
-    }
-
     /** Returns whether the pledge may count toward the target: it is READY, and its organization is not silent. */
     boolean canCarry(HomePledge pledge) {
         return isReady(pledge) && (round.confirmations == null || !round.confirmations.isSilent(pledge.organizationId));
     }
 
     boolean isReady(HomePledge pledge) {
-        return pledge.vote == Vote.VOTE_READY || (!isShared(pledge) && !Terms.confirmsFirmPledges(round.terms));
+        return pledge.vote == Vote.VOTE_READY || (!pledge.shared && !Terms.confirmsFirmPledges(round.terms));
     }
 }

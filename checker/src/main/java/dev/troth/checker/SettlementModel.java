@@ -67,8 +67,7 @@ final class SettlementModel {
         if (round.outcome != null) {
             noticeDue |= pledge.isCommitted();
         } else {
-            pledge.leftOut =
-                    !round.precommitted || (round.getSolver().isShared(pledge) && pledge.vote != Vote.VOTE_READY);
+            pledge.leftOut = !round.precommitted || (pledge.shared && pledge.vote != Vote.VOTE_READY);
         }
     }
 

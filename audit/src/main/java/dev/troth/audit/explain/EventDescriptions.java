@@ -106,6 +106,14 @@ public final class EventDescriptions {
                 "reported the effect of "
                         + getPledgeId.apply(event.getEffectReported().getNumber()) + " as "
                         + formatEnum(event.getEffectReported().getResponse());
+            case ASKED_EARLY ->
+                "asked before the deadline for votes on "
+                        + listPledges(event.getAskedEarly().getNumbersList())
+                        + (event.getAskedEarly().getOrganizationIdsCount() == 0
+                                ? ""
+                                : ", and for an answer from "
+                                        + String.join(
+                                                ", ", event.getAskedEarly().getOrganizationIdsList()));
             case CONFIRMATION_REQUESTED ->
                 "asked for a fresh answer from "
                         + String.join(", ", event.getConfirmationRequested().getOrganizationIdsList());

@@ -37,9 +37,9 @@ class DeclineAuditTest extends AuditScenario {
                                 event.getEscrow().getResolved().getDisposition(),
                                 event.getEscrow().getNoticeIssued().getReason()))));
 
-        assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(9, 15, 0, List.of(), List.of()));
+        assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(11, 17, 0, List.of(), List.of()));
         assertThat(observed)
-                .containsAll(EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.NOTICE_SENT))
+                .containsAll(EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY))
                 .containsAll(EnumSet.complementOf(EnumSet.of(NoticeReason.UNRECOGNIZED)))
                 .contains(ABORT_REASON_EXPIRED, DISPOSITION_DECLINED, EscrowEvent.KindCase.COMMITMENTS_PRUNED);
     }

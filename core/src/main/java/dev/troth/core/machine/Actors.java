@@ -35,7 +35,13 @@ final class Actors {
                 organizationId, Rules.decode(machineRow.getInitialRulesVersion()), machineRow.getStreamsList());
         organization = new OrganizationHost(organizationRow, store, log, streams);
         rounds = new RoundHost(
-                organizationId, store, log, streams, Limits.MAX_ROUND_BYTES_PER_HOME, Limits.MAX_OFFER_BYTES_PER_HOME);
+                organizationId,
+                store,
+                log,
+                streams,
+                Limits.MAX_ROUND_BYTES_PER_HOME,
+                Limits.MAX_OFFER_BYTES_PER_HOME,
+                machineRow.getRoundTripsList());
         List<Participation> liveRounds = new ArrayList<>();
         resources = new Resources(store, limits);
         participations = new ParticipationHost(

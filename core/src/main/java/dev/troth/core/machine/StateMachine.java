@@ -197,6 +197,7 @@ public final class StateMachine {
                 .setDiscontinuityMillis(discontinuityMillis)
                 .setDecidedRoundCount(actors.participations.getDecidedCount())
                 .addAllStreams(actors.streams.toRows())
+                .addAllRoundTrips(actors.rounds.captureRoundTrips())
                 .build();
         List<RowSource> sources = new ArrayList<>();
         sources.add(output -> output.accept(Table.MACHINE.encodeRow(row, "")));

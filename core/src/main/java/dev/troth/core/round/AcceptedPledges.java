@@ -52,6 +52,11 @@ final class AcceptedPledges {
     /** Built on first use, and dropped when the round stops accepting pledges. */
     private @Nullable PledgeIndex nameIndex;
 
+    // They cover the first scannedCount pledges, and are extended when read. Nothing stores them.
+    private @Nullable BitSet owners;
+    private @Nullable BitSet shared;
+    private int scannedCount;
+
     private int size;
     private long offerBytes;
 
@@ -200,6 +205,18 @@ final class AcceptedPledges {
         return EffectResponses.isCancelling(getState(index).getEffectResponse());
     }
 
+    /** Returns the indexes in the audience of the organizations that have pledged. The caller must not change the set. */
+    BitSet getOwners() {
+        scanNewPledges();
+        return Objects.requireNonNull(owners);
+    }
+
+    /** The caller must not change the set. */
+    BitSet getShared() {
+        scanNewPledges();
+        return Objects.requireNonNull(shared);
+    }
+
     BitSet selectDeclined() {
         return PledgeSets.select(size, this::isDeclined);
     }
@@ -268,6 +285,19 @@ final class AcceptedPledges {
             sources.add(output ->
                     output.accept(Table.ACCEPTED_PLEDGE_CHUNK.encodeRow(snapshot.toRow(), roundId, chunkIndex)));
         });
+    }
+
+    private void scanNewPledges() {
+        if (owners == null || shared == null) {
+            owners = new BitSet();
+            shared = new BitSet();
+        }
+        for (; scannedCount < size; scannedCount++) {
+            owners.set(getOwnerIndex(scannedCount));
+            if (isShared(scannedCount)) {
+                shared.set(scannedCount);
+            }
+        }
     }
 
     private void markChanged(int chunkIndex) {

@@ -4,6 +4,7 @@ import dev.troth.proto.ConfirmationRequested;
 import dev.troth.proto.ConfirmationTimedOut;
 import dev.troth.proto.RoundEvent;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +31,19 @@ final class ConfirmationRules {
      * for a stale one. A capped round needs every organization, or staleness would change its merit order.
      */
     static boolean isConfirmed(RoundActor round, BitSet carrying, long nowMillis) {
-        BitSet fresh = removeStale(round, carrying, nowMillis);
-        if (fresh.equals(carrying)) {
-            return true;
-        }
-        Closing closing = round.getClosing();
-        return round.getTerms().getCapKw() == 0
-                && closing.meetsTarget(fresh)
-                && closing.getSolver().solve(fresh).equals(fresh);
+        return isSufficient(round, carrying, removeStale(round, carrying, nowMillis));
+    }
+
+    /**
+     * Asks the owners of an unconfirmed {@code carrying}. While some owe an answer, it asks the others only if they would
+     * be sufficient, and otherwise returns null.
+     */
+    static @Nullable RoundEvent confirmCarrying(RoundActor round, BitSet carrying) {
+        BitSet answering = removeOwners(
+                round,
+                carrying,
+                Objects.requireNonNull(round.findConfirmations()).findOwing());
+        return isSufficient(round, carrying, answering) ? requestConfirmation(round, answering) : null;
     }
 
     static boolean isAwaiting(RoundActor round) {
@@ -47,16 +53,13 @@ final class ConfirmationRules {
 
     /**
      * Asks the owners of {@code pledges}, the fresh ones too, because those would be stale by the time that the others
-     * answer. Returns null while the previous request is awaited.
+     * answer. None of them may owe an answer.
      */
-    static @Nullable RoundEvent requestConfirmation(RoundActor round, BitSet pledges) {
-        Confirmations confirmations = round.findConfirmations();
-        if (confirmations == null || confirmations.isAwaiting()) {
-            return null;
-        }
+    static RoundEvent requestConfirmation(RoundActor round, BitSet pledges) {
+        int homeIndex = round.getHomeIndex();
         ConfirmationRequested.Builder request = ConfirmationRequested.newBuilder();
         round.getPledges().findOwners(pledges).stream()
-                .filter(index -> !confirmations.isHome(index))
+                .filter(index -> index != homeIndex)
                 .mapToObj(round.getAudience()::getOrganizationId)
                 .forEach(request::addOrganizationIds);
         return RoundEvent.newBuilder().setConfirmationRequested(request).build();
@@ -68,6 +71,14 @@ final class ConfirmationRules {
                 : RoundEvent.newBuilder()
                         .setConfirmationTimedOut(ConfirmationTimedOut.getDefaultInstance())
                         .build();
+    }
+
+    private static boolean isSufficient(RoundActor round, BitSet carrying, BitSet subset) {
+        Closing closing = round.getClosing();
+        return subset.equals(carrying)
+                || (round.getTerms().getCapKw() == 0
+                        && closing.meetsTarget(subset)
+                        && closing.getSolver().solve(subset).equals(subset));
     }
 
     private static BitSet removeOwners(RoundActor round, BitSet pledges, BitSet ownerIndexes) {

@@ -4,6 +4,7 @@ import dev.troth.proto.ConfirmationRow;
 import dev.troth.proto.ConfirmationsRow;
 import dev.troth.proto.RoundEvent;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * How recently each organization has answered a round, by the home's clock alone. An answer shows that its sender was
@@ -38,9 +39,9 @@ final class Confirmations {
     private long requestMillis;
     private int requestCount;
 
-    Confirmations(Audience audience, String homeId, ConfirmationsRow row) {
+    Confirmations(Audience audience, int homeIndex, ConfirmationsRow row) {
         this.audience = audience;
-        homeIndex = audience.findIndex(homeId);
+        this.homeIndex = homeIndex;
         answeredRequestMillis = new long[audience.size()];
         roundTripMillis = new long[audience.size()];
 
@@ -61,11 +62,9 @@ final class Confirmations {
             case VOTES_RECEIVED ->
                 recordAnswer(senderIndex, event.getVotesReceived().getRequestTimeMillis(), nowMillis);
             case APPLIED -> recordAnswer(senderIndex, decidedAtMillis, nowMillis);
+            case ASKED_EARLY -> recordRequest(event.getAskedEarly().getOrganizationIdsList(), nowMillis);
             case CONFIRMATION_REQUESTED -> {
-                event.getConfirmationRequested()
-                        .getOrganizationIdsList()
-                        .forEach(id -> awaited.set(audience.findIndex(id)));
-                requestMillis = nowMillis;
+                recordRequest(event.getConfirmationRequested().getOrganizationIdsList(), nowMillis);
                 requestCount++;
             }
             case CONFIRMED -> {
@@ -95,10 +94,6 @@ final class Confirmations {
         return answeredRequestMillis[index] != UNANSWERED;
     }
 
-    boolean isHome(int index) {
-        return index == homeIndex;
-    }
-
     long getRequestMillis() {
         return requestMillis;
     }
@@ -108,14 +103,18 @@ final class Confirmations {
         return silent;
     }
 
-    /** Returns the organizations that have answered, but not recently. The home is never one of them. */
+    BitSet findOwing() {
+        return PledgeSets.unite(awaited, silent);
+    }
+
+    /** Returns the organizations that owe an answer, or whose answer is old. The home is never one of them. */
     BitSet findStale(long nowMillis) {
         long oldestFreshMillis = nowMillis - computeBoundMillis();
         return PledgeSets.select(
                 answeredRequestMillis.length,
                 index -> index != homeIndex
-                        && hasAnswered(index)
-                        && (owesAnswer(index) || answeredRequestMillis[index] < oldestFreshMillis));
+                        && (owesAnswer(index)
+                                || (hasAnswered(index) && answeredRequestMillis[index] < oldestFreshMillis)));
     }
 
     ConfirmationsRow toRow() {
@@ -133,6 +132,13 @@ final class Confirmations {
             }
         }
         return row.build();
+    }
+
+    private void recordRequest(List<String> organizationIds, long nowMillis) {
+        for (String id : organizationIds) {
+            awaited.set(audience.findIndex(id));
+            requestMillis = nowMillis;
+        }
     }
 
     private void recordAnswer(int index, long requestTimeMillis, long nowMillis) {

@@ -60,7 +60,8 @@ final class Outcomes {
                 outcome.add(index, DISPOSITION_SURPLUS);
             } else if (!closing.getPossible().get(index)) {
                 outcome.addImpossible(index, DISPOSITION_CONDITION_UNMET);
-            } else if (closing.getFirm().get(index) || closing.getReady().get(index)) {
+            } else if (closing.getFirm().get(index)
+                    || round.getVotes().getReady().get(index)) {
                 outcome.addUnmet(index, DISPOSITION_CONDITION_UNMET, finalSet);
             } else {
                 outcome.add(index, DISPOSITION_UNCONFIRMED);
@@ -103,13 +104,12 @@ final class Outcomes {
      * pledge. An organization applies all of its pledges in one block, so a pledge may rest on its own organization's.
      */
     private static BitSet findDeferred(RoundActor round, Selection selection, long nowMillis) {
-        Closing closing = round.getClosing();
         AcceptedPledges pledges = round.getPledges();
-        BitSet undeclined = closing.getPrecommitted().isEmpty()
-                ? selection.getMembers()
-                : PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined());
-        BitSet confirmed = selection.solve(
-                ConfirmationRules.removeStale(round, PledgeSets.intersect(undeclined, closing.getReady()), nowMillis));
+        BitSet undeclined = round.hasPrecommitted()
+                ? PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined())
+                : selection.getMembers();
+        BitSet confirmed = selection.solve(ConfirmationRules.removeStale(
+                round, PledgeSets.intersect(undeclined, round.getVotes().getReady()), nowMillis));
         Map<Integer, BitSet> conditionalByOwner = new LinkedHashMap<>();
         BitSet unconfirmed = PledgeSets.subtract(undeclined, confirmed);
         for (int index = unconfirmed.nextSetBit(0); index >= 0; index = unconfirmed.nextSetBit(index + 1)) {
@@ -156,7 +156,7 @@ final class Outcomes {
             add(index, round.getPledges().isWithdrawn(index) ? DISPOSITION_WITHDRAWN : DISPOSITION_DECLINED);
             return;
         }
-        TakenVote taken = round.getClosing().findTakenVote(index);
+        TakenVote taken = round.getVotes().findTakenVote(index);
         if (taken != null) {
             add(
                     index,

@@ -15,7 +15,7 @@ final class RoundTimers {
             return dueMillis;
         }
         if (!round.hasClosing()) {
-            return round.getDeadlineMillis();
+            return Math.min(round.getEvaluateAtMillis(), round.getDeadlineMillis());
         }
         long graceEndMillis = isGraceRunning(round) ? round.getClosing().getGraceEndMillis() : TimerQueue.NEVER;
         return Math.min(dueMillis, Math.min(getExpiryMillis(round), graceEndMillis));

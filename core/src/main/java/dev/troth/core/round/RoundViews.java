@@ -26,7 +26,7 @@ public final class RoundViews {
         if (settlement != null) {
             owing = pledges.findOwners(settlement.getActivating());
         } else if (round.hasClosing()) {
-            owing = pledges.findOwners(round.getClosing().getOutstanding());
+            owing = pledges.findOwners(round.getVotes().getOutstanding());
             view.setStatus(ROUND_STATUS_CLOSING);
         } else {
             return;

@@ -56,7 +56,7 @@ final class SettlementEvaluation {
             return null;
         }
         Selection selection = getSelection(round);
-        BitSet ready = round.getClosing().getReady();
+        BitSet ready = round.getVotes().getReady();
         BitSet fresh = round.getRules().has(Feature.FRESH_CONFIRMATION)
                 ? ConfirmationRules.removeStale(round, PledgeSets.unite(ready, applied), nowMillis)
                 : PledgeSets.unite(selection.solve(ready), applied);
@@ -71,7 +71,7 @@ final class SettlementEvaluation {
         }
         // An organization that is stale and has not applied needs no Confirm: the Outcome is its request.
         BitSet answering = PledgeSets.unite(fresh, ConfirmationRules.removeSilent(round, applied));
-        if (answering.equals(fresh)) {
+        if (answering.equals(fresh) || ConfirmationRules.isAwaiting(round)) {
             return null;
         }
         BitSet holding = selection.solve(PledgeSets.subtract(answering, declined));

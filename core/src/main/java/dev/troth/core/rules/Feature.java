@@ -1,5 +1,7 @@
 package dev.troth.core.rules;
 
+import static dev.troth.proto.Escrow.ESCROW_LIMITS;
+
 /** A difference between rules versions. A version has every feature that it or an earlier one introduced. */
 public enum Feature {
     // These follow the version that a round opened with.
@@ -21,6 +23,9 @@ public enum Feature {
 
     /** Offers and answers cover the terms, Applied covers the outcome, and a round's events form a hash chain. */
     CERTIFIED_TERMS(2),
+
+    /** The home asks each participant one round trip before the deadline. */
+    EARLY_REQUESTS(2),
 
     // These follow the version of the block.
 

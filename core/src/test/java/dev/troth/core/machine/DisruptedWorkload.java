@@ -4,6 +4,7 @@ import static dev.troth.core.machine.Requests.ADMIN;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.OPERATOR;
+import static dev.troth.core.machine.Requests.createCancel;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createPut;
 import static dev.troth.core.machine.Requests.createResourceTerms;
@@ -39,7 +40,7 @@ import java.util.SplittableRandom;
 /**
  * Seeded traffic in which plants fail to deliver. Pledges depend on each other's amounts and shrink, organizations stop
  * just after voting, windows end while their rounds close, pledges are declined in every phase, and energy budgets are
- * set for periods whose commitments have been pruned.
+ * set for periods whose commitments have been pruned. Clocks differ, and pledges change after they were asked early.
  */
 final class DisruptedWorkload {
     private static final List<String> ORGANIZATION_IDS = List.of("a", "b", "c", "d");
@@ -67,10 +68,14 @@ final class DisruptedWorkload {
     DisruptedWorkload(long seed, Rules initialRules) {
         random = new SplittableRandom(seed);
         federation = new TestFederation(random.nextLong(), initialRules, ORGANIZATION_IDS.toArray(String[]::new));
-        sharedPercent = choose(List.of(0, 30, 80));
+        sharedPercent = choose(List.of(0, 30, 80, 80));
         conditionPercent = choose(List.of(30, 60, 90));
         declinePercent = choose(List.of(2, 10, 25));
         outagePercent = choose(List.of(5, 20, 40));
+        int maxOffsetMillis = choose(List.of(0, 120));
+        federation
+                .getOrganizations()
+                .forEach(organization -> organization.clockOffsetMillis = random.nextInt(maxOffsetMillis + 1));
     }
 
     void run() {
@@ -93,7 +98,7 @@ final class DisruptedWorkload {
         long deadlineMillis = federation.getTimeMillis() + OPEN_MILLIS;
         List<PlannedPledge> planned = new ArrayList<>();
         for (int remaining = random.nextInt(1, 5); remaining > 0; remaining--) {
-            String roundId = openRound(deadlineMillis);
+            String roundId = openRound(deadlineMillis + choose(List.of(0, 0, 25, 50, 140)));
             for (int pledgeCount = random.nextInt(3, 10); pledgeCount > 0; pledgeCount--) {
                 String resourceId = choose(resourceIds);
                 String pledgeId = Identifiers.join(Identifiers.getOrganizationId(resourceId), "p" + ++nameCount);
@@ -129,8 +134,16 @@ final class DisruptedWorkload {
                     request.getRoundId(),
                     "p" + ++nameCount,
                     request.getTerms().toBuilder().setKw(kw).clearMinKw().setReplaces(pledgeId));
-        } else if (lateMillis < 50 && drawChance(4)) {
+        } else if (lateMillis < 50 && drawChance(lateMillis < -150 ? 3 : 15)) {
             federation.execute(organizationId, AGENT, createWithdraw(request.getRoundId(), request.getName()));
+        } else if (lateMillis > -150 && lateMillis < 0 && drawChance(15)) {
+            submit(
+                    request.getRoundId(),
+                    "p" + ++nameCount,
+                    request.getTerms().toBuilder().clearReplaces());
+        } else if (Math.abs(lateMillis) < 60 && drawChance(2)) {
+            federation.execute(
+                    Identifiers.getOrganizationId(request.getRoundId()), OPERATOR, createCancel(request.getRoundId()));
         } else if (Math.abs(lateMillis) < 60 && drawChance(outagePercent / 3)) {
             stopOrganization(organizationId);
         } else if (drawChance(1)) {

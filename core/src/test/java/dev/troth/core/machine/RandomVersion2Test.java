@@ -16,11 +16,14 @@ import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
 import dev.troth.proto.NoticeReason;
+import dev.troth.proto.Offer;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.RoundEvent;
+import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -75,7 +78,7 @@ class RandomVersion2Test {
             assertThat(observed)
                     .as("the workload reaches every kind of event")
                     .containsAll(
-                            EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.NOTICE_SENT))
+                            EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY))
                     .containsAll(
                             listValuesExcept(EscrowEvent.KindCase.RESOURCE_STATE, EscrowEvent.KindCase.PLEDGE_STATE))
                     .containsAll(listValuesExcept(ParticipationEvent.KindCase.STATE))
@@ -83,7 +86,8 @@ class RandomVersion2Test {
                     .containsAll(listValuesExcept(EffectResponse.UNRECOGNIZED))
                     .containsAll(listValuesExcept(NoticeReason.UNRECOGNIZED))
                     .contains(ABORT_REASON_EXPIRED)
-                    .contains((Object[]) DeclinePhase.values());
+                    .contains((Object[]) DeclinePhase.values())
+                    .contains((Object[]) EarlyChange.values());
         } else {
             assertThat(observed)
                     .contains(
@@ -140,6 +144,16 @@ class RandomVersion2Test {
         SETTLED
     }
 
+    /** What happened to a shared pledge between its early request and its round's deadline. */
+    private enum EarlyChange {
+        WITHDRAWN,
+        REPLACED,
+        DECLINED,
+        RECALLED,
+        TAKEN,
+        CANCELLED
+    }
+
     private static TestFederation runWithUpgrades(long seed, TestFederation federation, Runnable workload) {
         SplittableRandom random = new SplittableRandom(seed);
         int maxHeight = MAX_UPGRADE_HEIGHTS.get(random.nextInt(MAX_UPGRADE_HEIGHTS.size()));
@@ -159,9 +173,10 @@ class RandomVersion2Test {
                     try {
                         TestFederation federation = runSeed.apply(seed);
                         Promises.checkAll(federation);
-                        federation
-                                .getOrganizations()
-                                .forEach(organization -> observeEvents(organization.events, observed));
+                        federation.getOrganizations().forEach(organization -> {
+                            observeEvents(organization.events, observed);
+                            observeEarlyChanges(organization.events, observed);
+                        });
                     } catch (AssertionError | RuntimeException | VerificationException e) {
                         throw new AssertionError("seed=" + seed, e);
                     }
@@ -201,6 +216,43 @@ class RandomVersion2Test {
                 boolean deferred = detailsByRound.getOrDefault(roundId, List.of()).stream()
                         .anyMatch(detail -> detail.getDeferred() && detail.getNumber() == report.getNumber());
                 observed.add(deferred ? DeclinePhase.DEFERRED : phasesByRound.get(roundId));
+            }
+        }
+    }
+
+    private static void observeEarlyChanges(List<Event> events, Set<Object> observed) {
+        Map<String, Set<Integer>> askedNumbersByRound = new HashMap<>();
+        Map<String, Integer> numbersByPledge = new HashMap<>();
+        for (Event event : Promises.filter(events, Event::hasRound)) {
+            RoundEvent round = event.getRound();
+            Set<Integer> asked = askedNumbersByRound.computeIfAbsent(event.getActorId(), _ -> new HashSet<>());
+            asked.addAll(round.getAskedEarly().getNumbersList());
+            Offer offer = round.getOfferAnswered().getOffer();
+            if (round.getOfferAnswered().hasNumber()) {
+                numbersByPledge.put(
+                        Identifiers.join(round.getCause().getSender(), offer.getName()),
+                        round.getOfferAnswered().getNumber());
+            }
+            Map.of(
+                            EarlyChange.WITHDRAWN,
+                            asked.contains(round.getWithdrawAnswered().getNumber()),
+                            EarlyChange.REPLACED,
+                            asked.contains(numbersByPledge.get(offer.getTerms().getReplaces())),
+                            EarlyChange.DECLINED,
+                            asked.contains(round.getEffectReported().getNumber()),
+                            EarlyChange.RECALLED,
+                            !asked.isEmpty() && round.hasLocksReleased(),
+                            EarlyChange.TAKEN,
+                            !asked.isEmpty() && round.getVotesReceived().getTakenCount() > 0,
+                            EarlyChange.CANCELLED,
+                            !asked.isEmpty() && round.hasDecided())
+                    .forEach((change, occurred) -> {
+                        if (occurred) {
+                            observed.add(change);
+                        }
+                    });
+            if (round.hasAttemptStarted() || round.hasDecided()) {
+                asked.clear();
             }
         }
     }

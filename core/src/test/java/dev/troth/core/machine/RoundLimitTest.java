@@ -157,7 +157,13 @@ class RoundLimitTest {
     private RoundHost loadHost() {
         log.beginBlock(1, START, Rules.VERSION_1, ByteString.EMPTY);
         return new RoundHost(
-                "home", store, log, new Streams("home", Rules.VERSION_1, List.of()), TWO_ROUNDS_BYTES, Long.MAX_VALUE);
+                "home",
+                store,
+                log,
+                new Streams("home", Rules.VERSION_1, List.of()),
+                TWO_ROUNDS_BYTES,
+                Long.MAX_VALUE,
+                List.of());
     }
 
     private static CommandResult openRound(RoundHost host, String name) {

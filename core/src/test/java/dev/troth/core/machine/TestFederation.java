@@ -185,7 +185,9 @@ final class TestFederation {
     }
 
     private long getTimerMillis(TestOrganization organization) {
-        return Math.max(organization.getNextTimerMillis(), pausedUntil.getOrDefault(organization.id, 0L));
+        return Math.max(
+                organization.getNextTimerMillis() - organization.clockOffsetMillis,
+                pausedUntil.getOrDefault(organization.id, 0L));
     }
 
     private Map<String, List<Delivery>> takeArrivals() {
@@ -223,7 +225,9 @@ final class TestFederation {
 
     private BlockOutput executeBlock(
             String id, List<Delivery> deliveries, List<CommandBatch> batches, boolean checkpoint) {
-        BlockOutput output = organizations.get(id).executeBlock(nowMillis, deliveries, batches, checkpoint);
+        TestOrganization organization = organizations.get(id);
+        BlockOutput output =
+                organization.executeBlock(nowMillis + organization.clockOffsetMillis, deliveries, batches, checkpoint);
         for (OutgoingMessages batch : output.outgoing()) {
             if (!batch.receiver().equals(id) && organizations.containsKey(batch.receiver())) {
                 long arrivalMillis = lastArrivalByLink.merge(
@@ -233,7 +237,7 @@ final class TestFederation {
                         0,
                         PackedBytes.copyOf(corruption.apply(batch.messages())),
                         batch.acknowledgedCount(),
-                        organizations.get(id).rules.getVersion());
+                        organization.rules.getVersion());
                 inFlight.add(new InFlight(arrivalMillis, batchCount++, batch.receiver(), delivery));
             }
         }

@@ -60,6 +60,9 @@ final class TestOrganization {
 
     long leaderTerm = 1;
 
+    /** How far the organization's clock is ahead of the federation's. */
+    long clockOffsetMillis;
+
     /** Of the next block. */
     Rules rules;
 

@@ -98,7 +98,13 @@ class OfferBudgetTest {
     private RoundHost loadHost(Rules blockRules) {
         log.beginBlock(1, 1, blockRules, ByteString.EMPTY);
         return new RoundHost(
-                "home", store, log, new Streams("home", Rules.VERSION_1, List.of()), Long.MAX_VALUE, MAX_BYTES);
+                "home",
+                store,
+                log,
+                new Streams("home", Rules.VERSION_1, List.of()),
+                Long.MAX_VALUE,
+                MAX_BYTES,
+                List.of());
     }
 
     /** Fills more rounds than the budget holds, and returns how many pledges were accepted. */

@@ -76,6 +76,45 @@ class Version2CheckerTest extends CheckerScenario {
     }
 
     @Test
+    void catchesAPrepareThatIsNotEchoed() {
+        run.editMessages(
+                "east",
+                StreamMessage::hasVotes,
+                message -> message.getVotesBuilder().clearRequestTimeMillis());
+        assertViolation(Check.FRESH_CONFIRMATION, "did not echo a Prepare");
+    }
+
+    @Test
+    void catchesAnEarlyPrepareAfterTheDeadline() {
+        run.editMessages(
+                "home",
+                StreamMessage::hasPrepare,
+                message -> message.getPrepareBuilder().setEarly(true));
+        assertViolation(Check.EARLY_REQUESTS, "early flag is wrong");
+    }
+
+    @Test
+    void catchesAStepOfClosingBeforeTheDeadline() {
+        run.editEvent(
+                "home",
+                matchRound("home:main", RoundEvent::hasWithdrawAnswered),
+                event -> event.getRoundBuilder().getParkedBuilder());
+        assertViolation(Check.EARLY_REQUESTS, "logged PARKED before its deadline");
+    }
+
+    @Test
+    void catchesAnEarlyRequestForAFirmPledge() {
+        run.editEvent(
+                "home",
+                matchRound("home:main", RoundEvent::hasWithdrawAnswered),
+                event -> event.getRoundBuilder()
+                        .getAskedEarlyBuilder()
+                        .addOrganizationIds("east")
+                        .addNumbers(1));
+        assertViolation(Check.EARLY_REQUESTS, "not an idle shared pledge");
+    }
+
+    @Test
     void catchesAConfirmThatIsNotAnswered() {
         run.editMessages("east", StreamMessage::hasConfirmed, message -> message.clearKind());
         assertViolation(Check.FRESH_CONFIRMATION, "did not send");

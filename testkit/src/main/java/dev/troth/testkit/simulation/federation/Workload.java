@@ -1,6 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
 import dev.troth.checker.history.History;
+import dev.troth.proto.Escrow;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RoundTerms;
@@ -129,6 +130,11 @@ final class Workload {
         for (PlannedPledge pledge : pledges) {
             scheduleOperation(
                     burst ? burstDelay : drawDelayNear(openDuration), () -> submitPledge(roundId, pledge, pledges));
+            if (choices.drawChance(0.15)) {
+                // The change reaches the home after its early request, or just after the deadline.
+                scheduleOperation(
+                        openDuration.minus(choices.drawDuration(5, 150)), () -> changePledge(roundId, pledge, pledges));
+            }
             if (declineProbability > 0 && choices.drawChance(declineProbability)) {
                 // Some are too early, most race with the closing, and the last follow the settlement.
                 Duration delay = openDuration.minusMillis(30).plus(choices.drawDuration(10, 6_000));
@@ -168,6 +174,21 @@ final class Workload {
             // A repeat: concurrent with the original, or long after its round has left memory.
             scheduleOperation(choices.drawDuration(1, 15_000), () -> client.submitPledge(request, _ -> {}));
         }
+    }
+
+    private void changePledge(String roundId, PlannedPledge pledge, List<PlannedPledge> planned) {
+        if (choices.drawChance(0.5)) {
+            pledge.client().withdrawPledge(roundId, pledge.name());
+            return;
+        }
+        var replacement = SubmitPledgeRequest.newBuilder()
+                .setRoundId(roundId)
+                .setName(createName("pledge"))
+                .setTerms(generator.drawPledge(pledge.resourceId(), planned).toBuilder()
+                        .setEscrow(Escrow.ESCROW_SHARED)
+                        .setReplaces(pledge.getId()))
+                .build();
+        pledge.client().submitPledge(replacement, _ -> {});
     }
 
     /** Enough pledges at once to fill several blocks, to fragment slices and to spread a closing over blocks. */

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.testkit.simulation.Profile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,39 +16,49 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class ScenarioTest {
     private static final int QUICK_SEED_COUNT = 24;
+    private static final int MAX_SEED_COUNT = 5 * QUICK_SEED_COUNT;
     private static final long REPEATED_SEED = 5;
 
+    private static final List<String> REQUIRED_COUNTERS = List.of(
+            "fault.power_loss",
+            "data_loss",
+            "slice.forged",
+            "completed.rotate_keys",
+            "completed.deadlock_probe",
+            "event.DISPOSITION_COMMITTED",
+            "event.DISPOSITION_SURPLUS",
+            "event.DISPOSITION_CAPACITY_TAKEN",
+            "completed.pruning_probe",
+            "event.DISPOSITION_DECLINED",
+            "event.NOTICE_REASON_CONDITION_LOST",
+            "event.NOTICE_REASON_TARGET_LOST",
+            "event.round.ASKED_EARLY",
+            "event.round.CONFIRMED",
+            "event.round.ACTIVATION_APPLIED",
+            "event.LOCK_STATE_RECALLED");
+
+    /** Any change of the code changes every trace, so further seeds run until the rare paths have been reached. */
     @ParameterizedTest
     @EnumSource
     void quickSeedsKeepEveryGuarantee(Profile profile) {
         int threadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
-        var summary = SeedRunner.runSeeds(
-                1,
-                QUICK_SEED_COUNT,
-                List.of(profile),
-                /* initialRules= */ null,
-                threadCount,
-                1,
-                new SeedRunner.Listener() {});
+        Set<String> reached = new HashSet<>();
+        for (int firstSeed = 1;
+                firstSeed <= MAX_SEED_COUNT && !reached.containsAll(REQUIRED_COUNTERS);
+                firstSeed += QUICK_SEED_COUNT) {
+            var summary = SeedRunner.runSeeds(
+                    firstSeed,
+                    QUICK_SEED_COUNT,
+                    List.of(profile),
+                    /* initialRules= */ null,
+                    threadCount,
+                    1,
+                    new SeedRunner.Listener() {});
 
-        assertThat(summary.failures().values()).isEmpty();
-        assertThat(summary.counters())
-                .containsKeys(
-                        "fault.power_loss",
-                        "data_loss",
-                        "slice.forged",
-                        "completed.rotate_keys",
-                        "completed.deadlock_probe",
-                        "event.DISPOSITION_COMMITTED",
-                        "event.DISPOSITION_SURPLUS",
-                        "event.DISPOSITION_CAPACITY_TAKEN",
-                        "completed.pruning_probe",
-                        "event.DISPOSITION_DECLINED",
-                        "event.NOTICE_REASON_CONDITION_LOST",
-                        "event.NOTICE_REASON_TARGET_LOST",
-                        "event.round.CONFIRMED",
-                        "event.round.ACTIVATION_APPLIED",
-                        "event.LOCK_STATE_RECALLED");
+            assertThat(summary.failures().values()).isEmpty();
+            reached.addAll(summary.counters().keySet());
+        }
+        assertThat(reached).containsAll(REQUIRED_COUNTERS);
     }
 
     /**

@@ -1,0 +1,139 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.AGENT;
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.OPERATOR;
+import static dev.troth.core.machine.Requests.START;
+import static dev.troth.core.machine.Requests.createCancel;
+import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.createWindow;
+import static dev.troth.core.machine.Requests.createWithdraw;
+import static dev.troth.core.machine.Requests.requirePledge;
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_WITHDRAWN;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.core.rules.Rules;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.EscrowHolder;
+import dev.troth.proto.RoundEvent;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A one-way trip takes 25 to 35 ms. An earlier round has given the home its round trips. */
+class EarlyRequestTest extends Scenario {
+    private static final String ROUND = "home:peak";
+    private static final long HEAL = DEADLINE + 60_000;
+
+    EarlyRequestTest() {
+        super(Rules.VERSION_2);
+    }
+
+    @BeforeEach
+    void closeAnEarlierRound() {
+        putResources(40, "home:plant", "east:plant", "west:plant", "north:plant");
+        openRound(
+                "home:earlier",
+                createRoundTerms(2).setDeadlineMillis(START + 1_000).setWindow(createWindow(5, 6)));
+        submitAccepted("home:earlier", "e", createFirm("east:plant", 1));
+        submitAccepted("home:earlier", "e", createFirm("west:plant", 1));
+        federation.runUntil(START + 2_000);
+    }
+
+    @AfterEach
+    void checkPromisesAfterHealing() throws VerificationException {
+        federation.runUntil(HEAL + 600_000);
+        assertThat(getRound(ROUND).getSettled()).isTrue();
+        Promises.checkAll(federation);
+    }
+
+    @Test
+    void issuesEffectsOneTripAfterTheDeadline() {
+        openRound(ROUND, createRoundTerms(120));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40).setCondition(requirePledge("west:p")));
+        submitAccepted(ROUND, "p", createShared("west:plant", 40).setCondition(requirePledge("east:p")));
+        submitAccepted(ROUND, "p", createFirm("north:plant", 40));
+        federation.runUntil(DEADLINE - 1);
+        assertThat(getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_OPEN);
+
+        federation.runUntil(DEADLINE + 49);
+
+        assertThat(getPledge("east:p").getEffectIssued()).isTrue();
+        assertThat(getPledge("west:p").getEffectIssued()).isTrue();
+        assertThat(getPledge("north:p").getEffectIssued())
+                .as("an organization without a sample")
+                .isTrue();
+    }
+
+    @Test
+    void asksNobodyIfTheTargetIsOutOfReach() {
+        openRound(ROUND, createRoundTerms(41));
+        submitAccepted(ROUND, "p", createShared("west:plant", 40));
+
+        federation.runUntil(DEADLINE);
+
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasAskedEarly)).isFalse();
+    }
+
+    @Test
+    void waitsForAnOrganizationThatDoesNotAnswerTheEarlyRequest() {
+        openRound(ROUND, createRoundTerms(80));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40));
+        federation.pause("east", HEAL);
+
+        federation.runUntil(HEAL - 1);
+
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_CLOSING);
+        federation.runUntil(HEAL + 500);
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+    }
+
+    @Test
+    void releasesTheLockOfAPledgeThatIsWithdrawnAfterItWasAsked() {
+        openRound(ROUND, createRoundTerms(40));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40));
+        submitAccepted(ROUND, "p", createShared("west:plant", 40));
+        federation.runUntil(DEADLINE - 40);
+
+        federation.execute("west", AGENT, createWithdraw(ROUND, "p"));
+        federation.runUntil(DEADLINE + 100);
+
+        assertThat(hasRoundEvent(ROUND, event -> event.getAskedEarly().getNumbersCount() == 1))
+                .isTrue();
+        assertThat(getPledge("west:p").getDisposition()).isEqualTo(DISPOSITION_WITHDRAWN);
+        assertThat(getHeldKw("west:plant")).isZero();
+    }
+
+    @Test
+    void movesTheLockToAReplacement() {
+        openRound(ROUND, createRoundTerms(30));
+        submitAccepted(ROUND, "p", createShared("west:plant", 30));
+        federation.runUntil(DEADLINE - 40);
+
+        submitPledge(ROUND, "q", createShared("west:plant", 40).setReplaces("west:p"));
+        federation.runUntil(DEADLINE + 150);
+
+        assertThat(getPledge("west:q").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(40);
+    }
+
+    @Test
+    void releasesEarlyLocksWhenTheRoundIsCancelled() {
+        openRound(ROUND, createRoundTerms(40));
+        submitAccepted(ROUND, "p", createShared("west:plant", 40));
+        federation.runUntil(DEADLINE - 1);
+        assertThat(getResource("west:plant").getHoldersList()).anyMatch(EscrowHolder::getLocked);
+
+        federation.execute("home", OPERATOR, createCancel(ROUND));
+        federation.runFor(REPLY_MILLIS);
+
+        assertThat(getResource("west:plant").getHoldersList()).noneMatch(EscrowHolder::getLocked);
+    }
+}
