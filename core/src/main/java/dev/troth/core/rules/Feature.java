@@ -1,7 +1,5 @@
 package dev.troth.core.rules;
 
-import static dev.troth.proto.Escrow.ESCROW_LIMITS;
-
 /** A difference between rules versions. A version has every feature that it or an earlier one introduced. */
 public enum Feature {
     // These follow the version that a round opened with.
