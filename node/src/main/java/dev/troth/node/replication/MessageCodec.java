@@ -150,8 +150,9 @@ final class MessageCodec {
                         .setLastLogTerm(envelope.getElectionTrigger().getLastLogTerm())
                         .setLastLogIndex(envelope.getElectionTrigger().getLastLogIndex())
                         .build();
-            case BODY_NOT_SET ->
-                throw new IllegalArgumentException("The Raft message from " + senderId + " has no body");
+            case PROGRESS, BODY_NOT_SET ->
+                throw new IllegalArgumentException(
+                        "MicroRaft has no message for body=" + envelope.getBodyCase() + " from " + senderId);
         };
     }
 

@@ -2,12 +2,14 @@ package dev.troth.node.replication;
 
 import dev.troth.proto.RaftEnvelope;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Withholds votes and acknowledgements from MicroRaft until a majority has given them within one session. That fences
@@ -22,6 +24,9 @@ import java.util.random.RandomGenerator;
 final class QuorumGate {
     /** A granted vote or an accepted append. */
     record Response(String senderId, RaftEnvelope envelope) {}
+
+    /** Matches no request, so a response with it does not end MicroRaft's wait for one. */
+    static final long NO_FLOW_CONTROL_SEQUENCE = -1;
 
     private final RandomGenerator random;
     private final Map<String, Long> peerGenerations = new TreeMap<>();
@@ -45,6 +50,12 @@ final class QuorumGate {
 
     long getSession() {
         return session;
+    }
+
+    /** Returns the generation that {@code peerId} had when this session began, or null if it is unknown. */
+    @Nullable
+    Long findGeneration(String peerId) {
+        return peerGenerations.get(peerId);
     }
 
     void startGeneration() {
@@ -75,7 +86,8 @@ final class QuorumGate {
     }
 
     /**
-     * Removes and returns the responses that can no longer make MicroRaft count less than a majority.
+     * Removes and returns the responses that can no longer make MicroRaft count less than a majority. An
+     * acknowledgement that is ahead of the majority stays, and a copy for the majority's index is returned.
      *
      * @param otherVoterIds the voters except this replica, which is one
      * @param commitIndex the highest index known to be committed, or -1 on a candidate
@@ -83,17 +95,31 @@ final class QuorumGate {
      */
     List<Response> release(int currentTerm, Collection<String> otherVoterIds, long commitIndex, long durableIndex) {
         setTerm(currentTerm);
-        long quorumIndex = otherVoterIds.stream()
-                .map(id -> acceptedIndexes.getOrDefault(id, -1L))
-                .sorted(Comparator.reverseOrder())
-                .skip((otherVoterIds.size() + 1) / 2 - 1L)
-                .findFirst()
-                .orElseThrow();
+        long quorumIndex = findQuorumIndex(otherVoterIds, id -> acceptedIndexes.getOrDefault(id, -1L));
         long releasedIndex = Math.max(commitIndex, Math.min(quorumIndex, durableIndex));
-        List<Response> released = new ArrayList<>(withheld.values());
-        released.removeIf(response -> response.envelope().getAppendAccepted() > releasedIndex);
-        released.forEach(response -> withheld.remove(response.senderId()));
+        List<Response> released = new ArrayList<>();
+        for (Response response : List.copyOf(withheld.values())) {
+            if (response.envelope().getAppendAccepted() <= releasedIndex) {
+                released.add(withheld.remove(response.senderId()));
+            } else if (releasedIndex > commitIndex) {
+                RaftEnvelope.Builder partial = response.envelope().toBuilder()
+                        .setAppendAccepted(releasedIndex)
+                        .setFlowControlSequence(NO_FLOW_CONTROL_SEQUENCE);
+                released.add(new Response(response.senderId(), partial.build()));
+            }
+        }
         return released;
+    }
+
+    /** Returns the highest index that enough of {@code otherVoterIds} have to form a majority with this replica. */
+    static long findQuorumIndex(Collection<String> otherVoterIds, ToLongFunction<String> getIndex) {
+        long[] indexes = new long[otherVoterIds.size()];
+        int count = 0;
+        for (String id : otherVoterIds) {
+            indexes[count++] = getIndex.applyAsLong(id);
+        }
+        Arrays.sort(indexes);
+        return indexes[count / 2];
     }
 
     boolean isEmpty() {

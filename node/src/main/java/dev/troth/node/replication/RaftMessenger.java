@@ -2,7 +2,6 @@ package dev.troth.node.replication;
 
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
-import dev.troth.proto.RaftAppendRejected;
 import dev.troth.proto.RaftEnvelope;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * the exchanges in which MicroRaft alone would make no progress.
  */
 final class RaftMessenger implements Transport {
-    private static final long NO_FLOW_CONTROL_SEQUENCE = -1;
-
     private final GroupMesh mesh;
     private final LocalLog local;
     private final Recovery recovery;
@@ -31,8 +28,10 @@ final class RaftMessenger implements Transport {
     private final PeerHealth peers;
     private final Supplier<RaftNodeImpl> node;
 
-    /** The session of the message that MicroRaft is handling. It responds before its handler returns. */
-    private long handledSession;
+    private final AppendPipeline pipeline;
+    private final CommitLearner learner;
+    /** The message that MicroRaft is handling. It responds before its handler returns. */
+    private RaftEnvelope handledEnvelope = RaftEnvelope.getDefaultInstance();
 
     private @Nullable RaftMessage lastVoteRequest;
 
@@ -49,6 +48,8 @@ final class RaftMessenger implements Transport {
         this.gate = gate;
         this.peers = peers;
         this.node = node;
+        this.pipeline = new AppendPipeline(node, gate, this::sendEnvelope);
+        this.learner = new CommitLearner(node);
     }
 
     @Override
@@ -62,10 +63,18 @@ final class RaftMessenger implements Transport {
             if (message instanceof VoteRequest) {
                 lastVoteRequest = message;
             }
-            if (isReachable(target)) {
-                sendEnvelope(
-                        ReplicaEndpoint.toId(target),
-                        MessageCodec.encode(message, local.options().batchBytes()));
+            String targetId = ReplicaEndpoint.toId(target);
+            if (!isReachable(target) || pipeline.isRedundantNotice(targetId, message)) {
+                return;
+            }
+            RaftEnvelope.Builder envelope =
+                    MessageCodec.encode(message, local.options().batchBytes());
+            if (envelope.hasAppend()) {
+                sendAppend(targetId, envelope);
+            } else if (envelope.hasAppendAccepted()) {
+                sendAcknowledgement(targetId, envelope);
+            } else {
+                sendEnvelope(targetId, envelope);
             }
         });
     }
@@ -75,7 +84,7 @@ final class RaftMessenger implements Transport {
         if (gate.observeGeneration(senderId, envelope.getGeneration())) {
             repeatRequests();
         }
-        handledSession = envelope.getSession();
+        handledEnvelope = envelope;
         RaftState state = node.get().state();
         boolean currentTerm = envelope.getTerm() == state.term();
         switch (envelope.getBodyCase()) {
@@ -98,7 +107,8 @@ final class RaftMessenger implements Transport {
             }
             case VOTE_REQUEST -> receiveVoteRequest(senderId, envelope);
             case PRE_VOTE_GRANTED -> receivePreVote(senderId, envelope);
-            case APPEND_REJECTED -> deliver(senderId, currentTerm ? rewindFollower(senderId, envelope) : envelope);
+            case APPEND_REJECTED ->
+                deliver(senderId, currentTerm ? pipeline.rewindFollower(senderId, envelope) : envelope);
             case SNAPSHOT_OFFER -> receiveSnapshotOffer(senderId, envelope);
             case CHUNK_REQUEST -> {
                 // Snapshots at one index differ between replicas, so only the leader may supply chunks.
@@ -107,22 +117,35 @@ final class RaftMessenger implements Transport {
                 }
             }
             case APPEND, ELECTION_TRIGGER -> deliver(senderId, envelope);
+            case PROGRESS -> learner.receiveReport(senderId, envelope);
             case BODY_NOT_SET -> {}
         }
     }
 
-    /** Passes MicroRaft the withheld responses that now have a majority. */
-    void releaseResponses() {
+    /** Acts on the syncs and responses that now form a majority, and reports a leader's own sync. */
+    void advanceQuorums() {
+        pipeline.reportSync();
+        releaseResponses();
+        learner.advanceCommitIndex();
+    }
+
+    private void releaseResponses() {
         RaftState state = node.get().state();
         LeaderState leader = state.leaderState();
         if (gate.isEmpty() || (leader == null && state.role() != RaftRole.CANDIDATE)) {
             return;
         }
         List<String> otherVoterIds = ReplicaEndpoint.toIds(state.remoteVotingMembers());
-        List<QuorumGate.Response> responses = leader == null
-                ? gate.release(state.term(), otherVoterIds, -1, 0)
-                : gate.release(state.term(), otherVoterIds, state.commitIndex(), leader.flushedLogIndex());
-        responses.forEach(response -> deliver(response.senderId(), response.envelope()));
+        if (leader == null) {
+            gate.release(state.term(), otherVoterIds, -1, 0).forEach(vote -> deliver(vote.senderId(), vote.envelope()));
+            return;
+        }
+        for (var response : gate.release(state.term(), otherVoterIds, state.commitIndex(), leader.flushedLogIndex())) {
+            // A vote that arrived with the deciding one is still withheld.
+            if (response.envelope().hasAppendAccepted()) {
+                pipeline.applyAcknowledgement(response.senderId(), response.envelope());
+            }
+        }
     }
 
     /** Repeats the outstanding requests after a new session has invalidated their responses. */
@@ -134,6 +157,28 @@ final class RaftMessenger implements Transport {
             node.get().broadcastAppendEntriesRequest();
         } else if (state.role() == RaftRole.CANDIDATE && voteRequest != null) {
             state.remoteVotingMembers().forEach(voter -> send(voter, voteRequest));
+        }
+    }
+
+    private void sendAppend(String targetId, RaftEnvelope.Builder envelope) {
+        Long generation = gate.findGeneration(targetId);
+        if (generation != null) {
+            envelope.setReceiverGeneration(generation);
+        }
+        sendEnvelope(targetId, envelope);
+        pipeline.onAppendSent(targetId, envelope.getAppend());
+    }
+
+    private void sendAcknowledgement(String leaderId, RaftEnvelope.Builder envelope) {
+        boolean countable = handledEnvelope.hasReceiverGeneration()
+                && handledEnvelope.getReceiverGeneration() == gate.getGeneration();
+        sendEnvelope(leaderId, envelope.setLearnsCommits(countable));
+        RaftEnvelope report = countable
+                ? learner.recordAcknowledgement(envelope.getTerm(), envelope.getSession(), envelope.getAppendAccepted())
+                : null;
+        String nextId = learner.findNextFollowerId(leaderId, mesh::isConnected);
+        if (report != null && nextId != null) {
+            sendEnvelope(nextId, report.toBuilder());
         }
     }
 
@@ -150,9 +195,12 @@ final class RaftMessenger implements Transport {
         }
         local.store().syncVote();
         local.membership().observeLog(new VoterSet(position, ReplicaEndpoint.toIds(state.votingMembers())));
+        if (envelope.hasAppendAccepted() || envelope.hasVoteGranted()) {
+            envelope.setSession(handledEnvelope.getSession());
+        } else if (!envelope.hasProgress()) {
+            envelope.setSession(gate.getSession());
+        }
         envelope.setGeneration(gate.getGeneration())
-                .setSession(
-                        envelope.hasAppendAccepted() || envelope.hasVoteGranted() ? handledSession : gate.getSession())
                 .setArchivedHeight(local.blocks().getArchivedHeight())
                 .setSyncMicros(local.store().getMaxSyncMicros());
         mesh.send(targetId, GroupChannel.RAFT, envelope.build().toByteString());
@@ -168,18 +216,14 @@ final class RaftMessenger implements Transport {
      */
     private void receiveAcknowledgement(String senderId, RaftEnvelope envelope) {
         gate.withhold(new QuorumGate.Response(senderId, envelope));
-        FollowerState follower = findFollower(senderId);
+        pipeline.observeAcknowledgement(senderId, envelope);
+        FollowerState follower = pipeline.findFollower(senderId);
         if (follower != null
                 && peers.hasResponsiveMajority(
                         ReplicaEndpoint.toIds(node.get().state().remoteVotingMembers()))) {
             follower.responseReceived(
-                    NO_FLOW_CONTROL_SEQUENCE, node.get().getClock().millis());
+                    QuorumGate.NO_FLOW_CONTROL_SEQUENCE, node.get().getClock().millis());
         }
-    }
-
-    private @Nullable FollowerState findFollower(String replicaId) {
-        LeaderState leader = node.get().state().leaderState();
-        return leader == null ? null : leader.getFollowerStateOrNull(new ReplicaEndpoint(replicaId));
     }
 
     private void receiveVoteRequest(String senderId, RaftEnvelope envelope) {
@@ -205,24 +249,6 @@ final class RaftMessenger implements Transport {
         } else {
             deliver(senderId, envelope);
         }
-    }
-
-    /**
-     * MicroRaft steps back one entry for each rejection, and never below what the follower once acknowledged. This
-     * moves it directly to the end of the follower's log, and returns the rejection as if it had been for that index.
-     */
-    private RaftEnvelope rewindFollower(String senderId, RaftEnvelope envelope) {
-        FollowerState follower = findFollower(senderId);
-        RaftAppendRejected rejection = envelope.getAppendRejected();
-        if (follower == null || follower.nextIndex() != rejection.getExpectedNextIndex()) {
-            return envelope;
-        }
-        long nextIndex = Math.min(follower.nextIndex(), rejection.getLastLogIndex() + 2);
-        follower.nextIndex(nextIndex);
-        follower.matchIndex(0);
-        return envelope.toBuilder()
-                .setAppendRejected(rejection.toBuilder().setExpectedNextIndex(nextIndex))
-                .build();
     }
 
     /** MicroRaft does not respond to a snapshot below its commit index, so the leader would offer it forever. */

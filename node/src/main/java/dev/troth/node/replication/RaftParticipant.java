@@ -97,6 +97,13 @@ final class RaftParticipant {
         return leadership != null && !leadership.hasResigned();
     }
 
+    /** Returns whether this replica is the leader of {@code position}'s term, and has yet to commit its index. */
+    boolean isAwaitingCommit(LogPosition position) {
+        return leadership != null
+                && getTerm() == position.term()
+                && node.state().commitIndex() < position.index();
+    }
+
     RaftReplicaState.Builder describeState() {
         RaftReplicaState.Builder description = RaftReplicaState.newBuilder()
                 .setTerm(getTerm())
@@ -161,7 +168,7 @@ final class RaftParticipant {
 
     void advance() {
         timers.advanceClock();
-        messenger.releaseResponses();
+        messenger.advanceQuorums();
         updateLeadership();
         if (leadership != null) {
             leadership.advanceResignation();

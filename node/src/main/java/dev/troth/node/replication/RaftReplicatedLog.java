@@ -10,7 +10,6 @@ import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftEntry;
 import dev.troth.proto.RaftEnvelope;
-import dev.troth.proto.RaftReplicaState;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.StateProbe;
 import java.time.Duration;
@@ -60,7 +59,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         this.initialKeySet = initialKeySet;
         this.options = options;
         executor = new ObservedExecutor(environment.createGroupIoExecutor("raft"), this::reportChanges);
-        readHeights = new ReadHeights(environment, executor, mesh, replicaId, this::describeState);
+        readHeights = new ReadHeights(environment, executor, mesh, replicaId, this::getParticipant);
         mesh.setDisconnectListener(senderId ->
                 executor.execute(() -> runIfParticipating(participant -> participant.onDisconnected(senderId))));
         register(GroupChannel.RAFT, RaftEnvelope.parser(), this::receiveEnvelope);
@@ -180,16 +179,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         }
     }
 
-    private @Nullable RaftReplicaState describeState() {
-        RaftParticipant participant = getParticipant();
-        return participant == null ? null : participant.describeState().build();
-    }
-
     private void reportChanges() {
         if (member == null || listener == null) {
             return;
         }
         member.advance();
+        readHeights.answerProbes();
         LogStatus previous = status;
         LogStatus current = member.getStatus();
         status = current;

@@ -8,7 +8,9 @@ import dev.troth.proto.RaftReplicaState;
 import dev.troth.proto.StateProbe;
 import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Finds heights for linearizable reads in one round trip from any replica. The reader probes all replicas. A leader's
  * committed height is valid if a majority of its voters reply with no higher term, because then no later leader had
  * committed anything when the round began. Callers that arrive during a round share the next one.
+ *
+ * <p>A {@link CommitLearner} may commit an entry before the leader does. So the leader replies only once it has committed
+ * every entry that it had when the probe arrived.
  */
 final class ReadHeights {
     private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
@@ -29,7 +34,9 @@ final class ReadHeights {
     private final String replicaId;
 
     /** Yields null while this replica may have forgotten its term. */
-    private final Supplier<@Nullable RaftReplicaState> ownState;
+    private final Supplier<@Nullable RaftParticipant> participant;
+    /** The last unanswered probe of each replica, this one included. */
+    private final Map<String, PendingProbe> pendingProbes = new TreeMap<>();
 
     private @Nullable CompletableFuture<Long> nextResult;
     private @Nullable Round round;
@@ -37,17 +44,20 @@ final class ReadHeights {
     private record Round(
             long nonce, long startNanos, CompletableFuture<Long> result, Map<String, RaftReplicaState> replies) {}
 
+    /** {@code position} is the end of this replica's log when the probe first arrived. */
+    private record PendingProbe(long nonce, LogPosition position) {}
+
     ReadHeights(
             Environment environment,
             Executor executor,
             GroupLinks links,
             String replicaId,
-            Supplier<@Nullable RaftReplicaState> ownState) {
+            Supplier<@Nullable RaftParticipant> participant) {
         this.environment = environment;
         this.executor = executor;
         this.links = links;
         this.replicaId = replicaId;
-        this.ownState = ownState;
+        this.participant = participant;
     }
 
     /** Any thread may call it. */
@@ -59,18 +69,41 @@ final class ReadHeights {
         return nextResult.copy();
     }
 
+    /** Takes a reply, or a probe for {@link #answerProbes}. */
     void receive(String senderId, StateProbe probe) {
         if (!probe.hasState()) {
-            RaftReplicaState state = ownState.get();
-            if (state != null) {
-                links.send(
-                        senderId,
-                        GroupChannel.READ_INDEX,
-                        probe.toBuilder().setState(state).build().toByteString());
+            RaftParticipant own = participant.get();
+            PendingProbe pending = pendingProbes.get(senderId);
+            if (own != null && (pending == null || pending.nonce() != probe.getNonce())) {
+                pendingProbes.put(senderId, new PendingProbe(probe.getNonce(), own.getLastPosition()));
             }
         } else if (round != null && round.nonce() == probe.getNonce()) {
             round.replies().put(senderId, probe.getState());
             completeIfConfirmed(round);
+        }
+    }
+
+    /** Call it after every task. */
+    void answerProbes() {
+        RaftParticipant own = participant.get();
+        if (own == null || pendingProbes.isEmpty()) {
+            return;
+        }
+        for (String senderId : List.copyOf(pendingProbes.keySet())) {
+            PendingProbe pending = Objects.requireNonNull(pendingProbes.get(senderId));
+            if (own.isAwaitingCommit(pending.position())) {
+                continue;
+            }
+            pendingProbes.remove(senderId);
+            StateProbe reply = StateProbe.newBuilder()
+                    .setNonce(pending.nonce())
+                    .setState(own.describeState())
+                    .build();
+            if (senderId.equals(replicaId)) {
+                executor.execute(() -> receive(replicaId, reply));
+            } else {
+                links.send(senderId, GroupChannel.READ_INDEX, reply.toByteString());
+            }
         }
     }
 
@@ -108,13 +141,9 @@ final class ReadHeights {
     }
 
     private void sendProbes(Round current) {
-        links.broadcast(
-                GroupChannel.READ_INDEX,
-                StateProbe.newBuilder().setNonce(current.nonce()).build().toByteString());
-        RaftReplicaState state = ownState.get();
-        if (state != null) {
-            current.replies().put(replicaId, state);
-        }
+        StateProbe probe = StateProbe.newBuilder().setNonce(current.nonce()).build();
+        links.broadcast(GroupChannel.READ_INDEX, probe.toByteString());
+        receive(replicaId, probe);
     }
 
     private void completeIfConfirmed(Round current) {

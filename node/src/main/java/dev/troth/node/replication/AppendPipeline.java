@@ -1,0 +1,169 @@
+package dev.troth.node.replication;
+
+import dev.troth.proto.RaftAppend;
+import dev.troth.proto.RaftAppendRejected;
+import dev.troth.proto.RaftEnvelope;
+import dev.troth.proto.RaftProgress;
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.RaftMessage;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's side of replication. MicroRaft has one append in flight for each follower, and announces each commit with
+ * another that is acknowledged in turn. This class lets several be in flight, and sends each {@link CommitLearner} the
+ * leader's progress instead.
+ */
+final class AppendPipeline {
+    /** A follower syncs once for each append, so one that is further behind gets a batch after its acknowledgement. */
+    private static final int MAX_PIPELINED_ENTRY_COUNT = 3;
+
+    private final Supplier<RaftNodeImpl> node;
+    private final QuorumGate gate;
+    private final BiConsumer<String, RaftEnvelope.Builder> sender;
+    /** The followers whose last acknowledgement had {@code learns_commits}. */
+    private final Set<String> learnerIds = new HashSet<>();
+
+    private long reportedIndex;
+    private long reportedSession;
+    private boolean committing;
+
+    AppendPipeline(Supplier<RaftNodeImpl> node, QuorumGate gate, BiConsumer<String, RaftEnvelope.Builder> sender) {
+        this.node = node;
+        this.gate = gate;
+        this.sender = sender;
+    }
+
+    /** Returns whether {@code message} only announces a commit, to a follower that learns of it otherwise. */
+    boolean isRedundantNotice(String targetId, RaftMessage message) {
+        return committing
+                && learnerIds.contains(targetId)
+                && message instanceof AppendEntriesRequest request
+                && request.getLogEntries().isEmpty()
+                && request.getFlowControlSequenceNumber() == 0;
+    }
+
+    /** Assumes that {@code append} arrives, so that the next entry need not wait for its acknowledgement. */
+    void onAppendSent(String targetId, RaftAppend append) {
+        FollowerState follower = findFollower(targetId);
+        long lastIndex = append.getPreviousLogIndex() + append.getEntriesCount();
+        if (follower != null
+                && append.getEntriesCount() > 0
+                && follower.matchIndex() > 0
+                && lastIndex == node.get().state().log().lastLogOrSnapshotIndex()
+                && lastIndex - follower.matchIndex() <= MAX_PIPELINED_ENTRY_COUNT) {
+            follower.nextIndex(lastIndex + 1);
+            follower.resetRequestBackoff();
+        }
+    }
+
+    /** Takes an acknowledgement as it arrives, before the gate has released it. */
+    void observeAcknowledgement(String senderId, RaftEnvelope envelope) {
+        if (!envelope.getLearnsCommits()) {
+            learnerIds.remove(senderId);
+        } else if (learnerIds.add(senderId)) {
+            sendProgress(node.get().state());
+        }
+    }
+
+    /** Replaces MicroRaft's handler, which would move {@code nextIndex} back and repeat the entries in flight. */
+    void applyAcknowledgement(String senderId, RaftEnvelope envelope) {
+        FollowerState follower = findFollower(senderId);
+        if (follower == null) {
+            return;
+        }
+        long index = envelope.getAppendAccepted();
+        follower.responseReceived(
+                envelope.getFlowControlSequence(), node.get().getClock().millis());
+        if (index <= follower.matchIndex()) {
+            return;
+        }
+        follower.matchIndex(index);
+        follower.nextIndex(Math.max(follower.nextIndex(), index + 1));
+        RaftState state = node.get().state();
+        committing = true;
+        boolean committed = node.get().tryAdvanceCommitIndex();
+        committing = false;
+        // With a later entry in flight, a later report carries the commit index.
+        if (committed && state.commitIndex() == state.log().lastLogOrSnapshotIndex() && !isCommitEvident(state)) {
+            sendProgress(state);
+        }
+        boolean missedNotice = !committed && state.commitIndex() == index && !learnerIds.contains(senderId);
+        if (missedNotice || follower.nextIndex() <= state.log().lastLogOrSnapshotIndex()) {
+            node.get().sendAppendEntriesRequest(new ReplicaEndpoint(senderId));
+        }
+    }
+
+    /**
+     * MicroRaft steps back one entry for each rejection, and never below what the follower once acknowledged. This
+     * moves it directly to the end of the follower's log, and returns the rejection as if it had been for that index.
+     */
+    RaftEnvelope rewindFollower(String senderId, RaftEnvelope envelope) {
+        FollowerState follower = findFollower(senderId);
+        RaftAppendRejected rejection = envelope.getAppendRejected();
+        long rejectedIndex = rejection.getExpectedNextIndex();
+        if (follower == null || rejectedIndex > follower.nextIndex() || rejectedIndex <= follower.matchIndex()) {
+            return envelope;
+        }
+        long nextIndex = Math.min(rejectedIndex, rejection.getLastLogIndex() + 2);
+        follower.nextIndex(nextIndex);
+        follower.matchIndex(0);
+        follower.resetRequestBackoff();
+        return envelope.toBuilder()
+                .setAppendRejected(rejection.toBuilder().setExpectedNextIndex(nextIndex))
+                .build();
+    }
+
+    /** Reports the leader's synced entries, once in each session. Call it after every task. */
+    void reportSync() {
+        RaftState state = node.get().state();
+        LeaderState leader = state.leaderState();
+        if (leader != null
+                && leader.flushedLogIndex() > state.commitIndex()
+                && (leader.flushedLogIndex() != reportedIndex || gate.getSession() != reportedSession)) {
+            sendProgress(state);
+        }
+    }
+
+    @Nullable
+    FollowerState findFollower(String replicaId) {
+        LeaderState leader = node.get().state().leaderState();
+        return leader == null ? null : leader.getFollowerStateOrNull(new ReplicaEndpoint(replicaId));
+    }
+
+    /** Returns whether the leader's report of its sync suffices for each learner to commit up to the commit index. */
+    private boolean isCommitEvident(RaftState state) {
+        return state.votingMemberCount() <= CommitLearner.SMALL_GROUP_SIZE
+                && state.commitIndex() > state.effectiveGroupMembers().getLogIndex()
+                && state.commitIndex() <= reportedIndex
+                && gate.getSession() == reportedSession;
+    }
+
+    private void sendProgress(RaftState state) {
+        reportedIndex = state.leaderState().flushedLogIndex();
+        reportedSession = gate.getSession();
+        RaftProgress progress = RaftProgress.newBuilder()
+                .setSyncedIndex(reportedIndex)
+                .setCommitIndex(state.commitIndex())
+                .build();
+        for (RaftEndpoint follower : state.remoteMembers()) {
+            String followerId = ReplicaEndpoint.toId(follower);
+            if (learnerIds.contains(followerId)) {
+                sender.accept(
+                        followerId,
+                        RaftEnvelope.newBuilder()
+                                .setTerm(state.term())
+                                .setSession(reportedSession)
+                                .setProgress(progress));
+            }
+        }
+    }
+}
