@@ -28,6 +28,7 @@ import dev.troth.proto.Slice;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,11 +107,11 @@ public final class PeerStreams implements Projection {
      * Subscribes to every peer at the cursors of {@code state}, and discards the slices of any earlier call.
      *
      * @param state the inbox after every block in this leader's log
-     * @param onSlicesReady called on the receiving executor after each slice is queued; it must not block
+     * @param onSliceQueued called on the receiving executor after each slice is queued; it must not block
      */
-    public void startReceiving(InboxState state, Runnable onSlicesReady) {
+    public void startReceiving(InboxState state, Consumer<Slice> onSliceQueued) {
         var next = new StreamReceiver(
-                context, receiveExecutor, tunnels, grants, evidence, this::publishStatuses, onSlicesReady);
+                context, receiveExecutor, tunnels, grants, evidence, this::publishStatuses, onSliceQueued);
         receiveExecutor.execute(() -> next.start(state));
         replaceReceiver(next);
     }

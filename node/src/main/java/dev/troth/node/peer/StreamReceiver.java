@@ -37,7 +37,7 @@ final class StreamReceiver {
     private final RelayGrants grants;
     private final EvidenceStore evidence;
     private final Consumer<List<PeerStatus>> statusListener;
-    private final Runnable onSlicesReady;
+    private final Consumer<Slice> onSliceQueued;
     private final SliceQueue slices;
     private final SortedMap<String, ReceivedStream> streams = new TreeMap<>();
     private List<Reachability> reportedReachability = List.of();
@@ -52,14 +52,14 @@ final class StreamReceiver {
             RelayGrants grants,
             EvidenceStore evidence,
             Consumer<List<PeerStatus>> statusListener,
-            Runnable onSlicesReady) {
+            Consumer<Slice> onSliceQueued) {
         this.context = context;
         this.executor = executor;
         this.tunnels = tunnels;
         this.grants = grants;
         this.evidence = evidence;
         this.statusListener = statusListener;
-        this.onSlicesReady = onSlicesReady;
+        this.onSliceQueued = onSliceQueued;
         // Smaller than the step by which a window is extended, so that freed space is never overlooked for long.
         long reportThresholdBytes = context.getSettings().getWindowBytes() / 8;
         slices = new SliceQueue(reportThresholdBytes, sender -> executor.execute(() -> extendWindows(sender)));
@@ -106,7 +106,7 @@ final class StreamReceiver {
 
     void enqueueSlice(Slice slice) {
         slices.add(slice);
-        onSlicesReady.run();
+        onSliceQueued.accept(slice);
     }
 
     void reportConflict(String sender, ConflictEvidence conflict) {

@@ -7,7 +7,7 @@ import java.util.Deque;
 
 /**
  * Decides when the leader may propose its next block. Each block has a fixed cost, so an idle organization proposes at
- * once, and a loaded one makes fewer, larger blocks. The measurements are in journal/block-pacing.md.
+ * once, and a loaded one makes fewer, larger blocks, unless an input of a higher {@link InputPriority} waits. The measurements are in journal/block-pacing.md.
  */
 final class BlockPacer {
     /**
@@ -24,6 +24,7 @@ final class BlockPacer {
 
     private static final long MAX_LATENCY_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
 
+    private static final long BACKGROUND_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
     /** One pause delays all uncertified blocks, and must not move the median. */
     private static final int LATENCY_SAMPLE_COUNT = 2 * MAX_UNCERTIFIED_COUNT + 1;
 
@@ -32,21 +33,27 @@ final class BlockPacer {
     private final Deque<Long> proposalTimesNanos = new ArrayDeque<>();
     private final long[] latenciesNanos = new long[LATENCY_SAMPLE_COUNT];
     private int nextLatencyIndex;
-    private long nextProposalNanos;
+    private long lastProposalNanos;
+    /** The interval that applies to every priority. */
+    private long loadIntervalNanos;
+    /** The median latency when the last block was proposed. */
+    private long latencyNanos;
+    /** False at first and after a full block. */
+    private boolean pacing;
+
     private double load;
 
     BlockPacer(Duration minInterval, long nowNanos) {
         this.minIntervalNanos = minInterval.toNanos();
         this.meter = new LoadMeter(FULL_LOAD_BYTES_PER_SECOND, nowNanos);
-        this.nextProposalNanos = nowNanos;
     }
 
     boolean isPipelineFull() {
         return proposalTimesNanos.size() >= (int) (MAX_UNCERTIFIED_COUNT * (1 + load));
     }
 
-    long getDelayNanos(long nowNanos) {
-        return Math.max(0, nextProposalNanos - nowNanos);
+    long getDelayNanos(long nowNanos, InputPriority priority) {
+        return pacing ? Math.max(0, lastProposalNanos + computeIntervalNanos(priority) - nowNanos) : 0;
     }
 
     /**
@@ -56,7 +63,10 @@ final class BlockPacer {
     void onProposed(long nowNanos, long payloadBytes, boolean full) {
         proposalTimesNanos.add(nowNanos);
         load = meter.recordBatch(nowNanos, payloadBytes);
-        nextProposalNanos = nowNanos + (full ? 0 : Math.max(minIntervalNanos, computeIntervalNanos()));
+        lastProposalNanos = nowNanos;
+        loadIntervalNanos = Math.max(minIntervalNanos, (long) (FULL_LOAD_INTERVAL_NANOS * load));
+        latencyNanos = getMedianLatencyNanos();
+        pacing = !full;
     }
 
     /** Reports that all but the last {@code count} proposed blocks were certified by {@code certifiedNanos}. */
@@ -71,9 +81,15 @@ final class BlockPacer {
      * The interval grows with the load. It also follows the latency, which grows when the replicas lack CPU, but only
      * until blocks are as large as at full load: beyond that, a larger block saves little and adds to the latency.
      */
-    private long computeIntervalNanos() {
+    private long computeIntervalNanos(InputPriority priority) {
         double maxNanos = Math.min((double) MAX_LATENCY_INTERVAL_NANOS, FULL_LOAD_INTERVAL_NANOS / load);
-        return (long) Math.max(FULL_LOAD_INTERVAL_NANOS * load, Math.min(getMedianLatencyNanos() / 2.0, maxNanos));
+        double intervalNanos = switch (priority) {
+            case IMMEDIATE -> 0;
+            case CLOSING -> Math.min(latencyNanos / 2.0, maxNanos);
+            case NORMAL -> Math.min((double) latencyNanos, maxNanos);
+            case BACKGROUND -> Math.max(Math.min((double) latencyNanos, maxNanos), (double) BACKGROUND_INTERVAL_NANOS);
+        };
+        return Math.max(loadIntervalNanos, (long) intervalNanos);
     }
 
     private long getMedianLatencyNanos() {

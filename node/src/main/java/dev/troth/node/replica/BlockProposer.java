@@ -37,6 +37,9 @@ final class BlockProposer {
     private static final long MAX_SLICE_BYTES = 256 << 10;
     private static final int SALT_SEED_BYTES = 16;
     private static final Duration MAX_SLEEP = Duration.ofMillis(100);
+    /** The clock counts whole milliseconds, so the last one before a timer is polled. */
+    private static final Duration TIMER_POLL_INTERVAL = Duration.ofNanos(250_000);
+
     private static final Duration HANDOVER_DELAY = Duration.ofSeconds(1);
 
     private final Environment environment;
@@ -54,9 +57,8 @@ final class BlockProposer {
 
     private volatile Sealed sealed;
 
-    // Only an event that the proposer waits for wakes it. Each flag is set before the condition is read, so an event
-    // that happens in between is not missed.
-    private final AtomicBoolean awaitingInput = new AtomicBoolean();
+    private final WaitingInputs inputs = new WaitingInputs();
+    /** Set before the certified height is read, so a certificate that arrives in between wakes the proposer. */
     private final AtomicBoolean awaitingCertificate = new AtomicBoolean();
 
     private volatile @Nullable Leadership leadership;
@@ -120,7 +122,7 @@ final class BlockProposer {
     /** Returns false if the batches are refused because too many are waiting. Any thread may call this. */
     boolean offerCommands(ForwardedBatches batches) {
         boolean accepted = commands.offer(batches);
-        onInputReady();
+        onInputQueued(InputPriority.NORMAL);
         return accepted;
     }
 
@@ -175,8 +177,8 @@ final class BlockProposer {
         }
     }
 
-    private void onInputReady() {
-        if (awaitingInput.getAndSet(false)) {
+    private void onInputQueued(InputPriority priority) {
+        if (inputs.raisePriority(priority)) {
             wakeIfLeading();
         }
     }
@@ -207,7 +209,7 @@ final class BlockProposer {
         awaitingCertificate.set(state == null);
         if (!current.receiving && state != null) {
             current.receiving = true;
-            peers.startReceiving(state.getInboxState(), this::onInputReady);
+            peers.startReceiving(state.getInboxState(), slice -> onInputQueued(InputPriority.classifySlice(slice)));
         }
         long timeMillis = Math.max(clockMillis.getAsLong(), state == null ? 0 : state.getTimeMillis());
         long delayNanos = getDelayNanos(current, timeMillis, nowNanos);
@@ -218,28 +220,27 @@ final class BlockProposer {
         scheduleWakeUp(nowNanos, delayNanos);
     }
 
+    /** Returns the time until the next block, as far as is known now. */
     private long getDelayNanos(Leadership current, long timeMillis, long nowNanos) {
-        awaitingInput.set(true);
-        long idleNanos = getIdleNanos(current, timeMillis);
-        if (idleNanos == 0) {
-            awaitingInput.set(false);
-        }
-        return Math.max(idleNanos, current.pacer.getDelayNanos(nowNanos));
+        boolean needsBlock =
+                current.proposedHeight == current.inheritedHeight || selectNextRules(current) != getLastRules(current);
+        long delayNanos = Math.max(
+                needsBlock ? 0 : getTimerDelayNanos(current, timeMillis),
+                current.pacer.getDelayNanos(nowNanos, InputPriority.IMMEDIATE));
+        InputPriority priority = inputs.findPriority(() -> hasInputs(current));
+        return priority == null ? delayNanos : Math.min(delayNanos, current.pacer.getDelayNanos(nowNanos, priority));
     }
 
-    /** Returns how long there is nothing to propose, as far as is known now. */
-    private long getIdleNanos(Leadership current, long timeMillis) {
-        if (current.proposedHeight == current.inheritedHeight
-                || hasInputs(current)
-                || selectNextRules(current) != getLastRules(current)) {
-            return 0;
-        }
+    private long getTimerDelayNanos(Leadership current, long timeMillis) {
         Sealed last = sealed;
         boolean timerInFlight =
                 last.height() < current.proposedHeight && current.proposedTimeMillis >= last.nextTimerMillis();
-        long idleMillis = timerInFlight ? Long.MAX_VALUE : last.nextTimerMillis() - timeMillis;
-        return Duration.ofMillis(Math.clamp(idleMillis, 0, MAX_SLEEP.toMillis()))
-                .toNanos();
+        long remainingMillis = timerInFlight ? Long.MAX_VALUE : last.nextTimerMillis() - timeMillis;
+        if (remainingMillis <= 0) {
+            return 0;
+        }
+        Duration wholeMillis = Duration.ofMillis(Math.min(remainingMillis - 1, MAX_SLEEP.toMillis()));
+        return Math.max(wholeMillis.toNanos(), TIMER_POLL_INTERVAL.toNanos());
     }
 
     private boolean hasInputs(Leadership current) {
@@ -259,6 +260,7 @@ final class BlockProposer {
             current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
             block.setCheckpoint(true);
         }
+        inputs.clearPriority();
         List<ByteString> batches = List.of();
         if (current.proposedHeight == 0) {
             block.setGenesis(Genesis.newBuilder()
@@ -277,6 +279,9 @@ final class BlockProposer {
         current.proposedHeight++;
         current.proposedRules = rules;
         current.proposedTimeMillis = timeMillis;
+        if (hasInputs(current)) {
+            inputs.raisePriority(InputPriority.NORMAL);
+        }
         int sliceBytes = withoutCommands.getSerializedSize();
         int commandBytes = blockBytes.size() - sliceBytes;
         // An input that arrived just now is not left over, so a budget must also have been mostly used.

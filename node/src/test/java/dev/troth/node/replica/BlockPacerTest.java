@@ -1,5 +1,9 @@
 package dev.troth.node.replica;
 
+import static dev.troth.node.replica.InputPriority.BACKGROUND;
+import static dev.troth.node.replica.InputPriority.CLOSING;
+import static dev.troth.node.replica.InputPriority.IMMEDIATE;
+import static dev.troth.node.replica.InputPriority.NORMAL;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,14 +23,14 @@ class BlockPacerTest {
     void anIdleOrganizationProposesAtOnce() {
         certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(2));
 
-        assertThat(pacer.getDelayNanos(nowNanos)).isZero();
+        assertThat(pacer.getDelayNanos(nowNanos, NORMAL)).isZero();
     }
 
     @Test
     void smallBlocksBecomeRarerWhenCertificationSlowsDown() {
-        assertThat(certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(30))).isEqualTo(ofMillis(15));
+        assertThat(certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(30))).isEqualTo(ofMillis(30));
         assertThat(certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(500))).isEqualTo(ofMillis(40));
-        assertThat(certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(2))).isEqualTo(ofMillis(1));
+        assertThat(certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(2))).isEqualTo(ofMillis(2));
     }
 
     @Test
@@ -34,7 +38,7 @@ class BlockPacerTest {
         certifyBlocks(20, SMALL_BLOCK_BYTES, ofMillis(2));
         certifyBlocks(4, SMALL_BLOCK_BYTES, ofMillis(200));
 
-        assertThat(certifyBlocks(1, SMALL_BLOCK_BYTES, ofMillis(2))).isEqualTo(ofMillis(1));
+        assertThat(certifyBlocks(1, SMALL_BLOCK_BYTES, ofMillis(2))).isEqualTo(ofMillis(2));
     }
 
     @Test
@@ -50,7 +54,30 @@ class BlockPacerTest {
 
         pacer.onProposed(nowNanos, LARGE_BLOCK_BYTES, /* full= */ true);
 
-        assertThat(pacer.getDelayNanos(nowNanos)).isZero();
+        assertThat(pacer.getDelayNanos(nowNanos, NORMAL)).isZero();
+    }
+
+    @Test
+    void aHigherPriorityWaitsLess() {
+        certifyBlocks(20, 0, ofMillis(4));
+
+        pacer.onProposed(nowNanos, 0, /* full= */ false);
+
+        assertThat(getDelay(IMMEDIATE)).isZero();
+        assertThat(getDelay(CLOSING)).isEqualTo(ofMillis(2));
+        assertThat(getDelay(NORMAL)).isEqualTo(ofMillis(4));
+        assertThat(getDelay(BACKGROUND)).isEqualTo(ofMillis(25));
+    }
+
+    @Test
+    void noPriorityShortensTheIntervalAtFullLoadOrTheConfiguredMinimum() {
+        certifyBlocks(100, LARGE_BLOCK_BYTES, ofMillis(2));
+        pacer.onProposed(nowNanos, LARGE_BLOCK_BYTES, /* full= */ false);
+        assertThat(getDelay(IMMEDIATE)).isEqualTo(ofMillis(6));
+
+        pacer = new BlockPacer(ofMillis(30), nowNanos);
+        pacer.onProposed(nowNanos, SMALL_BLOCK_BYTES, /* full= */ false);
+        assertThat(getDelay(IMMEDIATE)).isEqualTo(ofMillis(30));
     }
 
     @Test
@@ -64,13 +91,17 @@ class BlockPacerTest {
     private Duration certifyBlocks(int blockCount, int blockBytes, Duration latency) {
         long intervalNanos = 0;
         for (int index = 0; index < blockCount; index++) {
-            nowNanos += pacer.getDelayNanos(nowNanos);
+            nowNanos += pacer.getDelayNanos(nowNanos, NORMAL);
             pacer.onProposed(nowNanos, blockBytes, /* full= */ false);
-            intervalNanos = pacer.getDelayNanos(nowNanos);
+            intervalNanos = pacer.getDelayNanos(nowNanos, NORMAL);
             nowNanos += latency.toNanos();
             pacer.setUncertifiedCount(0, nowNanos);
         }
         return Duration.ofNanos(intervalNanos);
+    }
+
+    private Duration getDelay(InputPriority priority) {
+        return Duration.ofNanos(pacer.getDelayNanos(nowNanos, priority));
     }
 
     private int fillPipeline(int blockBytes) {

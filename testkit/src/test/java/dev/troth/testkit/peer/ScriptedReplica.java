@@ -135,7 +135,7 @@ final class ScriptedReplica implements GroupLinks, BlockHistory {
         }
         boolean isLeader = equals(group.leader);
         if (isLeader && !receiving) {
-            streams.startReceiving(group.getState().getInboxState(), () -> {});
+            streams.startReceiving(group.getState().getInboxState(), _ -> {});
         } else if (!isLeader && receiving) {
             streams.stopReceiving();
         }

@@ -1,0 +1,70 @@
+package dev.troth.node.replica;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import dev.troth.proto.MessageBatch;
+import dev.troth.proto.Outcome;
+import dev.troth.proto.Slice;
+import dev.troth.proto.StreamMessage;
+import java.io.IOException;
+
+/** How soon an input starts a block, in ascending order. It changes no result: a block takes every waiting input. */
+enum InputPriority {
+    /** Nothing waits for it: an acknowledgement, or the outcome of a round in which this organization has no pledge. */
+    BACKGROUND,
+    /** Commands, and the messages of an open round. */
+    NORMAL,
+    /** An answer to the home of a closing round. A round has one from each participant, so they should share blocks. */
+    CLOSING,
+    /** A due timer, or a message from the home of a closing round. */
+    IMMEDIATE;
+
+    /** Returns the highest priority of the messages in {@code slice}. It reads only their tags. */
+    static InputPriority classifySlice(Slice slice) {
+        InputPriority highest = BACKGROUND;
+        try {
+            for (MessageBatch batch : slice.getBatchesList()) {
+                CodedInputStream input = batch.getMessageBytes().newCodedInput();
+                for (int tag = input.readTag(); tag != 0 && highest != IMMEDIATE; tag = input.readTag()) {
+                    InputPriority priority = classifyField(input, tag);
+                    highest = priority.exceeds(highest) ? priority : highest;
+                }
+            }
+            return highest;
+        } catch (IOException malformed) {
+            // The fold logs the message as invalid.
+            return NORMAL;
+        }
+    }
+
+    boolean exceeds(InputPriority other) {
+        return compareTo(other) > 0;
+    }
+
+    /** Consumes one field of a {@link StreamMessage}. */
+    private static InputPriority classifyField(CodedInputStream input, int tag) throws IOException {
+        var kind = StreamMessage.KindCase.forNumber(WireFormat.getTagFieldNumber(tag));
+        if (kind == StreamMessage.KindCase.OUTCOME) {
+            return readHasDispositions(input) ? IMMEDIATE : BACKGROUND;
+        }
+        input.skipField(tag);
+        return switch (kind) {
+            case null -> BACKGROUND;
+            case CONTROL -> BACKGROUND;
+            case PREPARE, CONFIRM, PRECOMMIT, RELEASE_LOCKS, ACTIVATE, NOTICE -> IMMEDIATE;
+            case VOTES, CONFIRMED, RECALL -> CLOSING;
+            default -> NORMAL;
+        };
+    }
+
+    private static boolean readHasDispositions(CodedInputStream input) throws IOException {
+        int outerLimit = input.pushLimit(input.readRawVarint32());
+        boolean found = false;
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            found |= WireFormat.getTagFieldNumber(tag) == Outcome.DISPOSITIONS_FIELD_NUMBER;
+            input.skipField(tag);
+        }
+        input.popLimit(outerLimit);
+        return found;
+    }
+}
