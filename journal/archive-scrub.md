@@ -29,6 +29,7 @@ replica may be 256 blocks behind.
 ## Evidence
 
 `ArchiveScrubTest` and `CommandTest` damage two of three copies while the third replica is down: the scrub fails until it returns. The
-simulation now damages any replica's archive, and counts the damage as a loss until a scrub has succeeded.
+simulation now damages any replica's archive, and counts the damage as a loss until a scrub has succeeded. That alone left no run in
+which a disk is lost beside unnoticed damage, so one replica of each organization still gets no scrub.
 
 A scrub reads through the page cache, so it does not see damage on the device under a cached page.

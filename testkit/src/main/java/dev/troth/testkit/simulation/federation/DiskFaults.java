@@ -118,17 +118,20 @@ record DiskFaults(
 
     /**
      * A block may be on a bare majority only, so its damaged copy counts as lost until every replica has the block and a
-     * scrub has repaired the archive.
+     * scrub has repaired the archive. One replica gets no scrub, so its damage stays unnoticed through later faults.
      */
     private void recordArchiveLoss(SimulatedOrganization organization, SimulatedReplica damaged) {
         long height = organization.getCertifiedHeight();
-        var scrubbed = new AtomicBoolean();
-        context.schedule(
-                choices.drawDuration(100, 8_000),
-                () -> scrubUntilIntact(damaged, context.getSimulation().getWallMillis(), () -> scrubbed.set(true)));
+        var awaitsScrub = new AtomicBoolean(!damaged.equals(organization.findUnreliableReplica()));
+        if (awaitsScrub.get()) {
+            context.schedule(
+                    choices.drawDuration(100, 8_000),
+                    () -> scrubUntilIntact(
+                            damaged, context.getSimulation().getWallMillis(), () -> awaitsScrub.set(false)));
+        }
         budget.recordLoss(
                 damaged,
-                () -> scrubbed.get()
+                () -> !awaitsScrub.get()
                         && organization.getReplicas().stream()
                                 .map(SimulatedReplica::getStatus)
                                 .allMatch(status -> status.getReady() && status.getCertifiedHeight() >= height));
