@@ -55,6 +55,7 @@ decode_event = create_decoder(
     {
         1: ("cause", create_decoder({1: ("sender", bytes.decode), 2: ("sequence", int)})),
         3: ("offer_answered", create_decoder({1: ("offer", decode_offer), 2: ("number", int)})),
+        5: ("attempt_started", create_decoder({1: ("attempt", int)})),
         6: ("votes_requested", decode_numbers),
         7: ("votes_received", create_decoder({1: ("ready", decode_packed_varints), 5: ("request_time_millis", int)})),
         8: ("locks_released", decode_numbers),

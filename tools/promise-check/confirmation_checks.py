@@ -40,6 +40,9 @@ class HomeKnowledge:
         sender = event.get("cause", {}).get("sender")
         self.ready_ids |= self.get_ids(event, "votes_received", "ready")
         self.ready_ids -= self.get_ids(event, "locks_released")
+        # An early request stands for the Prepare of the first attempt only.
+        if event.get("attempt_started", {}).get("attempt", 1) > 1:
+            self.asked_early_ids.clear()
         for pledge_id in self.get_ids(event, "votes_requested") & self.firm_ids:
             if not self.needs_confirmation or get_organization_id(pledge_id) in self.asked_early_ids:
                 self.ready_ids.add(pledge_id)
