@@ -52,7 +52,8 @@ class ExampleAgentTest {
                     .setName(RESOURCE_NAME)
                     .setTerms(ResourceTerms.newBuilder().setCapacityKw(10).setProduct(RESOURCE_NAME))
                     .build()));
-            clearRound(client, "replay-ended", 1);
+            // The round must finalize within its window, which ends while the next two rounds are open.
+            clearRound(client, "replay-ended", 7_000);
             clearRound(client, "replay-declined", 3_600_000);
             clearRound(client, "replay-current", 3_600_000);
             await(client.respondToEffect(RespondToEffectRequest.newBuilder()
@@ -72,12 +73,15 @@ class ExampleAgentTest {
                 adminToken,
                 Files.write(directory.resolve("cursor"), new byte[] {0, -1}));
         try {
-            assertThat(agent.inputReader()
-                            .lines()
-                            .filter(line -> line.contains(": discharge"))
-                            .findFirst()
-                            .orElseThrow())
-                    .contains("effect org-01:replay-current");
+            List<String> actions = agent.inputReader()
+                    .lines()
+                    .filter(line -> line.contains("effect org-01:"))
+                    .map(line -> line.replaceAll(".*effect org-01:replay-(\\w+: \\w+).*", "$1"))
+                    .takeWhile(action -> !action.equals("declined: cancel"))
+                    .filter(action -> action.endsWith("discharge"))
+                    .toList();
+
+            assertThat(actions).containsExactly("current: discharge");
         } finally {
             agent.destroyForcibly().waitFor();
         }
