@@ -73,7 +73,7 @@ to one, a long fold delays only the fold. That is also why the fold never runs o
   two hops; with broadcast acknowledgements, larger groups could skip one. But two followers could then certify and answer a block
   that the leader has not committed, and a read, which asks for the leader's commit height, would miss it. The fence of
   [replica-recovery.md](replica-recovery.md) would need a new argument too. It is the largest gain left, about 1 ms a hop
-  between machines.
+  between machines. [early-commit.md](early-commit.md) later built it.
 - **Not verifying a sibling's signature.** One invalid signature fails a whole certificate, so a single faulty signing would put a
   certificate into the archive that no peer or auditor accepts. Only the signatures that a majority needs are verified, as before.
 - **Preparing before the commit.** Prepare advances the stream cursors, so a truncated entry would need a rollback. Filling the

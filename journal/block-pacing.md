@@ -6,6 +6,8 @@ were pure delay, and at a high rate nothing but a growing latency made blocks la
 
 ## The rule
 
+[early-commit.md](early-commit.md) later made the latency term depend on the waiting inputs.
+
 The interval is the longest of `min_block_interval` (now none by default) and two terms.
 
 - **Load**: 6 ms times the rate of command and message bytes, as a fraction of 2 MiB/s.

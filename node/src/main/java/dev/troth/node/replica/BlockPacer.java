@@ -7,7 +7,8 @@ import java.util.Deque;
 
 /**
  * Decides when the leader may propose its next block. Each block has a fixed cost, so an idle organization proposes at
- * once, and a loaded one makes fewer, larger blocks, unless an input of a higher {@link InputPriority} waits. The measurements are in journal/block-pacing.md.
+ * once, and a loaded one makes fewer, larger blocks, unless an input of a higher {@link InputPriority} waits. The
+ * measurements are in journal/block-pacing.md and journal/early-commit.md.
  */
 final class BlockPacer {
     /**

@@ -9,6 +9,7 @@ import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
@@ -47,7 +48,11 @@ public final class LatencyExperiment {
     private final Map<String, Long> deadlineNanosByRound = new HashMap<>();
     private final Map<String, Set<SimulatedOrganization>> participantsByRound = new HashMap<>();
     private final Map<String, Long> effectNanosByRound = new HashMap<>();
+    private final Map<String, Long> decisionNanosByRound = new HashMap<>();
     private final List<Long> acknowledgementNanos = new ArrayList<>();
+    /** Before this time, a home may not have measured its round trips. */
+    private long warmNanos;
+
     private long groupFrameCount;
     private long peerFrameCount;
 
@@ -108,12 +113,14 @@ public final class LatencyExperiment {
             }
             return List.of(frame);
         });
+        warmNanos = simulation.getElapsedNanos() + Duration.ofSeconds(2).toNanos();
         long initialBlockCount = countBlocks();
         simulation.runFor(MEASURED.plusSeconds(4));
         double pledgeCount = acknowledgementNanos.size();
-        return "acknowledgement %s ms, effect %s ms; a pledge: %.2f blocks, %.1f group frames, %.2f peer frames"
+        return "acknowledgement %s ms, decision %s ms, effect %s ms; a pledge: %.2f blocks, %.1f group frames, %.2f peer frames"
                 .formatted(
                         describePercentiles(acknowledgementNanos),
+                        describePercentiles(List.copyOf(decisionNanosByRound.values())),
                         describePercentiles(List.copyOf(effectNanosByRound.values())),
                         (countBlocks() - initialBlockCount) / pledgeCount,
                         groupFrameCount / pledgeCount,
@@ -121,14 +128,23 @@ public final class LatencyExperiment {
     }
 
     private void watchOutcomes(SimulatedOrganization organization) {
-        var stream = new RecordingStream<OutcomeBatch>(batch -> batch.getOutcomesList().stream()
-                .map(outcome -> outcome.getRoundId())
-                .filter(id -> participantsByRound.getOrDefault(id, Set.of()).contains(organization))
-                .forEach(
-                        id -> effectNanosByRound.put(id, simulation.getElapsedNanos() - deadlineNanosByRound.get(id))));
+        var stream = new RecordingStream<OutcomeBatch>(
+                batch -> batch.getOutcomesList().forEach(outcome -> recordOutcome(organization, outcome)));
         organization.getReplicas().getFirst().execute(service -> {
             var _ = stream.open(output -> service.watchOutcomes(ADMIN, output));
         });
+    }
+
+    private void recordOutcome(SimulatedOrganization organization, RoundOutcome outcome) {
+        String roundId = outcome.getRoundId();
+        if (participantsByRound.getOrDefault(roundId, Set.of()).contains(organization)
+                && deadlineNanosByRound.get(roundId) >= warmNanos) {
+            long effectNanos = simulation.getElapsedNanos() - deadlineNanosByRound.get(roundId);
+            long sinceDecisionMillis =
+                    simulation.getWallMillis() - outcome.getSummary().getDecidedAtMillis();
+            effectNanosByRound.put(roundId, effectNanos);
+            decisionNanosByRound.put(roundId, (effectNanos / 1_000_000 - sinceDecisionMillis) * 1_000_000);
+        }
     }
 
     private void createResource(PlannedResource resource) {
