@@ -21,7 +21,7 @@ later with `grace=PT15S`. A plant that required the stopped one was told to act.
 
 The plan was twice the slowest required round trip, doubled at each retry. That takes an outage for a slow link. If A votes and
 stops, and B answers after a pause of 14 s, the bound is 28 s, and A's vote passes. `doesNotTakeAnOutageForASlowLink` has this case.
-So the first bound is at most 1 s, which is above the backlog of a common deadline. Doubling still lets any link decide: with one-way
+So the first bound is at most 1 s. I expected that to be above the backlog of a common deadline, and [it is not](early-requests.md). Doubling still lets any link decide: with one-way
 trips of 2.5 s the round finalizes after a few requests. The lower limit of 100 ms exists because organizations on one machine are
 1 ms apart, and a timer that waits for the next block would make everyone stale.
 
