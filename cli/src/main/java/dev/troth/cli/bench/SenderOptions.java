@@ -72,6 +72,11 @@ final class SenderOptions {
     @Nullable
     Boolean replay;
 
+    @Option(
+            names = "--feeds",
+            description = "Long-poll every organization's effect feed, and report the time from a deadline to its effects.")
+    boolean readFeeds;
+
     LoadOptions toLoadOptions(boolean grid, int pledgeCount) {
         Transport selected = requireNonNullElse(transport, grid && !batch ? Transport.UNARY : Transport.STREAM);
         if (batch && selected != Transport.STREAM) {
@@ -88,6 +93,6 @@ final class SenderOptions {
                         ? null
                         : Duration.ofSeconds(requireInRange("--setup-seconds", setupSeconds, 1, MAX_SECONDS)),
                 Duration.ofSeconds(requireInRange("--drain-seconds", drainSeconds, 1, MAX_SECONDS)),
-                requireNonNullElse(replay, pledgeCount <= MAX_DEFAULT_REPLAY_PLEDGE_COUNT));
+                requireNonNullElse(replay, pledgeCount <= MAX_DEFAULT_REPLAY_PLEDGE_COUNT), readFeeds);
     }
 }

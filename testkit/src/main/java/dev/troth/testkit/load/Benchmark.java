@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Measures one workload on a running cluster, and records what its clients saw. */
 final class Benchmark {
@@ -22,6 +24,7 @@ final class Benchmark {
             long missingReceiptCount,
             long lastDeadlineMillis,
             boolean local,
+            List<RoundTiming> timings,
             RunVerifier verifier) {}
 
     private final Cluster cluster;
@@ -32,8 +35,10 @@ final class Benchmark {
     private final RequestFactory requests;
     private final UsageMonitor usage;
     private final History history;
+    private final @Nullable FeedLog feeds;
 
-    Benchmark(Cluster cluster, Workload workload, LoadOptions options, History history, Consumer<String> progress) {
+    Benchmark(Cluster cluster, Workload workload, LoadOptions options, History history, @Nullable FeedLog feeds, Consumer<String> progress) {
+ this.feeds = feeds;
         this.history = history;
         this.cluster = cluster;
         this.workload = workload;
@@ -91,8 +96,14 @@ final class Benchmark {
         Measurement measurement = new LoadDriver(workload, options, clock, usage, progress)
                 .run(cluster, requests, sender, outcomes, () -> provisioner.openRounds(clock));
 
+        if (feeds != null && measurement.drained()) {
+            waitForEffects(feeds, outcomes, clock);
+        }
+
+        RoundReport rounds =
+                new RoundReport(workload, requests.getRoundIds(), organizationIds, measurement, feeds, clock);
         JsonObject report =
-                describeMeasurement(measurement, UsageMonitor.measureStoredBytes(cluster) - initialStoredBytes);
+                describeMeasurement(measurement, rounds, UsageMonitor.measureStoredBytes(cluster) - initialStoredBytes);
         // The check can take minutes or fail to read a log, which must not lose the measurement.
         progress.accept("unchecked report: " + report.encode());
         RunVerifier verifier = new RunVerifier(workload, requests, clients, measurement.pledges(), history);
@@ -106,12 +117,22 @@ final class Benchmark {
                 measurement.pledges().getMissingReceiptCount(),
                 clock.toEpochMillis(workload.getLastDeadlineNanos()),
                 usage.isLocal(),
+                rounds.getTimings(),
                 verifier);
     }
 
-    private JsonObject describeMeasurement(Measurement measurement, long storedBytes) {
+    /** A deferred effect reaches its feed after the outcome. */
+    private void waitForEffects(FeedLog feedLog, OutcomeLog outcomes, RunClock clock) {
+        List<String> roundIds = requests.getRoundIds();
+        clock.waitUntil(
+                () -> IntStream.range(0, roundIds.size())
+                        .allMatch(index -> feedLog.getDelivery(roundIds.get(index)).kw()
+                                >= outcomes.getSummary(index).getCommittedKw()),
+                clock.getNanos() + options.drainTimeout().toNanos());
+    }
+
+    private JsonObject describeMeasurement(Measurement measurement, RoundReport rounds, long storedBytes) {
         PledgeReport pledges = new PledgeReport(workload, organizationIds, measurement);
-        RoundReport rounds = new RoundReport(workload, requests.getRoundIds(), measurement);
         JsonObject json = new JsonObject()
                 .put("system", "troth")
                 .put("workload", workload.name())

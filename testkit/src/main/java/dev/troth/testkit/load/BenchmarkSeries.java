@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs workloads one after another on a cluster, and checks all of their histories together. A check reads every log from
@@ -25,6 +26,7 @@ public final class BenchmarkSeries implements AutoCloseable {
     private final LoadOptions options;
     private final Consumer<String> progress;
     private final ClusterClients clients;
+    private final @Nullable FeedLog feeds;
     private final History history = new History();
     private final List<Benchmark.Result> results = new ArrayList<>();
 
@@ -34,12 +36,16 @@ public final class BenchmarkSeries implements AutoCloseable {
         this.options = options;
         this.progress = progress;
         this.clients = new ClusterClients(cluster, options.connectionCount());
+        this.feeds = options.readFeeds() ? new FeedLog(progress) : null;
+        if (feeds != null) {
+            feeds.startPolling(clients);
+        }
     }
 
     /** Returns false if the workload did not drain, which ends the series. */
     public boolean runWorkload(Workload workload) {
         // The long-lived rounds of the first run stay open.
-        results.add(new Benchmark(cluster, workload, options, history, progress).run(clients, results.isEmpty()));
+        results.add(new Benchmark(cluster, workload, options, history, feeds, progress).run(clients, results.isEmpty()));
         return results.getLast().drained();
     }
 
@@ -70,14 +76,23 @@ public final class BenchmarkSeries implements AutoCloseable {
 
     @Override
     public void close() {
+        if (feeds != null) {
+ feeds.close();
+}
         clients.close();
     }
 
     private void checkHistory(Benchmark.Result last, JsonObject report, List<String> violations) {
         long startNanos = System.nanoTime();
         HistoryChecker checker = new HistoryChecker(cluster.getFederation()).withSettledBy(last.lastDeadlineMillis());
+        ClosingLog closing = new ClosingLog(results.stream()
+                .flatMap(result -> result.timings().stream())
+                .map(RoundTiming::roundId)
+                .toList());
         CheckReport check =
-                last.verifier().checkHistory(options.replay() ? checker.withReplay(LogReplay::new) : checker);
+                last.verifier().checkHistory(options.replay() ? checker.withReplay(LogReplay::new) : checker, closing::addBlock);
+        results.forEach(result ->
+                result.report().put("trace", new TraceReport(result.timings(), closing::getMessages).describe()));
         progress.accept(check.toString());
         check.violationCounts()
                 .keySet()

@@ -23,6 +23,11 @@ final class Latencies {
         return sortedNanos.length;
     }
 
+    /** Returns 0 if there are no values. */
+    double getMeanMillis() {
+        return toMillis(Math.round(Arrays.stream(sortedNanos).average().orElse(0)));
+    }
+
     /** Returns null if there are no values. */
     @Nullable
     Double getPercentileMillis(double fraction) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param setupTime allowed for opening the workload's rounds; null to estimate it
  * @param drainTimeout how long answers and outcomes may take after the last deadline and fault
  * @param replay the checker also re-executes every log
+ * @param readFeeds the driver also reads every effect feed during the run
  */
 public record LoadOptions(
         Transport transport,
@@ -24,7 +25,8 @@ public record LoadOptions(
         Duration deliveryDelay,
         @Nullable Duration setupTime,
         Duration drainTimeout,
-        boolean replay) {
+        boolean replay,
+ boolean readFeeds) {
 
     public enum Transport {
         STREAM,

@@ -5,12 +5,13 @@ import dev.troth.checker.history.Observation;
 import dev.troth.client.OutcomeSubscription;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundOutcome;
-import dev.troth.proto.RoundStatus;
 import dev.troth.testkit.workload.Workload;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -29,7 +30,7 @@ final class OutcomeLog {
     private final RunClock clock;
     private final Map<String, Integer> roundIndexes = new HashMap<>();
     private final AtomicLongArray appliedNanos;
-    private final AtomicReferenceArray<RoundStatus> statuses;
+    private final AtomicReferenceArray<OutcomeSummary> summaries;
     private final AtomicInteger appliedCount = new AtomicInteger();
 
     OutcomeLog(Workload workload, List<String> roundIds, ClusterClients clients, History history, RunClock clock) {
@@ -40,7 +41,7 @@ final class OutcomeLog {
         this.clock = clock;
         roundIds.forEach(roundId -> roundIndexes.put(roundId, roundIndexes.size()));
         this.appliedNanos = new AtomicLongArray(roundIds.size() * clients.getOrganizationCount());
-        this.statuses = new AtomicReferenceArray<>(roundIds.size());
+        this.summaries = new AtomicReferenceArray<>(roundIds.size());
     }
 
     /** The subscriptions end when the clients are closed. */
@@ -60,8 +61,9 @@ final class OutcomeLog {
         return nanos == 0 ? nowNanos : nanos;
     }
 
-    boolean hasStatus(int roundIndex, RoundStatus status) {
-        return statuses.get(roundIndex) == status;
+    /** Returns the default instance if no organization has reported the outcome. */
+    OutcomeSummary getSummary(int roundIndex) {
+        return Objects.requireNonNullElse(summaries.get(roundIndex), OutcomeSummary.getDefaultInstance());
     }
 
     private int getSlot(int roundIndex, int organizationIndex) {
@@ -81,7 +83,7 @@ final class OutcomeLog {
         public void onOutcome(RoundOutcome outcome) {
             Integer roundIndex = roundIndexes.get(outcome.getRoundId());
             if (roundIndex != null) {
-                record(roundIndex, outcome.getSummary().getStatus());
+                record(roundIndex, outcome.getSummary());
                 history.record(new Observation.OutcomeReport(organizationId, outcome));
             }
         }
@@ -106,14 +108,14 @@ final class OutcomeLog {
                     .build();
             return clients.getClient(organizationIndex, 0).getRound(request).thenAccept(round -> {
                 if (TrothClient.isDecided(round)) {
-                    record(roundIndex, round.getStatus());
+                    record(roundIndex, OutcomeSummary.newBuilder().setStatus(round.getStatus()).setCommittedKw(round.getCommittedKw()).setDecidedAtMillis(round.getDecidedAtMillis()).build());
                 }
                 history.record(new Observation.RoundRead(organizationId, round));
             });
         }
 
-        private void record(int roundIndex, RoundStatus status) {
-            statuses.set(roundIndex, status);
+        private void record(int roundIndex, OutcomeSummary summary) {
+            summaries.set(roundIndex, summary);
             if (appliedNanos.compareAndSet(getSlot(roundIndex, organizationIndex), 0, clock.getNanos())) {
                 appliedCount.incrementAndGet();
             }

@@ -8,17 +8,20 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Iterates over an organization's blocks through ListBlocks, and fetches one page ahead. */
 final class RemoteLog implements Iterator<ArchivedBlock> {
     private static final int PAGE_SIZE = 1_000;
 
     private final TrothClient client;
+    private final Consumer<ArchivedBlock> onBlock;
     private Iterator<ArchivedBlock> page = Collections.emptyIterator();
     private CompletableFuture<ListBlocksResponse> nextPage;
     private long nextPageHeight = 1;
 
-    RemoteLog(TrothClient client) {
+    RemoteLog(TrothClient client, Consumer<ArchivedBlock> onBlock) {
+ this.onBlock = onBlock;
         this.client = client;
         this.nextPage = fetchPage();
     }
@@ -41,7 +44,9 @@ final class RemoteLog implements Iterator<ArchivedBlock> {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
-        return page.next();
+        ArchivedBlock block = page.next();
+ onBlock.accept(block);
+ return block;
     }
 
     private CompletableFuture<ListBlocksResponse> fetchPage() {

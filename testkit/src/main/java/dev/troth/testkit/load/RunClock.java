@@ -23,7 +23,11 @@ final class RunClock {
 
     /** Negative before the start. */
     long getNanos() {
-        return System.nanoTime() - originNanos;
+        return fromSystemNanos(System.nanoTime());
+    }
+
+    long fromSystemNanos(long systemNanos) {
+        return systemNanos - originNanos;
     }
 
     long toEpochMillis(long nanos) {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** After the load has stopped, samples the read paths, resends some pledges, and runs the history checker. */
@@ -57,15 +58,15 @@ final class RunVerifier {
         readRounds();
     }
 
-    /** Call it after the last run on the cluster, because it reads each effect feed to its end. */
-    CheckReport checkHistory(HistoryChecker checker) {
+    /** Call it after the last run on the cluster, because it reads each effect feed to its end. {@code onBlock} receives each block that the checker reads, from several threads. */
+    CheckReport checkHistory(HistoryChecker checker, Consumer<ArchivedBlock> onBlock) {
         IntStream.range(0, clients.getOrganizationCount()).parallel().forEach(this::readEffects);
         // Each replica's last block is read before the full logs, so that it cannot be ahead of them.
         List<ReplicaLog> lastBlocks = readLastBlocks();
         List<ReplicaLog> logs = new ArrayList<>();
         for (int index = 0; index < clients.getOrganizationCount(); index++) {
             TrothClient client = clients.getClient(index, 0);
-            logs.add(new ReplicaLog(clients.getOrganizationId(index), "any", () -> new RemoteLog(client)));
+            logs.add(new ReplicaLog(clients.getOrganizationId(index), "any", () -> new RemoteLog(client, onBlock)));
         }
         logs.addAll(lastBlocks);
         return checker.check(history, logs);
