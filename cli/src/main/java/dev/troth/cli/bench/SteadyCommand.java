@@ -2,7 +2,9 @@ package dev.troth.cli.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.troth.testkit.workload.PledgePeriod;
 import dev.troth.testkit.workload.Traffic;
+import java.time.Duration;
 import dev.troth.testkit.workload.Workload;
 import dev.troth.testkit.workload.Workloads;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,19 @@ class SteadyCommand extends RateCommand {
     @Nullable
     Integer finalPledgesPerSecond;
 
+    @Option(
+            names = "--first-pledge-lead",
+            paramLabel = "DURATION",
+            description = "A round receives pledges from this long before its deadline. The run lasts that much longer,"
+                    + " and rounds are full only after a warm-up of that length. Default: 3250ms.")
+    Duration firstPledgeLead = PledgePeriod.DEFAULT.firstLead();
+
+    @Option(
+            names = "--last-pledge-lead",
+            paramLabel = "DURATION",
+            description = "A round receives pledges until this long before its deadline. With 0s, some are late. Default: 250ms.")
+    Duration lastPledgeLead = PledgePeriod.DEFAULT.lastLead();
+
     @Mixin
     DurationOption duration = new DurationOption();
 
@@ -32,7 +47,12 @@ class SteadyCommand extends RateCommand {
                 requireNonNullElse(finalPledgesPerSecond, traffic.pledgesPerSecond()),
                 traffic.pledgesPerSecond(),
                 Ranges.MAX_RATE);
+        if (firstPledgeLead.compareTo(Duration.ofSeconds(Ranges.MAX_SECONDS)) > 0) {
+            throw new IllegalArgumentException(
+                    "--first-pledge-lead=" + firstPledgeLead + " must be at most " + Ranges.MAX_SECONDS + " s");
+        }
+        PledgePeriod period = new PledgePeriod(firstPledgeLead, lastPledgeLead);
         return faults.addFaults(
-                Workloads.createRising(traffic, duration.toDuration(), finalRate), spec.name(), traffic);
+                Workloads.createRising(traffic, duration.toDuration(), finalRate, period), spec.name(), traffic);
     }
 }

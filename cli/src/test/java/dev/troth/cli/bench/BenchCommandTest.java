@@ -46,6 +46,20 @@ class BenchCommandTest {
     }
 
     @Test
+    void tracesEachRoundToItsParticipantsAndTheirFeeds() {
+        JsonObject report = runBenchmark(
+                "steady --feeds --rate 200 --warmup 1 --seconds 3 --first-pledge-lead 4s --last-pledge-lead 1s");
+
+        JsonObject trace = report.getJsonObject("trace").getJsonObject("all");
+        assertThat(trace.getInteger("rounds")).isEqualTo(report.getInteger("rounds"));
+        assertThat(trace.getJsonObject("feed").getInteger("rounds"))
+                .isEqualTo(report.getInteger("finalized"))
+                .isPositive();
+        assertThat(trace.getJsonObject("last_answer").getInteger("rounds")).isPositive();
+        assertThat(report.getDouble("deadline_to_feed_p50_ms")).isPositive();
+    }
+
+    @Test
     void sharedCapacityIsCommittedExactlyOnceWhileAnOrganizationIsPaused() {
         JsonObject report = runBenchmark("gridlock --resources 4 --pause-seconds 5 --rate 20 --warmup 1");
 

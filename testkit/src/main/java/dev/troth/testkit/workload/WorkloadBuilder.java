@@ -10,10 +10,8 @@ import java.util.SplittableRandom;
 final class WorkloadBuilder {
     static final long MILLISECOND = 1_000_000L;
     static final long SECOND = 1_000 * MILLISECOND;
-    /** A steady round receives its pledges from this long before its deadline... */
-    static final long FIRST_SEND_LEAD_NANOS = 3_250 * MILLISECOND;
-    /** ...until this long before it. */
-    static final long LAST_SEND_LEAD_NANOS = 250 * MILLISECOND;
+    static final long FIRST_SEND_LEAD_NANOS = PledgePeriod.DEFAULT.firstLead().toNanos();
+    static final long LAST_SEND_LEAD_NANOS = PledgePeriod.DEFAULT.lastLead().toNanos();
     /** A round's target, as a share of the kW that are offered to it. */
     static final double REACHABLE_TARGET_RATIO = 0.8;
 
@@ -54,16 +52,18 @@ final class WorkloadBuilder {
 
     /** Adds evenly spaced rounds whose pledges arrive at the steady rate throughout {@code active}. */
     void addSteadyRounds(Interval active) {
-        addRisingRounds(active, traffic.pledgesPerSecond());
+        addRisingRounds(active, traffic.pledgesPerSecond(), PledgePeriod.DEFAULT);
     }
 
     /** As {@link #addSteadyRounds}, but after the warm-up the rate rises to {@code finalPledgesPerSecond}. */
-    void addRisingRounds(Interval active, int finalPledgesPerSecond) {
+    void addRisingRounds(Interval active, int finalPledgesPerSecond, PledgePeriod period) {
+        long firstLeadNanos = period.firstLead().toNanos();
+        long lastLeadNanos = period.lastLead().toNanos();
         for (long index = 0; ; index++) {
             long deadlineNanos = active.startNanos()
-                    + LAST_SEND_LEAD_NANOS
+                    + lastLeadNanos
                     + index * traffic.meanRoundSize() * SECOND / finalPledgesPerSecond;
-            if (deadlineNanos >= active.endNanos() + FIRST_SEND_LEAD_NANOS) {
+            if (deadlineNanos >= active.endNanos() + firstLeadNanos) {
                 return;
             }
             double keptRatio = getRate(active, deadlineNanos, finalPledgesPerSecond) / finalPledgesPerSecond;
@@ -74,7 +74,7 @@ final class WorkloadBuilder {
             long rank = 1 + index * 7 % ROUND_SIZE_RANK_COUNT;
             int pledgeCount = (int) Math.round(LARGEST_ROUND_RATIO * traffic.meanRoundSize() / rank);
             Interval sendTimes =
-                    new Interval(deadlineNanos - FIRST_SEND_LEAD_NANOS, deadlineNanos - LAST_SEND_LEAD_NANOS);
+                    new Interval(deadlineNanos - firstLeadNanos, deadlineNanos - lastLeadNanos);
             addRound(PlannedRound.Group.STEADY, deadlineNanos, pledgeCount, sendTimes, active, drawTargetRatio());
         }
     }

@@ -21,15 +21,15 @@ public final class Workloads {
 
     /** Skewed traffic at a constant rate. */
     public static Workload createSteady(Traffic traffic, Duration duration) {
-        return createRising(traffic, duration, traffic.pledgesPerSecond());
+        return createRising(traffic, duration, traffic.pledgesPerSecond(), PledgePeriod.DEFAULT);
     }
 
     /** Skewed traffic whose rate rises linearly over the measured time, up to {@code finalPledgesPerSecond}. */
-    public static Workload createRising(Traffic traffic, Duration duration, int finalPledgesPerSecond) {
+    public static Workload createRising(Traffic traffic, Duration duration, int finalPledgesPerSecond, PledgePeriod period) {
         long warmupNanos = traffic.warmup().toNanos();
         Interval measured = new Interval(warmupNanos, warmupNanos + duration.toNanos());
         WorkloadBuilder builder = new WorkloadBuilder(traffic, true);
-        builder.addRisingRounds(new Interval(0, measured.endNanos()), finalPledgesPerSecond);
+        builder.addRisingRounds(new Interval(0, measured.endNanos()), finalPledgesPerSecond, period);
         return builder.build("steady", measured, Group.STEADY);
     }
 

@@ -9,6 +9,7 @@ import dev.troth.testkit.fault.Fault;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
 class WorkloadsTest {
@@ -64,7 +65,7 @@ class WorkloadsTest {
 
     @Test
     void risingTrafficGoesFromTheInitialRateToTheFinalOne() {
-        Workload workload = Workloads.createRising(createTraffic(5_000, false, 1), Duration.ofSeconds(40), 25_000);
+        Workload workload = Workloads.createRising(createTraffic(5_000, false, 1), Duration.ofSeconds(40), 25_000, PledgePeriod.DEFAULT);
 
         long middleNanos = (workload.measureStartNanos() + workload.measureEndNanos()) / 2;
         List<PlannedPledge> measured = selectMeasured(workload);
@@ -85,6 +86,21 @@ class WorkloadsTest {
                 .containsExactly(0, 1, 2, 3, 0);
         assertThatThrownBy(() -> Workloads.scheduleFaults(workload, 4, Fault.Kind.KILL_LEADER, interval, interval))
                 .hasMessageContaining("must be shorter than the fault interval");
+    }
+
+    @Test
+    void longLivedRoundsReceivePledgesUpToTheirDeadlineAtTheRequestedRate() {
+        PledgePeriod period = new PledgePeriod(Duration.ofSeconds(30), Duration.ZERO);
+        Workload workload = Workloads.createRising(createTraffic(5_000, false, 1), DURATION, 5_000, period);
+
+        LongSummaryStatistics leadNanos = workload.pledges().stream()
+                .mapToLong(pledge -> workload.rounds().get(pledge.roundIndex()).deadlineNanos() - pledge.sendNanos())
+                .summaryStatistics();
+        assertThat(leadNanos.getMin()).isBetween(0L, 5_000_000L);
+        assertThat(leadNanos.getMax()).isBetween(29_900_000_000L, 30_001_000_000L);
+        assertThat(selectMeasured(workload).size()).isCloseTo(50_000, withinPercentage(2));
+        assertThatThrownBy(() -> new PledgePeriod(Duration.ofSeconds(1), Duration.ofSeconds(1)))
+                .hasMessageContaining("lead PT1S must exceed");
     }
 
     private static Traffic createTraffic(int pledgesPerSecond, boolean grid, long seed) {
