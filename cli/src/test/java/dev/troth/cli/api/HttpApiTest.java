@@ -348,6 +348,7 @@ class HttpApiTest {
                 .isNotEmpty()
                 .allSatisfy(name -> assertThat(metrics).contains("# TYPE " + name + " "));
         assertThat(metrics).contains("troth_ready 1.0", "troth_peer_reachable{peer=\"org-01\"} 1.0");
+        assertThat(metrics).containsPattern("troth_stage_seconds_count\\{stage=\"certify\"} [1-9]");
         participant.withToken("").get("/metrics").assertError(401, "UNAUTHENTICATED", "");
         assertThat(participant.withToken("").get("/health/live").status()).isEqualTo(200);
         assertThat(participant.withToken("").get("/health/ready").status()).isEqualTo(200);

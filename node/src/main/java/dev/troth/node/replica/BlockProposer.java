@@ -23,6 +23,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import dev.troth.ledger.key.Certificates;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ final class BlockProposer {
     private final PeerStreams peers;
     private final CheckpointWriter checkpoints;
     private final RulesActivator activator;
+    private final StageTimer timer;
     private final CommandQueue commands = new CommandQueue();
     private volatile Certified certified;
     /** The height of the archive or the checkpoint at start. An election may precede the execution of that height. */
@@ -103,6 +106,7 @@ final class BlockProposer {
             PeerStreams peers,
             CheckpointWriter checkpoints,
             RulesActivator activator,
+            StageTimer timer,
             BlockExecutor loadedState,
             long initialArchiveHeight) {
         this.initialHeight = Math.max(loadedState.getLoadedHeight(), initialArchiveHeight);
@@ -114,6 +118,7 @@ final class BlockProposer {
         this.peers = peers;
         this.checkpoints = checkpoints;
         this.activator = activator;
+        this.timer = timer;
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
         this.sealed =
                 new Sealed(loadedState.getLoadedHeight(), /* leaderTerm= */ 0, loadedState.getLoadedNextTimerMillis());
@@ -127,6 +132,7 @@ final class BlockProposer {
     }
 
     void onLeaderChanged(long term) {
+        timer.onLeaderChanged();
         commands.advanceTerm(term);
         Leadership ended = leadership;
         if (ended != null && ended.receiving) {
@@ -177,7 +183,20 @@ final class BlockProposer {
         }
     }
 
+    private void onSliceQueued(Slice slice) {
+        InputPriority priority = InputPriority.classifySlice(slice);
+        onInputQueued(priority);
+        // A sender may hold other slices back on purpose.
+        if (priority.exceeds(InputPriority.NORMAL)) {
+            long sentMillis = Certificates.getTrustedHeader(slice.getCertificate()).getTimeMillis();
+            timer.onSliceReceived(TimeUnit.MILLISECONDS.toNanos(environment.getWallMillis() - sentMillis));
+        }
+    }
+
     private void onInputQueued(InputPriority priority) {
+        if (priority != InputPriority.BACKGROUND) {
+            timer.onInputQueued();
+        }
         if (inputs.raisePriority(priority)) {
             wakeIfLeading();
         }
@@ -209,7 +228,7 @@ final class BlockProposer {
         awaitingCertificate.set(state == null);
         if (!current.receiving && state != null) {
             current.receiving = true;
-            peers.startReceiving(state.getInboxState(), slice -> onInputQueued(InputPriority.classifySlice(slice)));
+            peers.startReceiving(state.getInboxState(), this::onSliceQueued);
         }
         long timeMillis = Math.max(clockMillis.getAsLong(), state == null ? 0 : state.getTimeMillis());
         long delayNanos = getDelayNanos(current, timeMillis, nowNanos);
@@ -260,6 +279,7 @@ final class BlockProposer {
             current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
             block.setCheckpoint(true);
         }
+        timer.onProposing(current.proposedHeight + 1);
         inputs.clearPriority();
         List<ByteString> batches = List.of();
         if (current.proposedHeight == 0) {

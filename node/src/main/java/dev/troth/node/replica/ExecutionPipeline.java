@@ -30,6 +30,7 @@ final class ExecutionPipeline {
     private final BlockExecutor executor;
     private final Certifier certifier;
     private final CheckpointWriter checkpoints;
+    private final StageTimer timer;
     private final Consumer<SealedBlock> onSealed;
 
     // Guarded by this.
@@ -46,12 +47,14 @@ final class ExecutionPipeline {
             BlockExecutor executor,
             Certifier certifier,
             CheckpointWriter checkpoints,
+            StageTimer timer,
             Consumer<SealedBlock> onSealed) {
         this.stages = stages;
         this.source = source;
         this.executor = executor;
         this.certifier = certifier;
         this.checkpoints = checkpoints;
+        this.timer = timer;
         this.onSealed = onSealed;
         this.executedHeight = executor.getLoadedHeight();
     }
@@ -104,6 +107,7 @@ final class ExecutionPipeline {
         if (block == null) {
             return;
         }
+        timer.startStage(block.height(), StageTimer.Stage.EXECUTE);
         occupyRoom(block.inputs().size());
         PreparedBlock prepared = executor.prepare(block.height(), block.inputs(), checkpoints.getStoredHeight());
         stages.fold().execute(() -> executeBlock(block, prepared));
@@ -119,6 +123,7 @@ final class ExecutionPipeline {
 
     private void sealBlock(CommittedBlock block, ExecutedBlock executed) {
         SealedBlock sealed = executor.seal(executed);
+        timer.startStage(block.height(), StageTimer.Stage.CERTIFY);
         Certificate certificate = block.certificate();
         ReplicaSignature signature = certificate == null ? certifier.signAndBroadcast(sealed) : null;
         onSealed.accept(sealed);

@@ -77,6 +77,7 @@ public final class Replica implements ReplicaService {
     private final Certifier certifier;
     private final CertificateFetcher certificates;
     private final RulesActivator activator;
+    private final StageTimer timer;
     private final BlockProposer proposer;
     private final ExecutionPipeline pipeline;
     private final CommandRouter router;
@@ -118,6 +119,7 @@ public final class Replica implements ReplicaService {
         certificates = new CertificateFetcher(certifier, transfers, history);
         activator = new RulesActivator(
                 replicaId, config.maxRules(), links, environment::getMonotonicNanos, this::listMemberIds);
+        timer = new StageTimer(environment::getMonotonicNanos);
         proposer = new BlockProposer(
                 environment,
                 stages.propose(),
@@ -127,10 +129,11 @@ public final class Replica implements ReplicaService {
                 peers,
                 checkpoints,
                 activator,
+ timer,
                 executor,
                 archive.getHeight());
         pipeline = new ExecutionPipeline(
-                stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, proposer::onSealed);
+                stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, timer, proposer::onSealed);
         router = new CommandRouter(
                 environment::getMonotonicNanos,
                 environment.getRandom().nextLong(),
@@ -146,6 +149,10 @@ public final class Replica implements ReplicaService {
     public ReplicaConfig getConfig() {
         return config;
     }
+
+    public StageTimer getStageTimer() {
+ return timer;
+}
 
     public StateReader getStateReader() {
         return store;
@@ -303,6 +310,7 @@ public final class Replica implements ReplicaService {
     }
 
     private void publishBlock(SealedBlock sealed, Certificate certificate) {
+        timer.endStage(sealed.getHeight());
         ChainState previousState = history.getChainState();
         ChainState state = sealed.getChainState();
         CertifiedBlock block = new CertifiedBlock(

@@ -7,6 +7,7 @@ import dev.troth.protocol.HostPort;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import dev.troth.node.replica.StageTimer;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Handler;
@@ -47,7 +48,7 @@ public final class ApiServer implements AutoCloseable {
     }
 
     /** Returns once the port is bound. */
-    public static ApiServer start(TrothService service, TlsIdentity identity, String listenAddress) {
+    public static ApiServer start(TrothService service, StageTimer stageTimer, TlsIdentity identity, String listenAddress) {
         HttpServerOptions options = createOptions(identity, HostPort.parse(listenAddress));
         int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOP_COUNT);
         Vertx vertx = Vertx.vertx(new VertxOptions()
@@ -59,6 +60,7 @@ public final class ApiServer implements AutoCloseable {
                         .setClassPathResolvingEnabled(false)
                         .setFileCachingEnabled(false)));
         PrometheusMetrics metrics = new PrometheusMetrics();
+        stageTimer.setListener(metrics.createStageRecorder());
         Supplier<Deployable> listener = () -> _ -> vertx.createHttpServer(options)
                 .connectionHandler(connection -> configureConnection(connection, service.getMemory()))
                 .requestHandler(createHandler(vertx, service, metrics))

@@ -26,6 +26,12 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.time.temporal.ChronoUnit;
+import java.util.function.ObjLongConsumer;
+import dev.troth.node.replica.StageTimer.Stage;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +45,11 @@ final class PrometheusMetrics {
 
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(5, 10, 25, 50, 100, 250, 500, 1_000, 5_000)
             .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private static final Duration[] STAGE_BUCKETS = LongStream.of(
+                    250, 500, 1_000, 2_000, 4_000, 8_000, 16_000, 32_000, 64_000, 128_000, 256_000, 1_000_000)
+            .mapToObj(micros -> Duration.of(micros, ChronoUnit.MICROS))
             .toArray(Duration[]::new);
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -63,6 +74,19 @@ final class PrometheusMetrics {
             }
             return value;
         });
+    }
+
+    /** Returns a consumer of durations in nanoseconds. */
+    ObjLongConsumer<Stage> createStageRecorder() {
+        Map<Stage, Timer> timers = new EnumMap<>(Stage.class);
+        for (Stage stage : Stage.values()) {
+                timers.put(stage, Timer.builder("troth.stage")
+                        .description("Duration of each stage of a block")
+                        .tag("stage", stage.name().toLowerCase(Locale.ROOT))
+                        .serviceLevelObjectives(STAGE_BUCKETS)
+                        .register(registry));
+}
+        return (stage, nanos) -> Objects.requireNonNull(timers.get(stage)).record(nanos, TimeUnit.NANOSECONDS);
     }
 
     synchronized String scrape(MetricsSnapshot current) {
