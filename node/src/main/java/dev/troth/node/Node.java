@@ -68,7 +68,8 @@ public final class Node {
         CompletableFuture.allOf(storeLibrary, signatureLibrary).join();
         LoadedReplica loaded = loadReplica(environment, replicaConfig);
         loaded.replica().start();
-        try (ApiServer _ = ApiServer.start(loaded.service(), loaded.replica().getStageTimer(), identity, config.getApiListenAddress())) {
+        try (ApiServer _ = ApiServer.start(
+                loaded.service(), loaded.replica().getStageTimer(), identity, config.getApiListenAddress())) {
             LOGGER.info(
                     "Started: release={} organization={} replica={} api={}",
                     Release.VERSION,

@@ -74,7 +74,8 @@ final class SenderOptions {
 
     @Option(
             names = "--feeds",
-            description = "Long-poll every organization's effect feed, and report the time from a deadline to its effects.")
+            description =
+                    "Long-poll every organization's effect feed, and report the time from a deadline to its effects.")
     boolean readFeeds;
 
     LoadOptions toLoadOptions(boolean grid, int pledgeCount) {
@@ -93,6 +94,7 @@ final class SenderOptions {
                         ? null
                         : Duration.ofSeconds(requireInRange("--setup-seconds", setupSeconds, 1, MAX_SECONDS)),
                 Duration.ofSeconds(requireInRange("--drain-seconds", drainSeconds, 1, MAX_SECONDS)),
-                requireNonNullElse(replay, pledgeCount <= MAX_DEFAULT_REPLAY_PLEDGE_COUNT), readFeeds);
+                requireNonNullElse(replay, pledgeCount <= MAX_DEFAULT_REPLAY_PLEDGE_COUNT),
+                readFeeds);
     }
 }

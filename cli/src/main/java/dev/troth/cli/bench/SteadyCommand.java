@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.troth.testkit.workload.PledgePeriod;
 import dev.troth.testkit.workload.Traffic;
-import java.time.Duration;
 import dev.troth.testkit.workload.Workload;
 import dev.troth.testkit.workload.Workloads;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +31,8 @@ class SteadyCommand extends RateCommand {
     @Option(
             names = "--last-pledge-lead",
             paramLabel = "DURATION",
-            description = "A round receives pledges until this long before its deadline. With 0s, some are late. Default: 250ms.")
+            description =
+                    "A round receives pledges until this long before its deadline. With 0s, some are late. Default: 250ms.")
     Duration lastPledgeLead = PledgePeriod.DEFAULT.lastLead();
 
     @Mixin

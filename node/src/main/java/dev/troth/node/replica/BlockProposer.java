@@ -8,6 +8,7 @@ import dev.troth.core.block.ChainState;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.key.Certificates;
 import dev.troth.node.clock.GroupClock;
 import dev.troth.node.peer.PeerStreams;
 import dev.troth.node.replication.ReplicatedLog;
@@ -24,7 +25,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import dev.troth.ledger.key.Certificates;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -188,7 +188,8 @@ final class BlockProposer {
         onInputQueued(priority);
         // A sender may hold other slices back on purpose.
         if (priority.exceeds(InputPriority.NORMAL)) {
-            long sentMillis = Certificates.getTrustedHeader(slice.getCertificate()).getTimeMillis();
+            long sentMillis =
+                    Certificates.getTrustedHeader(slice.getCertificate()).getTimeMillis();
             timer.onSliceReceived(TimeUnit.MILLISECONDS.toNanos(environment.getWallMillis() - sentMillis));
         }
     }

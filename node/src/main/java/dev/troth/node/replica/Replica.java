@@ -129,11 +129,17 @@ public final class Replica implements ReplicaService {
                 peers,
                 checkpoints,
                 activator,
- timer,
+                timer,
                 executor,
                 archive.getHeight());
         pipeline = new ExecutionPipeline(
-                stages, new BlockSource(history, log, transfers), executor, certifier, checkpoints, timer, proposer::onSealed);
+                stages,
+                new BlockSource(history, log, transfers),
+                executor,
+                certifier,
+                checkpoints,
+                timer,
+                proposer::onSealed);
         router = new CommandRouter(
                 environment::getMonotonicNanos,
                 environment.getRandom().nextLong(),
@@ -151,8 +157,8 @@ public final class Replica implements ReplicaService {
     }
 
     public StageTimer getStageTimer() {
- return timer;
-}
+        return timer;
+    }
 
     public StateReader getStateReader() {
         return store;

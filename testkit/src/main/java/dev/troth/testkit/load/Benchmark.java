@@ -37,8 +37,14 @@ final class Benchmark {
     private final History history;
     private final @Nullable FeedLog feeds;
 
-    Benchmark(Cluster cluster, Workload workload, LoadOptions options, History history, @Nullable FeedLog feeds, Consumer<String> progress) {
- this.feeds = feeds;
+    Benchmark(
+            Cluster cluster,
+            Workload workload,
+            LoadOptions options,
+            History history,
+            @Nullable FeedLog feeds,
+            Consumer<String> progress) {
+        this.feeds = feeds;
         this.history = history;
         this.cluster = cluster;
         this.workload = workload;
@@ -111,6 +117,7 @@ final class Benchmark {
             progress.accept("resending pledges and sampling reads");
             verifier.collectObservations(sender);
         }
+        outcomes.flushReports();
         return new Result(
                 report,
                 measurement.drained(),
@@ -126,8 +133,9 @@ final class Benchmark {
         List<String> roundIds = requests.getRoundIds();
         clock.waitUntil(
                 () -> IntStream.range(0, roundIds.size())
-                        .allMatch(index -> feedLog.getDelivery(roundIds.get(index)).kw()
-                                >= outcomes.getSummary(index).getCommittedKw()),
+                        .allMatch(index ->
+                                feedLog.getDelivery(roundIds.get(index)).kw()
+                                        >= outcomes.getSummary(index).getCommittedKw()),
                 clock.getNanos() + options.drainTimeout().toNanos());
     }
 

@@ -45,7 +45,8 @@ public final class BenchmarkSeries implements AutoCloseable {
     /** Returns false if the workload did not drain, which ends the series. */
     public boolean runWorkload(Workload workload) {
         // The long-lived rounds of the first run stay open.
-        results.add(new Benchmark(cluster, workload, options, history, feeds, progress).run(clients, results.isEmpty()));
+        results.add(
+                new Benchmark(cluster, workload, options, history, feeds, progress).run(clients, results.isEmpty()));
         return results.getLast().drained();
     }
 
@@ -77,8 +78,8 @@ public final class BenchmarkSeries implements AutoCloseable {
     @Override
     public void close() {
         if (feeds != null) {
- feeds.close();
-}
+            feeds.close();
+        }
         clients.close();
     }
 
@@ -89,8 +90,8 @@ public final class BenchmarkSeries implements AutoCloseable {
                 .flatMap(result -> result.timings().stream())
                 .map(RoundTiming::roundId)
                 .toList());
-        CheckReport check =
-                last.verifier().checkHistory(options.replay() ? checker.withReplay(LogReplay::new) : checker, closing::addBlock);
+        CheckReport check = last.verifier()
+                .checkHistory(options.replay() ? checker.withReplay(LogReplay::new) : checker, closing::addBlock);
         results.forEach(result ->
                 result.report().put("trace", new TraceReport(result.timings(), closing::getMessages).describe()));
         progress.accept(check.toString());

@@ -41,12 +41,11 @@ final class ClosingLog {
     }
 
     private void addMessage(BlockHeader header, String receiver, StreamMessage message) {
-        String home =
-                switch (message.getKindCase()) {
-                    case PREPARE, CONFIRM, ACTIVATE -> header.getOrganizationId();
-                    case VOTES, CONFIRMED, APPLIED -> receiver;
-                    default -> null;
-                };
+        String home = switch (message.getKindCase()) {
+            case PREPARE, CONFIRM, ACTIVATE -> header.getOrganizationId();
+            case VOTES, CONFIRMED, APPLIED -> receiver;
+            default -> null;
+        };
         List<SentMessage> messages =
                 home == null ? null : messagesByRound.get(Identifiers.join(home, message.getRoundName()));
         if (messages != null) {

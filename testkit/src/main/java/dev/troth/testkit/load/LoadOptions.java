@@ -26,7 +26,7 @@ public record LoadOptions(
         @Nullable Duration setupTime,
         Duration drainTimeout,
         boolean replay,
- boolean readFeeds) {
+        boolean readFeeds) {
 
     public enum Transport {
         STREAM,

@@ -13,10 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Watches every organization, and records when the driver learned that it had applied each round's outcome. That is
@@ -31,7 +34,8 @@ final class OutcomeLog {
     private final Map<String, Integer> roundIndexes = new HashMap<>();
     private final AtomicLongArray appliedNanos;
     private final AtomicReferenceArray<OutcomeSummary> summaries;
-    private final AtomicInteger appliedCount = new AtomicInteger();
+    private final LongAdder appliedCount = new LongAdder();
+    private final List<Watcher> watchers;
 
     OutcomeLog(Workload workload, List<String> roundIds, ClusterClients clients, History history, RunClock clock) {
         this.workload = workload;
@@ -42,17 +46,25 @@ final class OutcomeLog {
         roundIds.forEach(roundId -> roundIndexes.put(roundId, roundIndexes.size()));
         this.appliedNanos = new AtomicLongArray(roundIds.size() * clients.getOrganizationCount());
         this.summaries = new AtomicReferenceArray<>(roundIds.size());
+ this.watchers = IntStream.range(0, clients.getOrganizationCount()).mapToObj(Watcher::new).toList();
     }
 
     /** The subscriptions end when the clients are closed. */
     void subscribe() {
         RequestPipeline.sendAll(
                 clients.getOrganizationCount(),
-                index -> clients.getClient(index, 0).watchOutcomes(new Watcher(index)));
+                index -> clients.getClient(index, 0).watchOutcomes(watchers.get(index)));
+    }
+
+    /** Moves the reported outcomes to the history, whose lock would delay thousands that arrive at once. */
+    void flushReports() {
+        for (Watcher watcher : watchers) {
+            Stream.generate(watcher.reports::poll).takeWhile(Objects::nonNull).forEachOrdered(history::record);
+        }
     }
 
     boolean isComplete() {
-        return appliedCount.get() == appliedNanos.length();
+        return appliedCount.sum() == appliedNanos.length();
     }
 
     /** Returns {@code nowNanos} if the organization has not reported the outcome. */
@@ -73,6 +85,7 @@ final class OutcomeLog {
     private final class Watcher implements OutcomeSubscription.Listener {
         private final int organizationIndex;
         private final String organizationId;
+        private final Queue<Observation> reports = new ConcurrentLinkedQueue<>();
 
         Watcher(int organizationIndex) {
             this.organizationIndex = organizationIndex;
@@ -84,7 +97,7 @@ final class OutcomeLog {
             Integer roundIndex = roundIndexes.get(outcome.getRoundId());
             if (roundIndex != null) {
                 record(roundIndex, outcome.getSummary());
-                history.record(new Observation.OutcomeReport(organizationId, outcome));
+                reports.add(new Observation.OutcomeReport(organizationId, outcome));
             }
         }
 
@@ -108,7 +121,13 @@ final class OutcomeLog {
                     .build();
             return clients.getClient(organizationIndex, 0).getRound(request).thenAccept(round -> {
                 if (TrothClient.isDecided(round)) {
-                    record(roundIndex, OutcomeSummary.newBuilder().setStatus(round.getStatus()).setCommittedKw(round.getCommittedKw()).setDecidedAtMillis(round.getDecidedAtMillis()).build());
+                    record(
+                            roundIndex,
+                            OutcomeSummary.newBuilder()
+                                    .setStatus(round.getStatus())
+                                    .setCommittedKw(round.getCommittedKw())
+                                    .setDecidedAtMillis(round.getDecidedAtMillis())
+                                    .build());
                 }
                 history.record(new Observation.RoundRead(organizationId, round));
             });
@@ -117,7 +136,7 @@ final class OutcomeLog {
         private void record(int roundIndex, OutcomeSummary summary) {
             summaries.set(roundIndex, summary);
             if (appliedNanos.compareAndSet(getSlot(roundIndex, organizationIndex), 0, clock.getNanos())) {
-                appliedCount.incrementAndGet();
+                appliedCount.increment();
             }
         }
     }

@@ -21,7 +21,7 @@ final class RemoteLog implements Iterator<ArchivedBlock> {
     private long nextPageHeight = 1;
 
     RemoteLog(TrothClient client, Consumer<ArchivedBlock> onBlock) {
- this.onBlock = onBlock;
+        this.onBlock = onBlock;
         this.client = client;
         this.nextPage = fetchPage();
     }
@@ -45,8 +45,8 @@ final class RemoteLog implements Iterator<ArchivedBlock> {
             throw new NoSuchElementException();
         }
         ArchivedBlock block = page.next();
- onBlock.accept(block);
- return block;
+        onBlock.accept(block);
+        return block;
     }
 
     private CompletableFuture<ListBlocksResponse> fetchPage() {

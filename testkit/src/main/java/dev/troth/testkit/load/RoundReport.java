@@ -31,8 +31,16 @@ final class RoundReport {
     private final RunClock clock;
     private final List<Entry> entries = new ArrayList<>();
 
-    RoundReport(Workload workload, List<String> roundIds, List<String> organizationIds, Measurement measurement, @Nullable FeedLog feeds, RunClock clock) {
- this.organizationIds = organizationIds; this.feeds = feeds; this.clock = clock;
+    RoundReport(
+            Workload workload,
+            List<String> roundIds,
+            List<String> organizationIds,
+            Measurement measurement,
+            @Nullable FeedLog feeds,
+            RunClock clock) {
+        this.organizationIds = organizationIds;
+        this.feeds = feeds;
+        this.clock = clock;
         this.workload = workload;
         this.roundIds = roundIds;
         this.outcomes = measurement.outcomes();
@@ -77,19 +85,23 @@ final class RoundReport {
         return new Latencies(entries.stream()
                 .filter(entry -> entry.round().deadlineNanos() >= fromNanos
                         && entry.round().deadlineNanos() < toNanos)
-                .map(Entry::timing).mapToLong(RoundTiming::lastEffectNanos));
+                .map(Entry::timing)
+                .mapToLong(RoundTiming::lastEffectNanos));
     }
 
     JsonArray describeSlowest() {
         return new JsonArray(selectGroup(workload.primaryGroup()).stream()
-                .sorted(Comparator.comparingLong((Entry entry) -> entry.timing().lastEffectNanos()).reversed())
+                .sorted(Comparator.comparingLong((Entry entry) -> entry.timing().lastEffectNanos())
+                        .reversed())
                 .limit(SLOWEST_COUNT)
                 .map(entry -> new JsonObject()
                         .put("round", roundIds.get(entry.roundIndex()))
                         .put(
                                 "deadline_at_ms",
                                 Latencies.toMillis(entry.round().deadlineNanos() - workload.measureStartNanos()))
-                        .put("deadline_to_effect_ms", Latencies.toMillis(entry.timing().lastEffectNanos())))
+                        .put(
+                                "deadline_to_effect_ms",
+                                Latencies.toMillis(entry.timing().lastEffectNanos())))
                 .toList());
     }
 
@@ -135,9 +147,12 @@ final class RoundReport {
                 .put("rounds", members.size())
                 .put("finalized", countStatus(members, RoundStatus.ROUND_STATUS_FINALIZED))
                 .put("aborted", countStatus(members, RoundStatus.ROUND_STATUS_ABORTED));
-        new Latencies(members.stream().map(Entry::timing).mapToLong(RoundTiming::lastEffectNanos)).writeTo(json, "deadline_to_effect");
-        new Latencies(members.stream().map(Entry::timing).mapToLong(RoundTiming::outcomeNanos)).writeTo(json, "deadline_to_outcome");
-        new Latencies(members.stream().map(Entry::timing).mapToLong(RoundTiming::skewNanos)).writeTo(json, "effect_skew");
+        new Latencies(members.stream().map(Entry::timing).mapToLong(RoundTiming::lastEffectNanos))
+                .writeTo(json, "deadline_to_effect");
+        new Latencies(members.stream().map(Entry::timing).mapToLong(RoundTiming::outcomeNanos))
+                .writeTo(json, "deadline_to_outcome");
+        new Latencies(members.stream().map(Entry::timing).mapToLong(RoundTiming::skewNanos))
+                .writeTo(json, "effect_skew");
         if (feeds != null) {
             new Latencies(members.stream().flatMapToLong(entry -> entry.timing().feedNanos().stream()))
                     .writeTo(json, "deadline_to_feed");
@@ -146,9 +161,7 @@ final class RoundReport {
     }
 
     private List<Entry> selectGroup(PlannedRound.Group group) {
-        return entries.stream()
-                .filter(entry -> entry.round().group() == group)
-                .toList();
+        return entries.stream().filter(entry -> entry.round().group() == group).toList();
     }
 
     private long countStatus(List<Entry> members, RoundStatus status) {

@@ -42,6 +42,7 @@ final class TraceReport {
         FIRST_REQUEST,
         LAST_REQUEST,
         LAST_ANSWER,
+        LAST_BLOCK,
         ACTIVATION,
         FEED;
 
@@ -70,7 +71,9 @@ final class TraceReport {
                 .put(
                         "slowest_percent",
                         describeStages(slowest)
-                                .put("homes", countMostFrequent(slowest, t -> Identifiers.getOrganizationId(t.roundId())))
+                                .put(
+                                        "homes",
+                                        countMostFrequent(slowest, t -> Identifiers.getOrganizationId(t.roundId())))
                                 .put("last_participants", countMostFrequent(slowest, RoundTiming::lastOrganizationId)))
                 .put(
                         "slowest_rounds",
@@ -104,6 +107,7 @@ final class TraceReport {
         selectTimes(timing, messages.stream(), Set.of(VOTES, CONFIRMED))
                 .max()
                 .ifPresent(nanos -> stages.put(Stage.LAST_ANSWER, nanos));
+        stages.put(Stage.LAST_BLOCK, selectTimes(timing, messages.stream(), Set.of(APPLIED)).max().orElse(decisionNanos));
         selectTimes(timing, messages.stream(), Set.of(ACTIVATE))
                 .max()
                 .ifPresent(nanos -> stages.put(Stage.ACTIVATION, nanos));
@@ -111,9 +115,9 @@ final class TraceReport {
         return stages;
     }
 
-    /** Returns nanoseconds from the deadline. */
+    /** Returns nanoseconds from the deadline. Nothing waits for the messages that a home sends to itself. */
     private static LongStream selectTimes(RoundTiming timing, Stream<SentMessage> messages, Set<KindCase> kinds) {
-        return messages.filter(message -> kinds.contains(message.kind()))
+        return messages.filter(message -> kinds.contains(message.kind()) && !message.sender().equals(message.receiver()))
                 .mapToLong(message -> MILLISECONDS.toNanos(message.timeMillis() - timing.deadlineMillis()));
     }
 

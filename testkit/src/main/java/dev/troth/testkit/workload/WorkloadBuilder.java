@@ -73,8 +73,7 @@ final class WorkloadBuilder {
             // The stride is coprime with the rank count, so large and small rounds interleave.
             long rank = 1 + index * 7 % ROUND_SIZE_RANK_COUNT;
             int pledgeCount = (int) Math.round(LARGEST_ROUND_RATIO * traffic.meanRoundSize() / rank);
-            Interval sendTimes =
-                    new Interval(deadlineNanos - firstLeadNanos, deadlineNanos - lastLeadNanos);
+            Interval sendTimes = new Interval(deadlineNanos - firstLeadNanos, deadlineNanos - lastLeadNanos);
             addRound(PlannedRound.Group.STEADY, deadlineNanos, pledgeCount, sendTimes, active, drawTargetRatio());
         }
     }

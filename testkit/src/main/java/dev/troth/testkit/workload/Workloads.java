@@ -25,7 +25,8 @@ public final class Workloads {
     }
 
     /** Skewed traffic whose rate rises linearly over the measured time, up to {@code finalPledgesPerSecond}. */
-    public static Workload createRising(Traffic traffic, Duration duration, int finalPledgesPerSecond, PledgePeriod period) {
+    public static Workload createRising(
+            Traffic traffic, Duration duration, int finalPledgesPerSecond, PledgePeriod period) {
         long warmupNanos = traffic.warmup().toNanos();
         Interval measured = new Interval(warmupNanos, warmupNanos + duration.toNanos());
         WorkloadBuilder builder = new WorkloadBuilder(traffic, true);

@@ -22,6 +22,7 @@ class TraceReportTest {
         List<SentMessage> messages = List.of(
                 new SentMessage(CONFIRM, "home", "fast", DEADLINE_MILLIS - 60),
                 new SentMessage(PREPARE, "home", "slow", DEADLINE_MILLIS - 50),
+                new SentMessage(PREPARE, "home", "home", DEADLINE_MILLIS + 5),
                 new SentMessage(VOTES, "slow", "home", DEADLINE_MILLIS - 20),
                 new SentMessage(APPLIED, "fast", "home", DEADLINE_MILLIS + 30),
                 new SentMessage(APPLIED, "slow", "home", DEADLINE_MILLIS + 45));
@@ -39,6 +40,7 @@ class TraceReportTest {
                 .containsEntry("first_request_ms", -60.0)
                 .containsEntry("last_request_ms", -50.0)
                 .containsEntry("last_answer_ms", -20.0)
+                .containsEntry("last_block_ms", 45.0)
                 .containsEntry("feed_ms", 3.0)
                 .doesNotContainKey("activation_ms");
     }
@@ -52,7 +54,8 @@ class TraceReportTest {
         JsonObject slowest = new TraceReport(timings, _ -> List.of()).describe().getJsonObject("slowest_percent");
 
         assertThat(slowest.getInteger("rounds")).isEqualTo(2);
-        assertThat(slowest.getJsonObject("participant_block").getDouble("mean_ms")).isEqualTo(199.5);
+        assertThat(slowest.getJsonObject("participant_block").getDouble("mean_ms"))
+                .isEqualTo(199.5);
         assertThat(slowest.getJsonObject("last_participants").getLong("slow")).isEqualTo(2);
     }
 

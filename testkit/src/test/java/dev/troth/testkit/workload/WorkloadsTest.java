@@ -65,7 +65,8 @@ class WorkloadsTest {
 
     @Test
     void risingTrafficGoesFromTheInitialRateToTheFinalOne() {
-        Workload workload = Workloads.createRising(createTraffic(5_000, false, 1), Duration.ofSeconds(40), 25_000, PledgePeriod.DEFAULT);
+        Workload workload = Workloads.createRising(
+                createTraffic(5_000, false, 1), Duration.ofSeconds(40), 25_000, PledgePeriod.DEFAULT);
 
         long middleNanos = (workload.measureStartNanos() + workload.measureEndNanos()) / 2;
         List<PlannedPledge> measured = selectMeasured(workload);

@@ -2,12 +2,12 @@ package dev.troth.node.api.server;
 
 import dev.troth.node.api.ApiMemory;
 import dev.troth.node.api.TrothService;
+import dev.troth.node.replica.StageTimer;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.protocol.HostPort;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
-import dev.troth.node.replica.StageTimer;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Handler;
@@ -48,7 +48,8 @@ public final class ApiServer implements AutoCloseable {
     }
 
     /** Returns once the port is bound. */
-    public static ApiServer start(TrothService service, StageTimer stageTimer, TlsIdentity identity, String listenAddress) {
+    public static ApiServer start(
+            TrothService service, StageTimer stageTimer, TlsIdentity identity, String listenAddress) {
         HttpServerOptions options = createOptions(identity, HostPort.parse(listenAddress));
         int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOP_COUNT);
         Vertx vertx = Vertx.vertx(new VertxOptions()

@@ -4,6 +4,7 @@ import dev.troth.node.api.FeedCounts;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.MetricsSnapshot;
 import dev.troth.node.api.MetricsSnapshot.Overdue;
+import dev.troth.node.replica.StageTimer.Stage;
 import dev.troth.node.runtime.Release;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.NoticeReason;
@@ -24,17 +25,16 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.EnumMap;
-import java.util.Locale;
-import java.time.temporal.ChronoUnit;
-import java.util.function.ObjLongConsumer;
-import dev.troth.node.replica.StageTimer.Stage;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
@@ -80,12 +80,14 @@ final class PrometheusMetrics {
     ObjLongConsumer<Stage> createStageRecorder() {
         Map<Stage, Timer> timers = new EnumMap<>(Stage.class);
         for (Stage stage : Stage.values()) {
-                timers.put(stage, Timer.builder("troth.stage")
-                        .description("Duration of each stage of a block")
-                        .tag("stage", stage.name().toLowerCase(Locale.ROOT))
-                        .serviceLevelObjectives(STAGE_BUCKETS)
-                        .register(registry));
-}
+            timers.put(
+                    stage,
+                    Timer.builder("troth.stage")
+                            .description("Duration of each stage of a block")
+                            .tag("stage", stage.name().toLowerCase(Locale.ROOT))
+                            .serviceLevelObjectives(STAGE_BUCKETS)
+                            .register(registry));
+        }
         return (stage, nanos) -> Objects.requireNonNull(timers.get(stage)).record(nanos, TimeUnit.NANOSECONDS);
     }
 
