@@ -12,12 +12,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,7 +46,9 @@ final class OutcomeLog {
         roundIds.forEach(roundId -> roundIndexes.put(roundId, roundIndexes.size()));
         this.appliedNanos = new AtomicLongArray(roundIds.size() * clients.getOrganizationCount());
         this.summaries = new AtomicReferenceArray<>(roundIds.size());
- this.watchers = IntStream.range(0, clients.getOrganizationCount()).mapToObj(Watcher::new).toList();
+        this.watchers = IntStream.range(0, clients.getOrganizationCount())
+                .mapToObj(Watcher::new)
+                .toList();
     }
 
     /** The subscriptions end when the clients are closed. */

@@ -107,7 +107,9 @@ final class TraceReport {
         selectTimes(timing, messages.stream(), Set.of(VOTES, CONFIRMED))
                 .max()
                 .ifPresent(nanos -> stages.put(Stage.LAST_ANSWER, nanos));
-        stages.put(Stage.LAST_BLOCK, selectTimes(timing, messages.stream(), Set.of(APPLIED)).max().orElse(decisionNanos));
+        stages.put(
+                Stage.LAST_BLOCK,
+                selectTimes(timing, messages.stream(), Set.of(APPLIED)).max().orElse(decisionNanos));
         selectTimes(timing, messages.stream(), Set.of(ACTIVATE))
                 .max()
                 .ifPresent(nanos -> stages.put(Stage.ACTIVATION, nanos));
@@ -117,7 +119,8 @@ final class TraceReport {
 
     /** Returns nanoseconds from the deadline. Nothing waits for the messages that a home sends to itself. */
     private static LongStream selectTimes(RoundTiming timing, Stream<SentMessage> messages, Set<KindCase> kinds) {
-        return messages.filter(message -> kinds.contains(message.kind()) && !message.sender().equals(message.receiver()))
+        return messages.filter(message ->
+                        kinds.contains(message.kind()) && !message.sender().equals(message.receiver()))
                 .mapToLong(message -> MILLISECONDS.toNanos(message.timeMillis() - timing.deadlineMillis()));
     }
 
