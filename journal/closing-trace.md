@@ -58,7 +58,7 @@ Mean milliseconds in the second run of c0f5927. The floor is one one-way trip an
 
 A typical block took 13 ms to reach the driver, and the slowest of a round's participants twice that. Two organizations were last in
 12 of the 21 slowest rounds. Collections had a median pause of 6 ms and a p99 of 15. In the first run's slowest rounds, the feed returned
-the effects up to 413 ms before the outcome stream reported them, so that half second was spent after certification.
+the effects up to 413 ms before the outcome stream reported them, so some of that tail was spent after certification.
 
 The leaders' histograms in the last run of d7f4ea8:
 
