@@ -25,7 +25,6 @@ import dev.troth.proto.MemberStatus;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Slice;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -195,7 +194,8 @@ public final class PeerStreams implements Projection {
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
         openNextSpareConnection();
-        sendExecutor.schedule(Duration.ofMillis(intervalMillis), this::onTick);
+        sendExecutor.schedule(
+                HeartbeatSchedule.computeDelay(context.getEnvironment().getWallMillis(), intervalMillis), this::onTick);
     }
 
     /** Takes one peer a tick, so that a start causes no burst of handshakes. */

@@ -1,0 +1,34 @@
+package dev.troth.node.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HeartbeatScheduleTest {
+    private static final long START_MILLIS = 1_800_000_000_000L;
+
+    @ParameterizedTest
+    @ValueSource(longs = {100, 124, 240, 250})
+    void reachesTheCommonPhaseFromAnyOtherInBoundedSteps(long intervalMillis) {
+        for (long offsetMillis = 0; offsetMillis < intervalMillis; offsetMillis++) {
+            long wallMillis = START_MILLIS + offsetMillis;
+            for (int tick = 0; tick < 10; tick++) {
+                long delayMillis = HeartbeatSchedule.computeDelay(wallMillis, intervalMillis)
+                        .toMillis();
+                assertThat(Math.abs(delayMillis - intervalMillis)).isLessThanOrEqualTo(intervalMillis / 16);
+                wallMillis += delayMillis;
+            }
+            assertThat(wallMillis % intervalMillis)
+                    .as("offsetMillis=%d", offsetMillis)
+                    .isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-2, 0, 3})
+    void correctsAnEarlyOrLateTimerInOneTick(long errorMillis) {
+        assertThat(HeartbeatSchedule.computeDelay(START_MILLIS + errorMillis, 100))
+                .hasMillis(100 - errorMillis);
+    }
+}
