@@ -120,8 +120,10 @@ final class RouteSelector {
         if (active == null || !isHealthy() || (active.relayed && isOverdue(active))) {
             active = subscription;
         } else if (subscription.isPreferredTo(active) && !subscription.awaitingAnswer) {
-            // A new route that answers promptly shows that the sender's replica failed, and not this replica's links.
-            boolean wasInterrupted = subscription.heartbeatCount > 1
+            // A new route that answers promptly shows that the sender's replica failed, and not this replica's links,
+            // unless those were interrupted just before.
+            boolean wasInterrupted = standbyHoldMillis > 0
+                    || subscription.heartbeatCount > 1
                     || proxiedMillis > SILENCE_MARGIN_MILLIS + CONNECT_ROUND_TRIPS * stream.getRoundTripMillis();
             if (active.getKind() == RouteKind.PROXIED && wasInterrupted) {
                 standby = active;

@@ -108,6 +108,21 @@ class ProxyRouteTest {
     }
 
     @Test
+    void keepsTheProxiedStandbyAcrossInterruptionsOfAnyLength() {
+        cutLinks(receiver.leader, Direction.BOTH);
+        federation.runForMillis(2_000);
+
+        for (long cutMillis = 400; cutMillis <= 1_200; cutMillis += 20) {
+            federation.network.heal();
+            measureWorstDeliveryMillis(1_500);
+            cutLinks(receiver.leader, Direction.BOTH);
+            assertThat(measureWorstDeliveryMillis(cutMillis))
+                    .as("cutMillis=%d", cutMillis)
+                    .isLessThan(150);
+        }
+    }
+
+    @Test
     void keepsAStandbyThroughAFollowerSoThatACutOfADistantLinkDelaysNothing() {
         federation.network.setLatency(Duration.ofMillis(1), Duration.ofMillis(60));
         federation.runForMillis(6_000);
