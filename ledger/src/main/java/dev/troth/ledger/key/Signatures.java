@@ -53,8 +53,6 @@ final class Signatures {
 
     private static final int MAX_VERIFIER_COUNT = 2048;
 
-    private static final PrecomputedKeys PRECOMPUTED_KEYS = new PrecomputedKeys();
-
     private Signatures() {}
 
     static void initializeProvider() {
@@ -89,14 +87,8 @@ final class Signatures {
         if (cacheKey.equals(VERIFIED.get(slot))) {
             return true;
         }
-        PrecomputedKey key = PRECOMPUTED_KEYS.findKey(publicKey);
-        if (key != null && key.isValid(message.toByteArray(), signature.toByteArray())) {
-            VERIFIED.set(slot, cacheKey);
-            return true;
-        }
         boolean valid = verify(publicKey, message, signature);
         if (valid) {
-            PRECOMPUTED_KEYS.recordValidSignature(publicKey);
             VERIFIED.set(slot, cacheKey);
         }
         return valid;
