@@ -70,7 +70,7 @@ always renews it, and neither timing fails in any phase.
 
 ## Tables for Ed25519
 
-The branch `slices-tables` has the experiment. It uses five limbs of 51 bits, signed windows of 8 bits for the base point and 5 for a key, and
+Commit 741dfe5 has the experiment, and the next one reverts it. It uses five limbs of 51 bits, signed windows of 8 bits for the base point and 5 for a key, and
 BouncyCastle's inversion: 83 point additions and no doubling. It only accepts, and leaves every rejection to the library.
 
 I had predicted 13 µs against 35. With 180 keys in turn, in 30 alternating batches on the shared machine, the median batch took 26 µs against
