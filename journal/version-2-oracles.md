@@ -15,7 +15,7 @@ Two sets of oracles existed: the history checker for the simulation, and brute-f
 | --- | --- |
 | Write the version 2 rules in both | About 1,000 lines twice. Not built |
 | Only in the history checker, run by the simulation | A simulated run takes about 0.8 s of a thread, and 1,200 runs reached 37 activations and 21 confirmation timeouts. Too few |
-| **Move the checker into a module below `core`, and run it from the core's random tests too** | Chosen. A seed of bare state machines takes about 50 ms, and the compiler now enforces that the checker shares no rule code |
+| **Move the checker into a module below `core`, and run it from the core's random tests too** | Chosen. A seed of bare state machines takes under 0.1 s, and the compiler now enforces that the checker shares no rule code |
 
 The core's tests hand it unsigned blocks (`RecordedBlocks`). It passed the 300 pinned version 1 seeds at once.
 
@@ -46,11 +46,22 @@ The 10 s is a choice. The rule's own bound is at most 1 s, doubled at each repea
 - **A literal reading of the deferral rule was too weak.** "Holds among the fresh pledges and the organization's own" would tell a stale
   organization's A to act on a fresh B that is itself deferred because it needs A. The product solves the fresh set first. The
   oracle reported a needless deferral in 1 seed of 150, and was changed to the product's stricter rule.
-- **The merit order counted a silent organization's votes as confirmed.** 2 of 9,000 runs differed. The oracle was wrong.
+- **The merit order counted a silent organization's votes as confirmed.** Two seeds differed. The oracle was wrong.
 - **The mixed runs were not mixed.** They passed, and opened no version 2 round: the test federation's scripted member never
   upgrades, and was in every audience. Then upgrades came too late in most seeds. Only the assertion that every event kind is reached showed both.
 - **Coverage assertions on 24 simulated seeds are fragile**, because any change of the code changes every trace. Rare paths now have
   scripted probes (`DeliveryProbe`, `PruningProbe`), which are also liveness checks.
+
+## Early requests
+
+They passed 6,000 runs of bare state machines without a product bug. The oracle had to learn that one `Votes` answers several
+`Prepare` messages of a block, by echoing the last. With one shared clock no decline can reach a home before its deadline, so
+`DisruptedWorkload` gives each organization a clock offset of up to 120 ms. An early `TAKEN` needed deadlines 140 ms apart.
+
+One simulated seed certified block 1 twice. It had retired a replica in its first 139 ms, before it knew of any block, and later gave
+the other two initial members new machines. Those three are a first start to any protocol. The first correction tested for the
+retired replica's membership record, and the other profile still failed, because a replica writes that record before it has any
+history. The fault now keeps the two host directories unless the retired replica has published a block.
 
 ## What it found in the product
 

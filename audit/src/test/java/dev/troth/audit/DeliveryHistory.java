@@ -146,8 +146,8 @@ public final class DeliveryHistory extends ScriptedHistory {
     }
 
     /**
-     * A slow answer gives c a lead of about 1 s. In its next round, a withdraws a pledge that is locked already, and b
-     * answers the early request only after the deadline.
+     * A slow answer gives c a lead of about 1 s. In its next round, a withdraws a pledge that is locked already and pledges
+     * that capacity again, and b answers the early request only after the deadline.
      */
     private void askEarly() {
         openRound(c, "c:slow", createRoundTerms(10, 320_000, createWindow(6, 7)).setGraceMillis(3_000));
@@ -158,6 +158,7 @@ public final class DeliveryHistory extends ScriptedHistory {
         skipTo(320_800);
         openRound(
                 c, "c:early", createRoundTerms(10, 330_000, createWindow(7, 8)).setGraceMillis(3_000));
+        openRound(c, "c:out-of-reach", createRoundTerms(1_000, 330_000, createWindow(7, 8)));
         submit(b, createPledge("c:early", "unanswered", createTerms("b:plant", 10)));
         submit(a, createPledge("c:early", "locked", createTerms("a:plant", 10).setEscrow(Escrow.ESCROW_SHARED)));
         isolated.add(b);
@@ -168,6 +169,7 @@ public final class DeliveryHistory extends ScriptedHistory {
                         .setWithdrawPledge(WithdrawPledgeRequest.newBuilder()
                                 .setRoundId("c:early")
                                 .setName("locked")));
+        submit(a, createPledge("c:out-of-reach", "after-lock", createTerms("a:plant", 100)));
         isolateUntil(b, 331_000);
         skipTo(331_000);
     }
