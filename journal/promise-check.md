@@ -208,3 +208,32 @@ of the product started that schedule and the checker, both unchanged. Its slowes
 run, which had the same schedule. The cause of that, and of the lower share, was not traced.
 
 No check reads a halt's last log line any more, so these runs do not verify `3be7629`.
+
+## Rules version 2
+
+A reviewer who wrote none of version 2 extended the check. It had read the round and escrow code first, so the checks are not a
+blind reading of the manual, but they share no code with the product.
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| How to reach expiry and pruning in minutes | Windows that end 3 ms to 8 s after the deadline, with pledges of 3.6 GW | One kWh a millisecond makes `remaining_kwh` exact |
+| How to change an energy budget under contention | Budgets over the rounds' own one-hour window | kWh then equal kW, so the bounds for capacity changes apply |
+| Freshness: a range or the exact bound | The exact bound, replayed from each bundle | The old check required that no effect among READY pledges is deferred. Only the exact rule is as strict once staleness defers too |
+| Which notices a pledge must have | A required and an allowed set | `TARGET_LOST` and `CONDITION_LOST` before a pledge's own decline depend on the order |
+| How to know that the last notice has arrived | A last round at each home | Streams are ordered. A sleep would be a guess |
+| What a declined shared pledge consumes | 0 to its kW | Clients do not see locks |
+
+Three mistakes in the check:
+
+- It reported two views whose commitments exceeded a lowered capacity. The manual allows that for declined commitments.
+- The benchmark beside it reported 3 missing effects in each feed. They were those of the last rounds, which were decided between its
+  read of the feeds and its read of the logs. The benchmark now outlasts the workload.
+- One planted error lowered a capacity below a commitment that had been declined, which is no error, and so was missed.
+
+The runs were on one shared machine at a load average of 60 to 125 on 32 cores, with 3 organizations of 3 replicas, 2 rounds a
+second, the benchmark at 200 pledges a second, member changes and key rotations. They had no network, clock or power faults.
+
+| Build | Seconds | Faults: kill, pause, empty, old, corrupt disk | Rounds | Notices | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `603abc8` | 240 | 11, 11, 5, 17, 12 | 1,202 | 1,111 | 0, and the benchmark's 3 above |
+| `f163c1a`, with early requests and early commits | 240 | 12, 27, 4, 8, 5 | 1,094 | 884 | 0 |

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import capacity_checks
 import refusal_checks
-from planted_errors import is_acknowledgement, is_final_resource
+from planted_errors import is_acknowledgement, is_home_read
 from planting import has_result, plant_error
 from workload import CAPACITY_KW
 
@@ -41,12 +41,6 @@ def refuse_budget_above_escrow(entry: dict) -> None:
     entry["request"]["energy_budgets"][0]["energy_kwh"] = entry["request"]["capacity_kw"] = 10 * CAPACITY_KW
 
 
-@plant_error(capacity_checks.check_capacity_changes, is_final_resource("variable"))
-def lower_budget_below_escrow(entry: dict) -> None:
-    budget = {"period": entry["response"]["escrow"][0]["window"], "energy_kwh": 1}
-    entry.update(operation="change_capacity", request={"capacity_kw": CAPACITY_KW, "energy_budgets": [budget]})
-
-
 @plant_error(
     capacity_checks.check_energy_balances,
     lambda entry: entry.get("resource", "").endswith("brief") and "energy_balances" in entry["response"],
@@ -60,16 +54,6 @@ def refuse_capacity_above_escrow(entry: dict) -> None:
     entry["request"]["schedule"][0]["capacity_kw"] = 10 * CAPACITY_KW
 
 
-@plant_error(
-    capacity_checks.check_capacity_changes,
-    is_final_resource("variable"),
-)
-def lower_capacity_below_escrow(entry: dict) -> None:
-    interval = entry["response"]["escrow"][0]
-    step = {"window": interval["window"], "capacity_kw": interval["committed_kw"] - 1}
-    entry.update(operation="change_capacity", request={"capacity_kw": CAPACITY_KW, "schedule": [step]})
-
-
 @plant_error(refusal_checks.check_ceiling, has_result("exceed_ceiling", 403))
 def let_agent_exceed_ceiling(entry: dict) -> None:
     entry["status"] = 200
@@ -80,3 +64,28 @@ def let_agent_exceed_ceiling(entry: dict) -> None:
 )
 def replace_ceiling_with_agent_limits(entry: dict) -> None:
     del entry["response"]["ceiling"]
+
+
+def find_undeclined_commitment(entry: dict) -> dict | None:
+    """Takes only a participant's final read of a round whose resource has changing limits."""
+    if entry["operation"] != "read_round" or not entry.get("final") or is_home_read(entry):
+        return None
+    pledges = (each for each in entry["response"].get("pledges", []) if each["resource"].endswith("variable"))
+    return next((each for each in pledges if "committed_kw" in each and "effect_response" not in each), None)
+
+
+def replace_with_change(entry: dict, limits_field: str, window_field: str, amount_field: str) -> None:
+    pledge = find_undeclined_commitment(entry)
+    limit = {window_field: entry["response"]["window"], amount_field: pledge["committed_kw"] - 1}
+    request = {"capacity_kw": CAPACITY_KW, limits_field: [limit]}
+    entry.update(operation="change_capacity", resource=pledge["resource"], request=request, response={"version": 0})
+
+
+@plant_error(capacity_checks.check_capacity_changes, find_undeclined_commitment)
+def lower_capacity_below_escrow(entry: dict) -> None:
+    replace_with_change(entry, "schedule", "window", "capacity_kw")
+
+
+@plant_error(capacity_checks.check_capacity_changes, find_undeclined_commitment)
+def lower_budget_below_escrow(entry: dict) -> None:
+    replace_with_change(entry, "energy_budgets", "period", "energy_kwh")
