@@ -223,12 +223,13 @@ blind reading of the manual, but they share no code with the product.
 | How to know that the last notice has arrived | A last round at each home | Streams are ordered. A sleep would be a guess |
 | What a declined shared pledge consumes | 0 to its kW | Clients do not see locks |
 
-Three mistakes in the check:
+Four mistakes in the check:
 
 - It reported two views whose commitments exceeded a lowered capacity. The manual allows that for declined commitments.
 - The benchmark beside it reported 3 missing effects in each feed. They were those of the last rounds, which were decided between its
   read of the feeds and its read of the logs. The benchmark now outlasts the workload.
 - One planted error lowered a capacity below a commitment that had been declined, which is no error, and so was missed.
+- The probe of old names lowered the last rounds' target from 1 kW to 0, and then expected `ID_CONFLICT` instead of a 400.
 
 The runs were on one shared machine at a load average of 60 to 125 on 32 cores, with 3 organizations of 3 replicas, 2 rounds a
 second, the benchmark at 200 pledges a second, member changes and key rotations. They had no network, clock or power faults.

@@ -102,7 +102,7 @@ class NoticeRounds:
         window = {"start": format_time(deadline), "end": format_time(deadline + 60)}
         for home_id in self.organization_ids:
             workload.open_round(
-                f"{home_id}:{name}", {"target_kw": 1, "deadline": format_time(deadline), "window": window}
+                f"{home_id}:{name}", {"target_kw": UNIT_KW, "deadline": format_time(deadline), "window": window}
             )
             for organization_id in self.organization_ids:
                 pledge = {"resource": self.get_resource_id(organization_id), "escrow": "FIRM", "kw": UNIT_KW}
