@@ -206,8 +206,8 @@ final class EffectReads {
     /** Waits until the feed has an entry for the caller, or the caller's access differs from that of {@code view}. */
     private CompletableFuture<Boolean> waitForChange(Poll poll, FeedCursor cursor, FeedView view, Duration timeout) {
         Set<String> resourceIds = view.access().scope().resourceIds();
-        List<String> keys = new ArrayList<>(
-                resourceIds == null || resourceIds.size() > MAX_WAIT_KEY_COUNT ? List.of(ANY_RESOURCE) : resourceIds);
+        boolean isLargeScope = resourceIds != null && resourceIds.size() > MAX_WAIT_KEY_COUNT;
+        List<String> keys = new ArrayList<>(resourceIds == null || isLargeScope ? List.of(ANY_RESOURCE) : resourceIds);
         keys.add(AGENT_KEY_PREFIX + poll.caller().getSubject());
         AtomicLong position = new AtomicLong(cursor.position());
         Supplier<Boolean> hasEntry = () -> {
@@ -227,7 +227,9 @@ final class EffectReads {
                 poll.caller().getTokenName(),
                 WAIT_KEY_COST * keys.size(),
                 ApiMemory.COMMAND_RESERVE_BYTES,
-                () -> waiters.waitUntil(keys, timeout, poll.callEnded(), hasChange));
+                () -> isLargeScope
+                        ? waiters.waitUntil(keys, timeout, poll.callEnded(), hasChange)
+                        : waiters.waitForSignal(keys, timeout, poll.callEnded(), hasChange));
     }
 
     private ApiException createCursorError(String cursor) {

@@ -3,7 +3,6 @@ package dev.troth.node.api;
 import com.google.protobuf.Message;
 import dev.troth.core.validation.Defaults;
 import dev.troth.core.validation.Validation;
-import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.ApiError;
@@ -13,7 +12,6 @@ import dev.troth.proto.Command;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
-import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsRequest;
@@ -22,61 +20,45 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.Role;
-import dev.troth.proto.Round;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Answers reads of resources, rounds and pledges, filtered to what the caller may see. */
+/** Answers reads of resources, pledges and lists of rounds, filtered to what the caller may see. */
 final class StateReads {
     private static final int MAX_UNDECIDED_ROUNDS_PER_READ = 1_000;
 
     /** A decided round costs up to three reads of the store. */
     private static final int MAX_DECIDED_ROUNDS_PER_READ = 100;
 
-    /** A view of this many pledges takes about 5 ms. */
-    private static final int MAX_SMALL_VIEW_PLEDGE_COUNT = 4_000;
-
-    /** Decoded conditions can take 40 times as much. */
-    private static final int MAX_PAGE_TERMS_BYTES = 1 << 20;
-
     private record Scoped<T>(@Nullable T value, ResourceScope scope) {}
 
     private final ReplicaService replica;
     private final Executor queryExecutor;
-    private final Executor smallRoundExecutor;
+    private final Executor smallViewExecutor;
     private final Executor bulkExecutor;
     private final ReceiptReader receipts;
-    private final WaitRegistry roundWaiters;
 
-    /**
-     * A round's pledges are decoded and solved on {@code smallRoundExecutor}, so that no effect waits for them. A large
-     * view uses {@code bulkExecutor}, so that no small round does.
-     */
+    /** A resource's view is built on {@code smallViewExecutor} or {@code bulkExecutor}, so that no effect waits for it. */
     StateReads(
             ReplicaService replica,
             Executor queryExecutor,
-            Executor smallRoundExecutor,
+            Executor smallViewExecutor,
             Executor bulkExecutor,
-            ReceiptReader receipts,
-            WaitRegistry roundWaiters) {
+            ReceiptReader receipts) {
         this.replica = replica;
         this.queryExecutor = queryExecutor;
-        this.smallRoundExecutor = smallRoundExecutor;
+        this.smallViewExecutor = smallViewExecutor;
         this.bulkExecutor = bulkExecutor;
         this.receipts = receipts;
-        this.roundWaiters = roundWaiters;
     }
 
     CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
@@ -90,7 +72,7 @@ final class StateReads {
                     }
                     scope.require(id, "resource " + id);
                     return CompletableFuture.supplyAsync(
-                            resource::toProto, resource.isLarge() ? bulkExecutor : smallRoundExecutor);
+                            resource::toProto, resource.isLarge() ? bulkExecutor : smallViewExecutor);
                 });
     }
 
@@ -175,71 +157,6 @@ final class StateReads {
             scope.require(view.toProto().getTerms().getResource(), "the resource of pledge " + id);
             return receipts.toPledge(view);
         });
-    }
-
-    CompletableFuture<Round> getRound(Caller caller, GetRoundRequest request, CompletionStage<?> callEnded) {
-        String roundId = request.getRoundId();
-        Parameters.requireId("round_id", roundId);
-        int limit = Parameters.getLimit(request.getLimit(), ApiLimits.MAX_PAGE_SIZE);
-        Duration wait = Parameters.getWait(request.getWaitMillis());
-        // The first read sets the consistency. Later ones are local, and cannot observe an earlier state.
-        return replica.read(request.getStale(), queries -> queries.getRoundSummary(roundId) != null)
-                .thenCompose(known ->
-                        known ? CompletableFuture.completedFuture(true) : waitForAnnouncement(roundId, callEnded))
-                .thenCompose(known -> known && wait.isPositive()
-                        ? waitForRound(roundId, wait, callEnded, round -> round.getOutcomeLocation() != null)
-                        : CompletableFuture.completedFuture(false))
-                .thenCompose(_ -> readRound(caller, request, limit));
-    }
-
-    /** Converts the result of a command. */
-    CompletableFuture<Round> toRound(RoundView view) {
-        return toRound(view, new ResourceScope(null), queryExecutor);
-    }
-
-    /** The pledges are decoded last, so that no uncharged page waits in the queue of another executor. */
-    private CompletableFuture<Round> toRound(RoundView view, ResourceScope scope, Executor executor) {
-        return receipts.read(view.getOutcomeLocation())
-                .thenApplyAsync(
-                        receipt -> {
-                            Round round = view.toProto(scope::contains, MAX_PAGE_TERMS_BYTES);
-                            if (scope.resourceIds() != null) {
-                                return AgentRounds.createView(round, receipt.orElse(null));
-                            }
-                            return receipt.map(found ->
-                                            round.toBuilder().setReceipt(found).build())
-                                    .orElse(round);
-                        },
-                        executor);
-    }
-
-    private CompletableFuture<Round> readRound(Caller caller, GetRoundRequest request, int limit) {
-        String roundId = request.getRoundId();
-        return read(caller, true, queries -> queries.getRound(roundId, request.getAfter(), limit), (view, scope) -> {
-            if (view == null) {
-                throw new ApiException(UnknownRounds.createError(replica.getOrganizationId(), roundId));
-            }
-            boolean isSmall = view.getVisitedPledgeCount() <= MAX_SMALL_VIEW_PLEDGE_COUNT;
-            return toRound(view, scope, isSmall ? smallRoundExecutor : bulkExecutor);
-        });
-    }
-
-    private CompletableFuture<Boolean> waitForAnnouncement(String roundId, CompletionStage<?> callEnded) {
-        return Identifiers.getOrganizationId(roundId).equals(replica.getOrganizationId())
-                ? CompletableFuture.completedFuture(false)
-                : waitForRound(roundId, ApiLimits.ANNOUNCEMENT_TIMEOUT, callEnded, _ -> true);
-    }
-
-    private CompletableFuture<Boolean> waitForRound(
-            String roundId, Duration timeout, CompletionStage<?> callEnded, Predicate<RoundView> condition) {
-        return roundWaiters.waitUntil(
-                List.of(roundId),
-                timeout,
-                callEnded,
-                () -> replica.read(true, queries -> {
-                    RoundView round = queries.getRoundSummary(roundId);
-                    return round != null && condition.test(round);
-                }));
     }
 
     /** Runs {@code query} on the fold thread and {@code continuation} on the query executor. */

@@ -70,10 +70,10 @@ public final class TrothService {
     private final AccessControl access;
     private final CommandRunner commands;
     private final Administration administration;
-    private final WaitRegistry roundWaiters;
     private final PledgeDispatcher pledges;
 
     private final StateReads stateReads;
+    private final RoundReads roundReads;
     private final EffectReads effectReads;
     private final ArchiveReads archiveReads;
     private final OutcomeSubscriptions outcomes;
@@ -94,13 +94,14 @@ public final class TrothService {
         commands = new CommandRunner(replica, access);
         administration =
                 new Administration(environment, replica, replica.getConfig().signingKeys(), access, commands);
-        roundWaiters = new WaitRegistry(environment, executor);
+        WaitRegistry roundWaiters = new WaitRegistry(environment, executor);
         ReceiptReader receipts = new ReceiptReader(replica, environment.createExecutor("api-receipts"));
         pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters);
 
         Executor bulkExecutor = environment.createExecutor("api-bulk");
-        stateReads = new StateReads(
-                replica, queryExecutor, environment.createExecutor("api-rounds"), bulkExecutor, receipts, roundWaiters);
+        Executor smallViewExecutor = environment.createExecutor("api-rounds");
+        stateReads = new StateReads(replica, queryExecutor, smallViewExecutor, bulkExecutor, receipts);
+        roundReads = new RoundReads(replica, executor, smallViewExecutor, bulkExecutor, receipts, roundWaiters);
         effectReads = new EffectReads(
                 environment, replica, feed, grants, admission, queryExecutor, new WaitRegistry(environment, executor));
         archiveReads = new ArchiveReads(replica, bulkExecutor);
@@ -163,7 +164,7 @@ public final class TrothService {
     }
 
     public CompletableFuture<Round> getRound(Caller caller, GetRoundRequest request) {
-        return access.runLongPoll(caller, callEnded -> stateReads.getRound(caller, request, callEnded));
+        return access.runLongPoll(caller, callEnded -> roundReads.getRound(caller, request, callEnded));
     }
 
     public CompletableFuture<ListRoundsResponse> listRounds(Caller caller, ListRoundsRequest request) {
@@ -290,7 +291,7 @@ public final class TrothService {
         effectReads.onCertified(block);
         BlockEvents events = block.output().events();
         List<Event> roundEvents = events.list(Event.KindCase.PARTICIPATION);
-        roundEvents.forEach(event -> roundWaiters.signal(event.getActorId()));
+        roundReads.signalWaiters(roundEvents);
         if (outcomes.hasSubscribers()) {
             outcomes.publish(roundEvents);
         }
@@ -317,6 +318,6 @@ public final class TrothService {
 
     private CompletableFuture<Round> executeOnRound(Caller caller, Command.Builder command) {
         return commands.execute(caller, Permission.MANAGE_ROUNDS, command)
-                .thenCompose(result -> stateReads.toRound(((CommandResult.OfRound) result).round()));
+                .thenCompose(result -> roundReads.toRound(((CommandResult.OfRound) result).round()));
     }
 }

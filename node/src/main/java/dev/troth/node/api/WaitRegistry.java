@@ -15,7 +15,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Requests that wait for a certified event about some key. Except for {@link #waitUntil}, use it on its executor. */
+/** Requests that wait for a certified event about some key. Except for the methods that return a future, use it on its executor. */
 final class WaitRegistry {
     private final Environment environment;
     private final SerialExecutor executor;
@@ -89,7 +89,22 @@ final class WaitRegistry {
             Duration timeout,
             CompletionStage<?> callEnded,
             Supplier<CompletableFuture<Boolean>> condition) {
-        ConditionWait wait = new ConditionWait(keys, environment.getMonotonicNanos() + timeout.toNanos(), condition);
+        return startWait(new ConditionWait(keys, timeout, condition, /* isSignalConclusive= */ false), callEnded);
+    }
+
+    /**
+     * As {@link #waitUntil}, for a condition that every signal implies. Only the race with an earlier event needs {@code
+     * condition}, so waking thousands of waiters evaluates nothing.
+     */
+    CompletableFuture<Boolean> waitForSignal(
+            Collection<String> keys,
+            Duration timeout,
+            CompletionStage<?> callEnded,
+            Supplier<CompletableFuture<Boolean>> condition) {
+        return startWait(new ConditionWait(keys, timeout, condition, /* isSignalConclusive= */ true), callEnded);
+    }
+
+    private CompletableFuture<Boolean> startWait(ConditionWait wait, CompletionStage<?> callEnded) {
         executor.execute(wait::evaluate);
         Futures.runFinally(wait.result, () -> executor.execute(wait::cancelWaiter));
         Futures.runFinally(callEnded, () -> wait.result.completeExceptionally(new ApiException(Futures.CANCELLED)));
@@ -101,11 +116,17 @@ final class WaitRegistry {
         private final Collection<String> keys;
         private final long deadlineNanos;
         private final Supplier<CompletableFuture<Boolean>> condition;
+        private final boolean isSignalConclusive;
         private @Nullable Waiter waiter;
 
-        ConditionWait(Collection<String> keys, long deadlineNanos, Supplier<CompletableFuture<Boolean>> condition) {
+        ConditionWait(
+                Collection<String> keys,
+                Duration timeout,
+                Supplier<CompletableFuture<Boolean>> condition,
+                boolean isSignalConclusive) {
             this.keys = keys;
-            this.deadlineNanos = deadlineNanos;
+            this.deadlineNanos = environment.getMonotonicNanos() + timeout.toNanos();
+            this.isSignalConclusive = isSignalConclusive;
             this.condition = condition;
         }
 
@@ -114,7 +135,8 @@ final class WaitRegistry {
                 return;
             }
             // Registering first means that an event cannot fall between the evaluation and the wait.
-            waiter = register(keys, deadlineNanos, this::evaluate, () -> result.complete(false));
+            Runnable onSignal = isSignalConclusive ? () -> result.complete(true) : this::evaluate;
+            waiter = register(keys, deadlineNanos, onSignal, () -> result.complete(false));
             Futures.onCompletion(
                     Futures.call(condition),
                     holds -> {

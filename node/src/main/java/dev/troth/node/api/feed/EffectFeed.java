@@ -26,6 +26,9 @@ public final class EffectFeed implements Projection {
     /** Consecutive, and never empty. Only the last one grows. */
     private final Deque<EffectSegment> segments = new ArrayDeque<>();
 
+    /** Agents are woken in the order of their effects, so consecutive reads share a chunk. */
+    private volatile DecodedChunk lastDecoded = new DecodedChunk(0, List.of());
+
     private long height;
 
     public EffectFeed(StateReader store) {
@@ -53,12 +56,11 @@ public final class EffectFeed implements Projection {
         long scanLength = (long) resourceIds.size() * SCANNED_EFFECTS_PER_RESOURCE;
         long scanEnd = scanLength < EffectChunk.MAX_ENTRY_COUNT ? start : start + scanLength;
         long next = scan(start, Math.min(count, scanEnd), resourceIds::contains, page);
-        Reader reader = new Reader();
         // Notices take no part of the limit, so one selection may not fill the page.
         for (int limit = page.getMissingEffectCount(); next < count && !page.isFull(); limit *= 2) {
             List<Long> sequences = selectSequences(next, count, resourceIds, limit);
             for (long sequence : sequences) {
-                page.add(reader.readEntry(sequence));
+                page.add(readEntry(sequence));
                 if (page.isFull()) {
                     return sequence + 1;
                 }
@@ -95,10 +97,9 @@ public final class EffectFeed implements Projection {
     }
 
     private long scan(long start, long end, Predicate<String> resourceFilter, FeedPage page) {
-        Reader reader = new Reader();
         long sequence = start;
         for (; sequence < end && !page.isFull(); sequence++) {
-            FeedEntry entry = reader.readEntry(sequence);
+            FeedEntry entry = readEntry(sequence);
             if (resourceFilter.test(entry.getResourceId())) {
                 page.add(entry);
             }
@@ -128,19 +129,21 @@ public final class EffectFeed implements Projection {
         return null;
     }
 
-    /** Reads entries in ascending order, and decodes each chunk once. */
-    private final class Reader {
-        private List<FeedEntry> chunkEntries = List.of();
-        private long chunkEndSequence;
+    private FeedEntry readEntry(long sequence) {
+        DecodedChunk decoded = lastDecoded;
+        if (!decoded.contains(sequence)) {
+            EffectChunk found = findInMemory(sequence);
+            EffectChunk chunk = found != null ? found : rows.readChunk(sequence);
+            List<FeedEntry> entries = chunk.decodeEntries();
+            decoded = new DecodedChunk(chunk.getLastSequence() + 1 - entries.size(), entries);
+            lastDecoded = decoded;
+        }
+        return decoded.entries().get((int) (sequence - decoded.firstSequence()));
+    }
 
-        FeedEntry readEntry(long sequence) {
-            if (sequence >= chunkEndSequence) {
-                EffectChunk found = findInMemory(sequence);
-                EffectChunk chunk = found != null ? found : rows.readChunk(sequence);
-                chunkEntries = chunk.decodeEntries();
-                chunkEndSequence = chunk.getLastSequence() + 1;
-            }
-            return chunkEntries.get(chunkEntries.size() - (int) (chunkEndSequence - sequence));
+    private record DecodedChunk(long firstSequence, List<FeedEntry> entries) {
+        boolean contains(long sequence) {
+            return sequence >= firstSequence && sequence < firstSequence + entries.size();
         }
     }
 }

@@ -11,11 +11,13 @@ import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.Role;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +83,30 @@ class AgentViewTest extends AgentScenario {
     }
 
     @Test
+    void waitersThatAreWokenTogetherEachGetTheViewOfASingleRead() {
+        Caller both = createCaller("both", Role.ROLE_AGENT);
+        Caller none = createCaller("none", Role.ROLE_AGENT);
+        setAgents("b-battery", SECOND, both);
+        setAgents("c-smelter", FIRST, both);
+        openRound(Duration.ofSeconds(5));
+        submit(ROUND_ID, "c", createTerms("c-smelter", 3));
+        submit(ROUND_ID, "b", createTerms("b-battery", 5));
+        submit(
+                ROUND_ID,
+                "unmet",
+                createTerms("a-smelter", 7).setCondition(Condition.newBuilder().setTotalAtLeastKw(99)));
+        List<Caller> callers = List.of(FIRST, SECOND, both, ADMIN, none, FIRST, ADMIN);
+
+        List<Round> views = callers.stream().map(this::startWait).toList().stream()
+                .map(this::await)
+                .toList();
+
+        assertThat(views).isEqualTo(callers.stream().map(this::waitForOutcome).toList());
+        assertThat(views).extracting(Round::getPledgesCount).containsExactly(2, 1, 2, 3, 0, 2, 3);
+        assertThat(views).extracting(Round::hasReceipt).containsExactly(true, false, false, true, false, true, true);
+    }
+
+    @Test
     void cursorOfAListingNamesNoResourceOfAnotherAgent() {
         var request = ListResourcesRequest.newBuilder().setLimit(1);
 
@@ -96,10 +122,14 @@ class AgentViewTest extends AgentScenario {
     }
 
     private Round waitForOutcome(Caller caller) {
+        return await(startWait(caller));
+    }
+
+    private CompletableFuture<Round> startWait(Caller caller) {
         var request = GetRoundRequest.newBuilder()
                 .setRoundId(ROUND_ID)
                 .setWaitMillis(20_000)
                 .build();
-        return call(getReplica(1), service -> service.getRound(caller, request));
+        return send(getReplica(1), service -> service.getRound(caller, request));
     }
 }
