@@ -1,6 +1,7 @@
 import static dev.troth.client.TrothClient.await;
 
 import dev.troth.client.EffectFeed;
+import dev.troth.client.RoundFeed;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.Condition;
 import dev.troth.proto.Effect;
@@ -11,8 +12,7 @@ import dev.troth.proto.Escrow;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
-import dev.troth.proto.ListRoundsRequest;
-import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.Member;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Organization;
@@ -20,8 +20,8 @@ import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
-import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
+import dev.troth.proto.RoundUpdate;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
 import dev.troth.protocol.ApiException;
@@ -34,10 +34,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -54,6 +50,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class BatteryAgent {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration FEED_WAIT = Duration.ofSeconds(10);
 
     private BatteryAgent() {}
 
@@ -91,38 +88,47 @@ public final class BatteryAgent {
 
         private final TrothClient client;
         private final Resource battery;
-        private final Map<String, Executor> executorsByHome = new HashMap<>();
-        /** Open rounds whose pledge is answered, in flight or queued. */
-        private final Set<String> offeredRoundIds = ConcurrentHashMap.newKeySet();
+        private final Map<String, Executor> executorsByHome = new ConcurrentHashMap<>();
+        private final Set<String> openRoundIds = ConcurrentHashMap.newKeySet();
 
         Pledger(TrothClient client, Resource battery) {
             this.client = client;
             this.battery = battery;
         }
 
+        /** The feed starts with the open rounds, so this side of the agent stores no cursor. */
         void run() {
+            var request = ListRoundUpdatesRequest.newBuilder().setProduct(battery.getTerms().getProduct()).build();
+            RoundFeed feed = new RoundFeed(client, request);
             while (true) {
                 try {
-                    offerToOpenRounds();
+                    feed.poll(FEED_WAIT, this::onUpdate);
                 } catch (ApiException e) {
-                    System.err.println("cannot list the rounds: " + e.getMessage());
+                    System.err.println("cannot read the round feed: " + e.getMessage());
+                    if (!e.getError().getRetryable()) {
+                        openRoundIds.clear();
+                        feed = new RoundFeed(client, request);
+                    }
+                    LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
                 }
-                LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
             }
         }
 
-        private void offerToOpenRounds() {
-            List<Round> rounds = listOpenRounds();
-            offeredRoundIds.retainAll(new HashSet<>(rounds.stream().map(Round::getId).toList()));
-            for (Round round : rounds) {
-                if (offeredRoundIds.add(round.getId())) {
-                    getExecutor(Identifiers.getOrganizationId(round.getId())).execute(() -> {
-                        if (offeredRoundIds.contains(round.getId()) && !submitPledge(round)) {
-                            offeredRoundIds.remove(round.getId());
-                        }
-                    });
-                }
+        private void onUpdate(RoundUpdate round) {
+            if (round.getStatus() != RoundStatus.ROUND_STATUS_OPEN) {
+                openRoundIds.remove(round.getId());
+            } else if (openRoundIds.add(round.getId())) {
+                enqueuePledge(round);
             }
+        }
+
+        private void enqueuePledge(RoundUpdate round) {
+            getExecutor(Identifiers.getOrganizationId(round.getId())).execute(() -> {
+                if (openRoundIds.contains(round.getId()) && !submitPledge(round)) {
+                    LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+                    enqueuePledge(round);
+                }
+            });
         }
 
         private Executor getExecutor(String homeId) {
@@ -130,23 +136,8 @@ public final class BatteryAgent {
                     homeId, _ -> Executors.newFixedThreadPool(MAX_REQUESTS_PER_HOME, Thread.ofVirtual().factory()));
         }
 
-        private List<Round> listOpenRounds() {
-            List<Round> rounds = new ArrayList<>();
-            String cursor = "";
-            do {
-                ListRoundsResponse page =
-                        await(client.listRounds(ListRoundsRequest.newBuilder().setAfter(cursor).build()));
-                page.getRoundsList().stream()
-                        .filter(round -> round.getStatus() == RoundStatus.ROUND_STATUS_OPEN)
-                        .filter(round -> round.getTerms().getProduct().equals(battery.getTerms().getProduct()))
-                        .forEach(rounds::add);
-                cursor = page.getNextCursor();
-            } while (!cursor.isEmpty());
-            return rounds;
-        }
-
         /** Returns whether the answer is definite. */
-        private boolean submitPledge(Round round) {
+        private boolean submitPledge(RoundUpdate round) {
             byte[] identity = (battery.getId() + " " + round.getId()).getBytes(StandardCharsets.UTF_8);
             SubmitPledgeRequest request = SubmitPledgeRequest.newBuilder()
                     .setRoundId(round.getId())
@@ -170,8 +161,6 @@ public final class BatteryAgent {
 
     /** Follows the effect feed, and programs the inverter. */
     private static final class Dispatcher implements EffectFeed.Listener {
-        private static final Duration FEED_WAIT = Duration.ofSeconds(10);
-
         private final TrothClient client;
         private final String resourceId;
         private final Path cursorFile;

@@ -13,12 +13,12 @@ import os
 import threading
 import time
 from collections import defaultdict
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 
-from troth import ApiError, Client, EffectFeed, Federation, TrothError
-from troth.models import Effect, EffectNotice, PledgeTerms, Resource
+from troth import ApiError, Client, EffectFeed, Federation, RoundFeed, TrothError
+from troth.models import Effect, EffectNotice, PledgeTerms, Resource, RoundUpdate
 
 RETRY_INTERVAL_SECONDS = 1.0
 FEED_WAIT_SECONDS = 10.0
@@ -31,40 +31,46 @@ logger = logging.getLogger("battery_agent")
 class Pledger:
     """Pledges on threads of its own, so that no number of rounds and no unreachable home delays an effect."""
 
-    def __init__(self, client: Client, resource: Resource) -> None:
+    def __init__(self, client: Client, resource: Resource, stopped: threading.Event) -> None:
         self._client = client
         self._resource = resource
+        self._stopped = stopped
         self._executors_by_home: dict[str, ThreadPoolExecutor] = defaultdict(
             lambda: ThreadPoolExecutor(MAX_REQUESTS_PER_HOME)
         )
-        # Each future says whether the pledge's result is definite.
-        self._submissions_by_round: dict[str, Future[bool]] = {}
+        self._open_round_ids: set[str] = set()
 
-    def run(self, stopped: threading.Event) -> None:
-        while not stopped.is_set():
+    def run(self) -> None:
+        """The feed starts with the open rounds, so this side of the agent stores no cursor."""
+        feed = RoundFeed(self._client, {"product": self._resource["product"]})
+        while not self._stopped.is_set():
             try:
-                self._pledge_to_open_rounds()
-            except TrothError as error:
-                logger.warning("cannot list the rounds: %s", error)
-            stopped.wait(RETRY_INTERVAL_SECONDS)
-        for executor in self._executors_by_home.values():
-            executor.shutdown(wait=False, cancel_futures=True)
+                feed.poll(self._handle_update, FEED_WAIT_SECONDS)
+            except ApiError as error:
+                logger.warning("cannot read the round feed: %s", error)
+                if not error.retryable:
+                    self._open_round_ids.clear()
+                    feed.cursor = ""
+                self._stopped.wait(RETRY_INTERVAL_SECONDS)
 
-    def _pledge_to_open_rounds(self) -> None:
-        open_round_ids = [
-            listed_round["id"]
-            for listed_round in self._client.list_undecided_rounds()
-            if listed_round["status"] == "OPEN" and listed_round["product"] == self._resource["product"]
-        ]
-        for round_id in self._submissions_by_round.keys() - set(open_round_ids):
-            self._submissions_by_round.pop(round_id).cancel()
-        for round_id in open_round_ids:
-            submission = self._submissions_by_round.get(round_id)
-            if submission is None or (submission.done() and not submission.result()):
-                executor = self._executors_by_home[round_id.partition(":")[0]]
-                self._submissions_by_round[round_id] = executor.submit(self._submit_pledge, round_id)
+    def _handle_update(self, update: RoundUpdate) -> None:
+        if update["status"] != "OPEN":
+            self._open_round_ids.discard(update["id"])
+        elif update["id"] not in self._open_round_ids:
+            self._open_round_ids.add(update["id"])
+            self._enqueue_pledge(update["id"])
+
+    def _enqueue_pledge(self, round_id: str) -> None:
+        if not self._stopped.is_set():
+            self._executors_by_home[round_id.partition(":")[0]].submit(self._pledge_if_open, round_id)
+
+    def _pledge_if_open(self, round_id: str) -> None:
+        if round_id in self._open_round_ids and not self._stopped.is_set() and not self._submit_pledge(round_id):
+            self._stopped.wait(RETRY_INTERVAL_SECONDS)
+            self._enqueue_pledge(round_id)
 
     def _submit_pledge(self, round_id: str) -> bool:
+        """Returns whether the result is definite."""
         resource_id = self._resource["id"]
         name = hashlib.sha256(f"{resource_id} {round_id}".encode()).hexdigest()[:32]
         terms: PledgeTerms = {"resource": resource_id, "kw": self._resource.get("capacity_kw", 0), "escrow": "SHARED"}
@@ -159,9 +165,9 @@ def cancel_discharge(effect_id: str) -> None:
 
 
 def run_agent(client: Client, resource_id: str, cursor_file: Path) -> None:
-    pledger = Pledger(client, client.get_resource(resource_id.partition(":")[2]))
     stopped = threading.Event()
-    threading.Thread(target=pledger.run, args=(stopped,)).start()
+    pledger = Pledger(client, client.get_resource(resource_id.partition(":")[2]), stopped)
+    threading.Thread(target=pledger.run, daemon=True).start()
     try:
         Dispatcher(client, resource_id, cursor_file).run()
     finally:

@@ -22,6 +22,7 @@ from troth import (
     Client,
     EffectFeed,
     Federation,
+    RoundFeed,
     UnknownResultError,
     VerificationError,
     verify_outcome,
@@ -138,6 +139,19 @@ class ClientTest(unittest.TestCase):
         self.agent.respond_to_effect(pledge["id"], "DECLINED", "inverter fault")
         self.assertEqual(self.agent.get_pledge(round_id, self.name)["effect_response"], "DECLINED")
         self.assertEqual([notice["reason"] for notice in poll_feed(feed)], ["DECLINED"])
+
+    def test_resumes_round_feed_at_another_replica(self) -> None:
+        round_id = self.open_round()
+        updates: list[Any] = []
+        feed = RoundFeed(self.agent, {"product": self.name, "window_start": format_time(0)})
+        self.assertFalse(feed.poll(updates.append))
+        self.operator.cancel_round(round_id)
+        other_replica = self.create_agent(urls=[self.participant["replicas"][2]["url"]])
+        RoundFeed(other_replica, {"product": self.name, "kind": "OUTCOME"}, feed.cursor).poll(updates.append, wait=30)
+        self.assertEqual(
+            [(update["id"], update["status"], update["target_kw"]) for update in updates],
+            [(round_id, "OPEN", 40), (round_id, "ABORTED", 40)],
+        )
 
     def test_refuses_name_that_addresses_another_route(self) -> None:
         for name in ("", ".", ".."):

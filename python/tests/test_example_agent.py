@@ -2,6 +2,7 @@
 
 import importlib.util
 import logging
+import queue
 import tempfile
 import threading
 import unittest
@@ -52,7 +53,9 @@ class ExampleAgentTest(unittest.TestCase):
         )
         self.client = mock.create_autospec(Client, instance=True)
         self.client.get_resource.return_value = {"id": "own:battery", "product": "shed", "capacity_kw": 1}
-        self.client.list_undecided_rounds.return_value = []
+        self.round_pages: queue.Queue[list[dict[str, str]]] = queue.Queue()
+        self.addCleanup(self.round_pages.put, [])
+        self.client.list_round_updates.side_effect = lambda *_: {"updates": self.round_pages.get(), "next_cursor": "1"}
         self.client.respond_to_effect.side_effect = lambda effect_id, response, *_: self.actions.append(
             f"{response} {effect_id}"
         )
@@ -62,24 +65,13 @@ class ExampleAgentTest(unittest.TestCase):
         with self.assertRaisesRegex(ApiError, "the script has ended"):
             agent.run_agent(self.client, "own:battery", self.cursor_file)
 
-    def test_handles_effects_while_rounds_cannot_be_listed(self) -> None:
-        released = threading.Event()
-        self.addCleanup(released.set)
-
-        def list_rounds() -> list[Any]:
-            released.wait(TIMEOUT_SECONDS)
-            self.actions.append("listed")
-            return []
-
-        self.client.list_undecided_rounds.side_effect = list_rounds
+    def test_handles_effects_while_round_feed_does_not_answer(self) -> None:
         self.run_agent([create_page("1"), create_page("2", create_effect("a")), END_OF_SCRIPT])
         self.assertEqual(self.actions, ["ACKNOWLEDGED own:a", "schedule own:a"])
 
     def test_bounds_requests_to_lost_home_and_serves_others(self) -> None:
         round_ids = [*(f"lost:{index}" for index in range(5000)), "healthy:round"]
-        self.client.list_undecided_rounds.return_value = [
-            {"id": round_id, "status": "OPEN", "product": "shed"} for round_id in round_ids
-        ]
+        self.round_pages.put([{"id": round_id, "status": "OPEN"} for round_id in round_ids])
         released, served = threading.Event(), threading.Event()
         self.addCleanup(released.set)
 
@@ -94,6 +86,26 @@ class ExampleAgentTest(unittest.TestCase):
         self.client.submit_pledge.side_effect = submit_pledge
         self.run_agent(list_effects)
         self.assertLessEqual(self.client.submit_pledge.call_count, agent.MAX_REQUESTS_PER_HOME + 1)
+
+    def test_repeats_unanswered_pledge_and_ignores_repeated_opening(self) -> None:
+        self.enterContext(mock.patch.object(agent, "RETRY_INTERVAL_SECONDS", 0))
+        self.round_pages.put([{"id": "home:round", "status": "OPEN"}] * 2)
+        statuses = ["PENDING", "PENDING", "ACCEPTED"]
+        accepted = threading.Event()
+
+        def submit_pledge(*_: Any) -> dict[str, str]:
+            status = statuses.pop(0)
+            if not statuses:
+                accepted.set()
+            return {"status": status}
+
+        def list_effects(*_: Any) -> None:
+            self.assertTrue(accepted.wait(TIMEOUT_SECONDS))
+            raise END_OF_SCRIPT
+
+        self.client.submit_pledge.side_effect = submit_pledge
+        self.run_agent(list_effects)
+        self.assertEqual(self.client.submit_pledge.call_count, 3)
 
     def test_keeps_cursor_until_effect_is_handled(self) -> None:
         self.client.respond_to_effect.side_effect = UnknownResultError("timeout")

@@ -3,7 +3,7 @@
 from .client import Client
 from .errors import ApiError, TrothError, UnknownResultError, VerificationError
 from .federation import Federation
-from .feed import EffectFeed
+from .feed import EffectFeed, RoundFeed
 from .receipts import verify_outcome, verify_pledge
 
 __all__ = [
@@ -11,6 +11,7 @@ __all__ = [
     "Client",
     "EffectFeed",
     "Federation",
+    "RoundFeed",
     "TrothError",
     "UnknownResultError",
     "VerificationError",

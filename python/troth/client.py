@@ -11,7 +11,19 @@ from urllib.parse import quote, urlencode
 from ._transport import Request, Transport
 from .errors import ApiError, UnknownResultError, VerificationError
 from .federation import Federation
-from .models import EffectPage, EffectResponse, Pledge, PledgeTerms, Resource, ResourceTerms, Role, Round, RoundTerms
+from .models import (
+    EffectPage,
+    EffectResponse,
+    Pledge,
+    PledgeTerms,
+    Resource,
+    ResourceTerms,
+    Role,
+    Round,
+    RoundFilter,
+    RoundTerms,
+    RoundUpdatePage,
+)
 from .receipts import normalize_terms, require_equal, verify_outcome, verify_pledge
 
 _MAX_WAIT_SECONDS = 60.0
@@ -126,6 +138,13 @@ class Client:
             yield from page["rounds"]
             if not (cursor := page.get("next_cursor")):
                 return
+
+    def list_round_updates(
+        self, round_filter: RoundFilter | None = None, after: str = "", wait: float = 0
+    ) -> RoundUpdatePage:
+        """Returns one page of the round feed. Without `after`, the feed starts with the open rounds."""
+        target = _build_target("round-updates", after=after, **cast(dict[str, str], round_filter or {}))
+        return cast(RoundUpdatePage, self._send_request(Request("GET", target, "updates"), wait))
 
     def submit_pledge(self, round_id: str, name: str, terms: PledgeTerms) -> Pledge:
         """Returns the pledge once the home has accepted it. `name` is the idempotency key.

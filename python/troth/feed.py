@@ -1,9 +1,9 @@
-"""The durable feed of effects, and of the notices about them."""
+"""The durable feeds: of effects and the notices about them, and of rounds' openings and outcomes."""
 
 from collections.abc import Callable
 
 from .client import Client
-from .models import Effect, EffectNotice
+from .models import Effect, EffectNotice, RoundFilter, RoundUpdate
 
 
 class EffectFeed:
@@ -34,3 +34,27 @@ class EffectFeed:
         for notice in page["notices"]:
             on_notice(notice)
         self.cursor = page["next_cursor"]
+
+
+class RoundFeed:
+    """A position in the round feed, valid at every replica and after any restart.
+
+    Without `cursor`, the feed starts with the open rounds. "now" omits them, and "0" starts with the whole history. A
+    cursor belongs to one `round_filter`. An update has no receipt, so act on effects and not on outcomes.
+    """
+
+    def __init__(self, client: Client, round_filter: RoundFilter | None = None, cursor: str = "") -> None:
+        self._client = client
+        self._round_filter = round_filter
+        self.cursor = cursor
+
+    def poll(self, on_update: Callable[[RoundUpdate], object], wait: float = 0) -> bool:
+        """Waits up to `wait` seconds for an update, passes one page to `on_update`, and returns whether more are ready.
+
+        If the request or the callback raises, `cursor` is unchanged.
+        """
+        page = self._client.list_round_updates(self._round_filter, self.cursor, wait)
+        for update in page["updates"]:
+            on_update(update)
+        self.cursor = page["next_cursor"]
+        return page.get("has_more", False)

@@ -179,6 +179,33 @@ class Round(RoundTerms, total=False):
     receipt: Receipt
 
 
+class RoundUpdate(RoundTerms, total=False):
+    """An opening if `status` is OPEN, and otherwise an outcome."""
+
+    id: Required[str]
+    status: Required[Literal["OPEN", "FINALIZED", "ABORTED"]]
+    committed_kw: int
+    abort_reason: Literal["TARGET_NOT_MET", "CANCELLED", "EXPIRED"]
+    shortfall_kw: int
+    decided_at: str
+
+
+class RoundFilter(TypedDict, total=False):
+    """A round's window must end after `window_start`, and start before `window_end`."""
+
+    home: str
+    product: str
+    kind: Literal["OPENING", "OUTCOME"]
+    window_start: str
+    window_end: str
+
+
+class RoundUpdatePage(TypedDict):
+    updates: list[RoundUpdate]
+    next_cursor: str
+    has_more: NotRequired[bool]
+
+
 class Effect(TypedDict):
     id: str
     round_id: str

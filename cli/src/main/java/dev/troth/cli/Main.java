@@ -24,6 +24,7 @@ import dev.troth.cli.round.PledgeCommand;
 import dev.troth.cli.round.RespondCommand;
 import dev.troth.cli.round.RoundsCommand;
 import dev.troth.cli.round.ShowCommand;
+import dev.troth.cli.round.UpdatesCommand;
 import dev.troth.cli.round.WatchCommand;
 import dev.troth.cli.round.WithdrawCommand;
 import dev.troth.cli.simulation.SimulateCommand;
@@ -70,6 +71,7 @@ public final class Main {
             ShowCommand.class,
             WatchCommand.class,
             RoundsCommand.class,
+            UpdatesCommand.class,
             EffectsCommand.class,
             RespondCommand.class,
             OpenAdrCommand.class,

@@ -381,6 +381,14 @@ class CommandTest {
             while (!succeed("show org-01:short").contains("ACKNOWLEDGED")) {
                 assertThat(agent.isAlive()).isTrue();
             }
+            assertThat(succeed(
+                            "updates --organization org-02 --after 0 --product reserve --home org-01 --window +1h/1h"))
+                    .containsSubsequence(
+                            "org-01:short OPEN: 40 MW of reserve", "org-01:short FINALIZED: 40 MW committed");
+            assertThat(resumeAfterWriteError(
+                            "updates --organization org-02 --kind outcome --after 0 --dir " + cluster.getDirectory()))
+                    .contains("org-01:short FINALIZED")
+                    .doesNotContain(" OPEN");
             assertThat(succeed("effects --resource org-02:battery")).contains("org-02:battery delivers 40 MW");
             assertThat(resumeAfterWriteError("effects --resource org-02:battery --dir " + cluster.getDirectory()))
                     .contains("org-02:battery delivers 40 MW");

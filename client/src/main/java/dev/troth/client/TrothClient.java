@@ -22,6 +22,8 @@ import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListResourcesResponse;
+import dev.troth.proto.ListRoundUpdatesRequest;
+import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
 import dev.troth.proto.OpenRoundRequest;
@@ -200,6 +202,14 @@ public final class TrothClient implements AutoCloseable {
 
     public CompletableFuture<ListRoundsResponse> listRounds(ListRoundsRequest request) {
         return read(TrothGrpc.getListRoundsMethod(), request);
+    }
+
+    /** {@link RoundFeed} keeps the cursor. */
+    public CompletableFuture<ListRoundUpdatesResponse> listRoundUpdates(ListRoundUpdatesRequest request) {
+        return readWithWait(
+                TrothGrpc.getListRoundUpdatesMethod(),
+                request.getWaitMillis(),
+                millis -> request.toBuilder().setWaitMillis(millis).build());
     }
 
     /** Completes once a replica has confirmed the subscription. */

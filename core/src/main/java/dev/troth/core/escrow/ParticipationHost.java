@@ -11,13 +11,16 @@ import dev.troth.core.state.Table;
 import dev.troth.core.state.WriteOnceIndex;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.view.RoundUpdates;
 import dev.troth.proto.Announce;
 import dev.troth.proto.DecidedRoundRow;
 import dev.troth.proto.Event;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.RoundUpdate;
 import dev.troth.proto.Window;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,9 @@ public final class ParticipationHost {
     private final long maxRoundBytes;
     /** Of the undecided rounds, by home. */
     private final Map<String, RoundBudget> budgets = new HashMap<>();
+
+    /** Of the executing block. */
+    private final List<RoundUpdate> updates = new ArrayList<>();
 
     private long decidedCount;
 
@@ -148,6 +154,10 @@ public final class ParticipationHost {
         log.append(round, Event.KindCase.PARTICIPATION, logged);
         round.applyEvent(event, log.getHeight());
         rounds.markChanged(round);
+        RoundUpdate update = RoundUpdates.fromEvent(round.getId(), round.getTerms(), event);
+        if (update != null) {
+            updates.add(update);
+        }
         if (event.hasAnnounced()) {
             addUndecided(round);
         } else if (event.hasOutcomeApplied()) {
@@ -155,6 +165,13 @@ public final class ParticipationHost {
             getBudget(round.getHomeId()).removeRound(round.getTerms());
             decided.put(Long.toString(++decidedCount), round.getId());
         }
+    }
+
+    /** Returns the block's entries of the round feed. */
+    public List<RoundUpdate> endBlock() {
+        List<RoundUpdate> blockUpdates = List.copyOf(updates);
+        updates.clear();
+        return blockUpdates;
     }
 
     /** Returns the undecided rounds in priority order. The caller must not change the set. */

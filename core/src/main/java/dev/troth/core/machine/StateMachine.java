@@ -109,6 +109,7 @@ public final class StateMachine {
                 pledges.answeredPledges(),
                 pledges.effects(),
                 pledges.notices(),
+                actors.participations.endBlock(),
                 getNextTimerMillis(),
                 nextKeySet,
                 input.block.getCheckpoint() ? captureChanges(input.height) : List.of());

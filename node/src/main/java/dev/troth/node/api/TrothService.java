@@ -9,6 +9,7 @@ import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.node.api.feed.AgentGrants;
 import dev.troth.node.api.feed.EffectFeed;
+import dev.troth.node.api.feed.RoundFeed;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaService;
@@ -34,6 +35,8 @@ import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListResourcesResponse;
+import dev.troth.proto.ListRoundUpdatesRequest;
+import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
 import dev.troth.proto.OpenRoundRequest;
@@ -75,6 +78,7 @@ public final class TrothService {
     private final StateReads stateReads;
     private final RoundReads roundReads;
     private final EffectReads effectReads;
+    private final RoundFeedReads roundFeedReads;
     private final ArchiveReads archiveReads;
     private final OutcomeSubscriptions outcomes;
     private volatile FeedCounts feedCounts = FeedCounts.NONE;
@@ -104,12 +108,22 @@ public final class TrothService {
         roundReads = new RoundReads(replica, executor, smallViewExecutor, bulkExecutor, receipts, roundWaiters);
         effectReads = new EffectReads(
                 environment, replica, feed, grants, admission, queryExecutor, new WaitRegistry(environment, executor));
+        RoundFeed roundFeed =
+                new RoundFeed(replica.getStateReader(), replica.getHistory().getCertifiedHeight());
+        roundFeedReads = new RoundFeedReads(
+                environment,
+                replica,
+                roundFeed,
+                new ArchivedRoundUpdates(replica, bulkExecutor),
+                smallViewExecutor,
+                new WaitRegistry(environment, executor));
         archiveReads = new ArchiveReads(replica, bulkExecutor);
         outcomes = new OutcomeSubscriptions(executor);
         // The projections come first, so that a request that a block wakes finds them up to date.
         replica.addListener(tokens);
         replica.addListener(feed);
         replica.addListener(grants);
+        replica.addListener(roundFeed);
         replica.addListener(block -> executor.execute(() -> onCertified(block)));
     }
 
@@ -173,6 +187,11 @@ public final class TrothService {
                 Permission.READ,
                 RequestCosts.estimateListing(request.getLimit()),
                 () -> stateReads.listRounds(request));
+    }
+
+    public CompletableFuture<ListRoundUpdatesResponse> listRoundUpdates(
+            Caller caller, ListRoundUpdatesRequest request) {
+        return access.runLongPoll(caller, callEnded -> roundFeedReads.listUpdates(request, callEnded));
     }
 
     /** Throws {@link ApiException} if the stream is refused. */
@@ -292,6 +311,7 @@ public final class TrothService {
         BlockEvents events = block.output().events();
         List<Event> roundEvents = events.list(Event.KindCase.PARTICIPATION);
         roundReads.signalWaiters(roundEvents);
+        roundFeedReads.signalWaiters(block.output().roundUpdates());
         if (outcomes.hasSubscribers()) {
             outcomes.publish(roundEvents);
         }

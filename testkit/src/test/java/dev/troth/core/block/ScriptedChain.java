@@ -62,6 +62,7 @@ public final class ScriptedChain {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 Long.MAX_VALUE,
                 nextKeySet,
                 List.of());

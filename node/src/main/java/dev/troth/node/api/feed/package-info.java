@@ -1,2 +1,2 @@
-/** The durable effect feed: a projection of the organization's effects and notices. */
+/** The durable feeds: projections of the organization's effects and notices, and of its rounds' openings and outcomes. */
 package dev.troth.node.api.feed;

@@ -19,6 +19,7 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListResourcesRequest;
+import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
@@ -71,6 +72,12 @@ final class Endpoints {
                     GetRoundRequest.getDefaultInstance(),
                     TrothService::getRound),
             create("ListRounds", GET, "/v1/rounds", ListRoundsRequest.getDefaultInstance(), TrothService::listRounds),
+            create(
+                    "ListRoundUpdates",
+                    GET,
+                    "/v1/round-updates",
+                    ListRoundUpdatesRequest.getDefaultInstance(),
+                    TrothService::listRoundUpdates),
             create("SubmitPledge", PUT, PLEDGE, SubmitPledgeRequest.getDefaultInstance(), TrothService::submitPledge),
             create(
                     "WithdrawPledge",

@@ -18,7 +18,6 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Role;
 import dev.troth.protocol.Identifiers;
-import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,15 +159,4 @@ class AgentFeedTest extends AgentScenario {
     }
 
     /** Each command makes a block, and a block after a pause is a checkpoint. */
-    private void checkpointAndRestart() {
-        for (int count = 0; count < 3; count++) {
-            simulation.runFor(Duration.ofSeconds(10));
-            setAgents("filler");
-        }
-        participant.getReplicas().stream()
-                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
-                .toList()
-                .forEach(Runnable::run);
-        waitUntilReady(participant);
-    }
 }

@@ -12,6 +12,7 @@ import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Role;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -68,6 +69,18 @@ abstract class AgentScenario extends TwoOrganizationScenario {
                 .getId();
         Stream.of(pledgeNames).forEach(name -> submit(roundId, name, createTerms(resourceName, 1)));
         simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    void checkpointAndRestart() {
+        for (int count = 0; count < 3; count++) {
+            simulation.runFor(Duration.ofSeconds(10));
+            setAgents("filler");
+        }
+        participant.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList()
+                .forEach(Runnable::run);
+        waitUntilReady(participant);
     }
 
     static Function<TrothService, CompletableFuture<ListEffectsResponse>> readFeed(

@@ -25,6 +25,7 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.Member;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
@@ -106,6 +107,15 @@ class ReleasedDataTest {
                     .extracting(Effect::getId)
                     .containsExactly(
                             "org-2:committed", "org-2:checkpointed", "org-2:archived", "org-2:logged", "org-2:new");
+            var history = ListRoundUpdatesRequest.newBuilder().setAfter("0").build();
+            assertThat(cluster.call(PARTICIPANT, service -> service.listRoundUpdates(ADMIN, history))
+                            .getUpdatesList())
+                    .map(update -> update.getId() + " " + update.getTerms().getTargetKw() + " " + update.getStatus())
+                    .containsExactly(
+                            "org-1:settled 1 ROUND_STATUS_OPEN",
+                            "org-1:settled 1 ROUND_STATUS_FINALIZED",
+                            "org-1:round 4 ROUND_STATUS_OPEN",
+                            "org-1:round 4 ROUND_STATUS_FINALIZED");
         }
     }
 

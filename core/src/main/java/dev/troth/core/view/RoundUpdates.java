@@ -1,0 +1,41 @@
+package dev.troth.core.view;
+
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.ParticipationEvent;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.RoundUpdate;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the entries of the round feed. A cursor counts a block's entries, so which events have one never changes. */
+public final class RoundUpdates {
+    private RoundUpdates() {}
+
+    public static RoundUpdate createOpening(String roundId, RoundTerms terms) {
+        return RoundUpdate.newBuilder()
+                .setId(roundId)
+                .setStatus(RoundStatus.ROUND_STATUS_OPEN)
+                .setTerms(terms)
+                .build();
+    }
+
+    /** Returns null unless {@code event} is an announcement or an outcome. */
+    public static @Nullable RoundUpdate fromEvent(String roundId, RoundTerms terms, ParticipationEvent event) {
+        if (event.hasAnnounced()) {
+            return createOpening(roundId, terms);
+        }
+        if (!event.hasOutcomeApplied()) {
+            return null;
+        }
+        OutcomeSummary outcome = event.getOutcomeApplied();
+        return RoundUpdate.newBuilder()
+                .setId(roundId)
+                .setStatus(outcome.getStatus())
+                .setTerms(terms)
+                .setCommittedKw(outcome.getCommittedKw())
+                .setAbortReason(outcome.getAbortReason())
+                .setShortfallKw(outcome.getShortfallKw())
+                .setDecidedAtMillis(outcome.getDecidedAtMillis())
+                .build();
+    }
+}

@@ -1,0 +1,92 @@
+package dev.troth.node.api;
+
+import dev.troth.core.view.RoundUpdates;
+import dev.troth.node.api.feed.RoundCursor;
+import dev.troth.node.api.feed.RoundFeed;
+import dev.troth.proto.ListRoundUpdatesResponse;
+import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.Round;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.RoundUpdate;
+
+/** Collects one response of the round feed, and advances its cursor. Not thread-safe. */
+final class RoundUpdatePage {
+    /** In updates examined. A page ends here even if it is empty, so that no filter makes a request long. */
+    private static final int MAX_WORK = 20_000;
+
+    /** A read of the store or of the state costs about as much as this many updates. */
+    private static final int WORK_PER_READ = 20;
+
+    private final ListRoundUpdatesResponse.Builder response = ListRoundUpdatesResponse.newBuilder();
+    private final RoundFilter filter;
+    private final int limit;
+    private RoundCursor cursor;
+    private long byteCount;
+    private int work;
+
+    RoundUpdatePage(RoundFilter filter, int limit, RoundCursor cursor) {
+        this.filter = filter;
+        this.limit = limit;
+        this.cursor = cursor;
+    }
+
+    RoundCursor getCursor() {
+        return cursor;
+    }
+
+    int getMissingCount() {
+        return limit - response.getUpdatesCount();
+    }
+
+    boolean isEmpty() {
+        return response.getUpdatesCount() == 0;
+    }
+
+    boolean isFull() {
+        return getMissingCount() == 0 || byteCount >= ApiLimits.MAX_PAGE_BYTES || work >= MAX_WORK;
+    }
+
+    /** Requires that {@code listing} continues the cursor's, with at most {@link #getMissingCount} rounds. */
+    void addOpenRounds(ListRoundsResponse listing) {
+        work += WORK_PER_READ;
+        for (Round round : listing.getRoundsList()) {
+            if (round.getStatus() == RoundStatus.ROUND_STATUS_OPEN) {
+                offerUpdate(RoundUpdates.createOpening(round.getId(), round.getTerms()));
+            }
+        }
+        cursor = new RoundCursor(cursor.position(), listing.getNextCursor().isEmpty() ? null : listing.getNextCursor());
+    }
+
+    /** Requires that {@code range} starts at the cursor, and that the page is not full. */
+    void addRange(RoundFeed.Range range) {
+        for (RoundFeed.Entry entry : range.entries()) {
+            offerUpdate(entry.update());
+            if (isFull()) {
+                cursor = new RoundCursor(entry.position() + 1, null);
+                return;
+            }
+        }
+        work += WORK_PER_READ;
+        cursor = new RoundCursor(range.end(), null);
+    }
+
+    /** As {@link #addRange}, for a range that took hundreds of reads of the archive. */
+    void addArchivedRange(RoundFeed.Range range) {
+        addRange(range);
+        work += MAX_WORK / 10;
+    }
+
+    ListRoundUpdatesResponse toResponse(String organizationId) {
+        return response.setNextCursor(cursor.format(organizationId))
+                .setHasMore(isFull())
+                .build();
+    }
+
+    private void offerUpdate(RoundUpdate update) {
+        work++;
+        if (filter.matches(update)) {
+            response.addUpdates(update);
+            byteCount += update.getSerializedSize();
+        }
+    }
+}
