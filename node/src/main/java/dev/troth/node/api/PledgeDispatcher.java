@@ -209,6 +209,10 @@ final class PledgeDispatcher {
                     environment.getMonotonicNanos() + ApiLimits.ANNOUNCEMENT_TIMEOUT.toNanos();
         }
         long deadlineNanos = group.announcementDeadlineNanos;
+        submissionsByUnknownRound.keySet().stream()
+                .map(Identifiers::getOrganizationId)
+                .distinct()
+                .forEach(replica::requestAnnouncements);
         submissionsByUnknownRound.forEach((roundId, waiting) ->
                 roundWaiters.register(List.of(roundId), deadlineNanos, () -> submit(waiting), () -> {
                     ApiError error = UnknownRounds.createError(replica.getOrganizationId(), roundId);

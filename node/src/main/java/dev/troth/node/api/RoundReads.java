@@ -146,6 +146,7 @@ final class RoundReads {
         if (Identifiers.getOrganizationId(roundId).equals(replica.getOrganizationId())) {
             return CompletableFuture.completedFuture(false);
         }
+        replica.requestAnnouncements(Identifiers.getOrganizationId(roundId));
         return waiters.waitForSignal(
                 List.of(roundId), ApiLimits.ANNOUNCEMENT_TIMEOUT, callEnded, () -> isKnown(roundId, true));
     }

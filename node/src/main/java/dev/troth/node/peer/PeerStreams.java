@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.view.BlockOutput;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.InboxState;
@@ -24,8 +25,13 @@ import dev.troth.proto.Member;
 import dev.troth.proto.MemberStatus;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.PeerStatus;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.RoundUpdate;
 import dev.troth.proto.Slice;
+import dev.troth.protocol.Identifiers;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -50,6 +56,9 @@ public final class PeerStreams implements Projection {
     private final StreamServer server;
     private final CertificatePrefetcher prefetcher;
     private final AtomicReference<@Nullable StreamReceiver> receiver = new AtomicReference<>();
+    /** On the monotonic clock, by sender. Confined to the sending executor. */
+    private final Map<String, Long> lastFlushNanos = new HashMap<>();
+
     private int sparePeerIndex;
 
     /** Registers with {@code links}, so call it before they start. {@code signingKeys} sign relay grants. */
@@ -141,6 +150,25 @@ public final class PeerStreams implements Projection {
         prefetcher.submitBlock(blockBytes);
     }
 
+    /**
+     * Asks {@code senderId} for the batches that it is delaying, through the replica that receives its stream. This is
+     * a hint: if it is lost, they arrive after the batching interval.
+     */
+    public void requestFlush(String senderId) {
+        sendExecutor.execute(() -> {
+            long nowNanos = context.getEnvironment().getMonotonicNanos();
+            Long lastNanos = lastFlushNanos.get(senderId);
+            if (!context.getInboxState().hasPeer(senderId)
+                    || (lastNanos != null && nowNanos - lastNanos < LinkSettings.FLUSH_DURATION_NANOS / 2)) {
+                return;
+            }
+            lastFlushNanos.put(senderId, nowNanos);
+            if (!flushIfReceiving(senderId)) {
+                broadcastReport(GroupReport.newBuilder().setFlushSenderId(senderId));
+            }
+        });
+    }
+
     /** Returns false only if the leader has had no working route from that organization for some seconds. */
     public boolean isReachable(String organizationId) {
         return statuses.isReachable(organizationId);
@@ -156,7 +184,7 @@ public final class PeerStreams implements Projection {
 
     @Override
     public void onCertified(CertifiedBlock block) {
-        // The task captures only these three, so a queue of tasks keeps no block's inputs or events alive.
+        // The task captures only these values, so a queue of tasks keeps no block's inputs or events alive.
         ChainState state = block.sealed().getChainState();
         StreamHeads heads = block.sealed().getStreamHeads();
         Certificate certificate = block.certificate();
@@ -167,7 +195,8 @@ public final class PeerStreams implements Projection {
                 statuses.recordBatch(batch);
             }
         }
-        sendExecutor.execute(() -> server.onCertified(state, heads, certificate));
+        boolean isUrgent = opensShortRound(block.output());
+        sendExecutor.execute(() -> server.onCertified(state, heads, certificate, isUrgent));
     }
 
     @Override
@@ -180,6 +209,19 @@ public final class PeerStreams implements Projection {
         index.onStored(height);
     }
 
+    /** This is not part of {@code OutgoingBatch.urgent}, so that it also serves the rounds of rules version 1. */
+    private boolean opensShortRound(BlockOutput output) {
+        for (RoundUpdate update : output.roundUpdates()) {
+            if (update.getStatus() == RoundStatus.ROUND_STATUS_OPEN
+                    && update.getTerms().getDeadlineMillis() - output.timeMillis()
+                            <= LinkSettings.MAX_SHORT_ROUND_MILLIS
+                    && Identifiers.getOrganizationId(update.getId()).equals(context.getOrganizationId())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void replaceReceiver(@Nullable StreamReceiver next) {
         StreamReceiver previous = receiver.getAndSet(next);
         if (previous != null) {
@@ -189,7 +231,7 @@ public final class PeerStreams implements Projection {
 
     private void onTick() {
         long intervalMillis = context.getSettings().getHeartbeatIntervalMillis();
-        broadcastReport(List.of());
+        broadcastReport(GroupReport.newBuilder());
         group.onTick();
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
@@ -217,21 +259,28 @@ public final class PeerStreams implements Projection {
 
     private void publishStatuses(List<PeerStatus> peerStatuses) {
         statuses.update(peerStatuses);
-        broadcastReport(peerStatuses);
+        broadcastReport(GroupReport.newBuilder().addAllPeers(peerStatuses));
     }
 
-    private void broadcastReport(List<PeerStatus> peerStatuses) {
-        GroupReport report = GroupReport.newBuilder()
-                .setCertifiedHeight(context.getHeight())
-                .addAllPeers(peerStatuses)
-                .setRelease(Release.VERSION)
-                .build();
-        links.broadcast(GroupChannel.PEER_STATUS, report.toByteString());
+    private boolean flushIfReceiving(String senderId) {
+        StreamReceiver current = receiver.get();
+        if (current != null) {
+            receiveExecutor.execute(() -> current.requestFlush(senderId));
+        }
+        return current != null;
+    }
+
+    private void broadcastReport(GroupReport.Builder report) {
+        report.setCertifiedHeight(context.getHeight()).setRelease(Release.VERSION);
+        links.broadcast(GroupChannel.PEER_STATUS, report.build().toByteString());
     }
 
     private void onGroupReport(String senderId, ByteString message) {
         GroupReport report = Protobufs.parseTrusted(GroupReport.parser(), message, "report of " + senderId);
         group.onReport(senderId, report);
+        if (!report.getFlushSenderId().isEmpty()) {
+            flushIfReceiving(report.getFlushSenderId());
+        }
         if (report.getPeersCount() > 0 && receiver.get() == null) {
             statuses.update(report.getPeersList());
         }

@@ -145,6 +145,14 @@ final class ReceivedStream {
         sendRequest(subscription, createRequest(subscription));
     }
 
+    /** Asks the sender for the batches that it is delaying. A subscription that starts later gets them unasked. */
+    void requestFlush() {
+        Subscription active = routes.getActive();
+        if (active != null) {
+            sendRequest(active, createRequest(active).setFlush(true));
+        }
+    }
+
     void sendCancellation(Subscription subscription) {
         subscription.link.send(createRequest(subscription).setCancel(true).build());
     }

@@ -29,8 +29,8 @@ final class RecentBatches {
     private final Map<String, Long> urgentEndSequences = new HashMap<>();
     private long byteCount;
 
-    /** Adds the block that produced {@code state}. */
-    void add(ChainState state, StreamHeads heads, Certificate certificate) {
+    /** Adds the block that produced {@code state}. {@code isUrgent} makes all of its batches urgent. */
+    void add(ChainState state, StreamHeads heads, Certificate certificate, boolean isUrgent) {
         long blockBytes = heads.getBatches().stream()
                 .mapToLong(RecentBatches::estimateBytes)
                 .sum();
@@ -39,7 +39,7 @@ final class RecentBatches {
         byteCount += block.byteCount();
         for (OutgoingBatch batch : heads.getBatches()) {
             getStream(batch.getReceiver()).put(batch.getFirstSequence(), new CachedBatch(block, batch));
-            if (batch.getUrgent()) {
+            if (isUrgent || batch.getUrgent()) {
                 urgentEndSequences.put(batch.getReceiver(), getEndSequence(batch));
             }
         }

@@ -31,6 +31,9 @@ final class ServedStream implements StreamSession {
     /** No slice starts at or after this message. Only a relay has such a limit. */
     private long grantedEndSequence;
 
+    /** On the monotonic clock. No batch is delayed before this time. */
+    private long flushEndNanos;
+
     private long sentBytes;
     private long limitBytes;
     private ByteString slice = ByteString.EMPTY;
@@ -54,6 +57,7 @@ final class ServedStream implements StreamSession {
                         request.getRelay().getEncryptionKey(),
                         context.getEnvironment().getRandom());
         dueEndSequence = server.getSentCount(receiver);
+        flushEndNanos = context.getEnvironment().getMonotonicNanos();
         // An expired subscription resumes under its old id, with the receiver's count.
         sentBytes = request.getReceivedBytes();
     }
@@ -63,6 +67,9 @@ final class ServedStream implements StreamSession {
         nextSequence = Math.max(nextSequence, request.getCursor());
         grantedEndSequence = encryptor != null ? request.getCursor() + RelayGrants.MESSAGES_PER_GRANT : Long.MAX_VALUE;
         limitBytes = request.getReceivedBytes() + request.getWindowBytes();
+        if (request.getFlush()) {
+            flushEndNanos = context.getEnvironment().getMonotonicNanos() + LinkSettings.FLUSH_DURATION_NANOS;
+        }
         sendHeartbeat(StreamHeartbeat.newBuilder()
                 .setRequestNanos(request.getRequestNanos())
                 .setWallMillis(context.getEnvironment().getWallMillis()));
@@ -113,7 +120,8 @@ final class ServedStream implements StreamSession {
         if (readingArchive || nextSequence >= Math.min(server.getSentCount(receiver), grantedEndSequence)) {
             return false;
         }
-        if (nextSequence >= Math.max(dueEndSequence, server.getUrgentEndSequence(receiver))) {
+        if (nextSequence >= Math.max(dueEndSequence, server.getUrgentEndSequence(receiver))
+                && context.getEnvironment().getMonotonicNanos() - flushEndNanos >= 0) {
             scheduleFlush();
             return false;
         }

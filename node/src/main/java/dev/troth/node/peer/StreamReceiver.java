@@ -139,6 +139,13 @@ final class StreamReceiver {
         }
     }
 
+    void requestFlush(String sender) {
+        ReceivedStream stream = streams.get(sender);
+        if (stream != null && !stopped) {
+            stream.requestFlush();
+        }
+    }
+
     void onLinkDrained(ReplicaLink link) {
         ReceivedStream stream = streams.get(link.getOrganizationId());
         if (stream != null && !stopped) {

@@ -76,9 +76,9 @@ final class StreamServer {
         this.state = state;
     }
 
-    void onCertified(ChainState state, StreamHeads heads, Certificate certificate) {
+    void onCertified(ChainState state, StreamHeads heads, Certificate certificate, boolean isUrgent) {
         this.state = state;
-        recent.add(state, heads, certificate);
+        recent.add(state, heads, certificate, isUrgent);
         for (OutgoingBatch batch : heads.getBatches()) {
             for (Session session : sessionsByReceiver.getOrDefault(batch.getReceiver(), List.of())) {
                 session.stream.onBatchCertified();

@@ -285,6 +285,11 @@ public final class Replica implements ReplicaService {
     }
 
     @Override
+    public void requestAnnouncements(String homeId) {
+        peers.requestFlush(homeId);
+    }
+
+    @Override
     public CompletableFuture<Void> declareDiskIntact(Caller caller, String reason) {
         log.declareDiskIntact();
         OperatorAction action = OperatorAction.newBuilder()

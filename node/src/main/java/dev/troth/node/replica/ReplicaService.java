@@ -59,6 +59,9 @@ public interface ReplicaService {
     /** Returns false only if {@code organizationId} is known to be unreachable. */
     boolean isReachable(String organizationId);
 
+    /** Asks {@code homeId} to send the announcements that it is batching. It ignores an id that is not a peer's. */
+    void requestAnnouncements(String homeId);
+
     /** Ends this replica's recovery wait. The future completes when the decision is in the organization's log. */
     CompletableFuture<Void> declareDiskIntact(Caller caller, String reason);
 
