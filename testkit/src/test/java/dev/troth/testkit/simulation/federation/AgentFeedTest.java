@@ -157,6 +157,4 @@ class AgentFeedTest extends AgentScenario {
                 .build();
         return service -> service.respondToEffect(caller, request);
     }
-
-    /** Each command makes a block, and a block after a pause is a checkpoint. */
 }

@@ -71,6 +71,7 @@ abstract class AgentScenario extends TwoOrganizationScenario {
         simulation.runFor(Duration.ofSeconds(5));
     }
 
+    /** Each command makes a block, and a block after a pause is a checkpoint. */
     void checkpointAndRestart() {
         for (int count = 0; count < 3; count++) {
             simulation.runFor(Duration.ofSeconds(10));
