@@ -385,10 +385,11 @@ class CommandTest {
                             "updates --organization org-02 --after 0 --product reserve --home org-01 --window +1h/1h"))
                     .containsSubsequence(
                             "org-01:short OPEN: 40 MW of reserve", "org-01:short FINALIZED: 40 MW committed");
+            succeed("open org-01:listed --product listed --target 1MW --deadline +30m --window +1h/1h");
             assertThat(resumeAfterWriteError(
-                            "updates --organization org-02 --kind outcome --after 0 --dir " + cluster.getDirectory()))
-                    .contains("org-01:short FINALIZED")
-                    .doesNotContain(" OPEN");
+                            "updates --organization org-01 --kind opening --dir " + cluster.getDirectory()))
+                    .contains("org-01:listed OPEN")
+                    .doesNotContain("org-01:short");
             assertThat(succeed("effects --resource org-02:battery")).contains("org-02:battery delivers 40 MW");
             assertThat(resumeAfterWriteError("effects --resource org-02:battery --dir " + cluster.getDirectory()))
                     .contains("org-02:battery delivers 40 MW");
