@@ -8,9 +8,6 @@ record LinkSettings(int organizationCount) {
     /** How long a sender delays nothing after a request to flush. It covers a serving replica that is a few blocks behind. */
     static final long FLUSH_DURATION_NANOS = 100_000_000;
 
-    /** The announcement of a round that lives no longer is urgent. Batching takes about 3% of a longer one at most. */
-    static final long MAX_SHORT_ROUND_MILLIS = 30_000;
-
     /** Returns 100 ms for up to 25 organizations, rising to 250 ms. */
     long getHeartbeatIntervalMillis() {
         return Math.clamp(4L * organizationCount, 100, 250);

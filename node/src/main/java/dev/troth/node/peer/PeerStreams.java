@@ -54,6 +54,7 @@ public final class PeerStreams implements Projection {
     private final Tunnels tunnels;
     private final PeerStatusTable statuses;
     private final StreamServer server;
+    private final UrgentAnnouncements announcements;
     private final CertificatePrefetcher prefetcher;
     private final AtomicReference<@Nullable StreamReceiver> receiver = new AtomicReference<>();
     /** On the monotonic clock, by sender. Confined to the sending executor. */
@@ -78,6 +79,7 @@ public final class PeerStreams implements Projection {
         receiveExecutor = environment.createExecutor("peer-receive");
         SerialExecutor diskExecutor = environment.createExecutor("peer-disk");
         prefetcher = new CertificatePrefetcher(context, receiveExecutor);
+        announcements = new UrgentAnnouncements(organizationId);
         index = new StreamIndex(store);
         evidence = new EvidenceStore(environment.openDisk("evidence"), diskExecutor);
         grants = new RelayGrants(context, history, signingKeys, diskExecutor);
@@ -195,7 +197,7 @@ public final class PeerStreams implements Projection {
                 statuses.recordBatch(batch);
             }
         }
-        boolean isUrgent = opensShortRound(block.output());
+        boolean isUrgent = announcements.isUrgent(block.output());
         sendExecutor.execute(() -> server.onCertified(state, heads, certificate, isUrgent));
     }
 
@@ -207,19 +209,6 @@ public final class PeerStreams implements Projection {
     @Override
     public void onStored(long height) {
         index.onStored(height);
-    }
-
-    /** This is not part of {@code OutgoingBatch.urgent}, so that it also serves the rounds of rules version 1. */
-    private boolean opensShortRound(BlockOutput output) {
-        for (RoundUpdate update : output.roundUpdates()) {
-            if (update.getStatus() == RoundStatus.ROUND_STATUS_OPEN
-                    && update.getTerms().getDeadlineMillis() - output.timeMillis()
-                            <= LinkSettings.MAX_SHORT_ROUND_MILLIS
-                    && Identifiers.getOrganizationId(update.getId()).equals(context.getOrganizationId())) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private void replaceReceiver(@Nullable StreamReceiver next) {

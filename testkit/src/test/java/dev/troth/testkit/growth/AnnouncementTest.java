@@ -1,5 +1,6 @@
 package dev.troth.testkit.growth;
 
+import org.junit.jupiter.api.BeforeEach;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,10 +57,17 @@ class AnnouncementTest {
         simulation.runFor(Duration.ofSeconds(1));
     }
 
+    @BeforeEach
+    void refillRateLimit() {
+        simulation.runFor(Duration.ofSeconds(10));
+    }
+
     @Test
-    void shortRoundIsAnnouncedAtOnceAndLongRoundIsBatched() {
-        assertThat(countListingOrganizations(SHORT)).isEqualTo(ORGANIZATION_COUNT);
+    void onlyShortRoundsWithinTheRateLimitAreAnnouncedAtOnce() {
         assertThat(countListingOrganizations(LONG)).isLessThan(ORGANIZATION_COUNT * 3 / 4);
+        assertThat(countListingOrganizations(SHORT)).isEqualTo(ORGANIZATION_COUNT);
+        assertThat(countListingOrganizations(SHORT)).isEqualTo(ORGANIZATION_COUNT);
+        assertThat(countListingOrganizations(SHORT)).isLessThan(ORGANIZATION_COUNT * 3 / 4);
     }
 
     @Test
