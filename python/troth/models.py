@@ -174,6 +174,7 @@ class Round(RoundTerms, total=False):
     settled: bool
     rules_version: int
     remaining_kw: int
+    pledged_by: str
     pledges_filtered: bool
     receipt_withheld: bool
     receipt: Receipt

@@ -29,6 +29,8 @@ final class RoundSnapshot implements RoundView {
         RoundActor round = findRoundActor(actors, participation);
         if (round != null) {
             RoundViews.describeRound(round, summary);
+        } else {
+            summary.setPledgedBy(actors.organizationId);
         }
         int count = round == null ? ParticipationViews.getOfferedCount(participation) : summary.getPledgeCount();
         storedPledgeCount = count;

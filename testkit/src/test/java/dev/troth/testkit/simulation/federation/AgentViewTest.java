@@ -107,6 +107,14 @@ class AgentViewTest extends AgentScenario {
     }
 
     @Test
+    void viewAwayFromTheHomeSaysWhosePledgesItCounts() {
+        openRound(Duration.ofSeconds(1));
+
+        assertThat(waitForOutcome(FIRST).getPledgedBy()).isEqualTo("org-2");
+        assertThat(readRound().getPledgedBy()).isEmpty();
+    }
+
+    @Test
     void cursorOfAListingNamesNoResourceOfAnotherAgent() {
         var request = ListResourcesRequest.newBuilder().setLimit(1);
 
