@@ -7,8 +7,8 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
-import dev.troth.proto.ListRoundsRequest;
-import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.ListRoundUpdatesRequest;
+import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RoundStatus;
@@ -88,11 +88,15 @@ class LostHomeAgentTest extends TrothGrpc.TrothImplBase {
         response.onCompleted();
     }
 
+    /** The long poll after the first page never returns. */
     @Override
-    public void listRounds(ListRoundsRequest request, StreamObserver<ListRoundsResponse> response) {
-        var page = ListRoundsResponse.newBuilder();
+    public void listRoundUpdates(ListRoundUpdatesRequest request, StreamObserver<ListRoundUpdatesResponse> response) {
+        if (!request.getAfter().isEmpty()) {
+            return;
+        }
+        var page = ListRoundUpdatesResponse.newBuilder().setNextCursor("end");
         for (int index = 0; index <= LOST_ROUND_COUNT; index++) {
-            page.addRoundsBuilder()
+            page.addUpdatesBuilder()
                     .setId(index < LOST_ROUND_COUNT ? "lost:" + index : HEALTHY_ROUND_ID)
                     .setStatus(RoundStatus.ROUND_STATUS_OPEN);
         }

@@ -1,6 +1,5 @@
 package dev.troth.testkit.growth;
 
-import org.junit.jupiter.api.BeforeEach;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +24,7 @@ import java.util.LongSummaryStatistics;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 
