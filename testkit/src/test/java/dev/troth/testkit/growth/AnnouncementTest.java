@@ -59,11 +59,15 @@ class AnnouncementTest {
 
     @BeforeEach
     void refillRateLimit() {
+        setRemoteLatency(Duration.ofMillis(20));
         simulation.runFor(Duration.ofSeconds(10));
     }
 
     @Test
     void onlyShortRoundsWithinTheRateLimitAreAnnouncedAtOnce() {
+        // The simulation delays some frames fivefold, and those too must arrive before the count.
+        setRemoteLatency(Duration.ofMillis(5));
+
         assertThat(countListingOrganizations(LONG)).isLessThan(ORGANIZATION_COUNT * 3 / 4);
         assertThat(countListingOrganizations(SHORT)).isEqualTo(ORGANIZATION_COUNT);
         assertThat(countListingOrganizations(SHORT)).isEqualTo(ORGANIZATION_COUNT);
@@ -114,6 +118,10 @@ class AnnouncementTest {
         System.out.println("feed and pledge, short: " + millis);
         assertThat(millis.getCount()).isEqualTo(ORGANIZATION_COUNT - 1);
         assertThat(millis.getAverage()).isLessThan(110);
+    }
+
+    private void setRemoteLatency(Duration latency) {
+        simulation.getNetwork().setLatency(Duration.ofMillis(1).dividedBy(4), latency);
     }
 
     private long getMillisSince(long startNanos) {
