@@ -87,6 +87,7 @@ final class InputPreparer {
                     ACTIVATE,
                     CONFIRM,
                     NOTICE,
+                    TOTAL,
                     CONTROL,
                     KIND_NOT_SET -> false;
         };
