@@ -175,18 +175,15 @@ class Round(RoundTerms, total=False):
     rules_version: int
     remaining_kw: int
     pledged_by: str
-    reported_kw: int
-    reported_at: str
     pledges_filtered: bool
     receipt_withheld: bool
     receipt: Receipt
 
 
 class RoundUpdate(RoundTerms, total=False):
+    """An opening if `status` is OPEN, and otherwise an outcome."""
+
     id: Required[str]
-    kind: Required[Literal["OPENING", "TOTAL", "OUTCOME"]]
-    reported_kw: int
-    reported_at: str
     status: Required[Literal["OPEN", "FINALIZED", "ABORTED"]]
     committed_kw: int
     abort_reason: Literal["TARGET_NOT_MET", "CANCELLED", "EXPIRED"]
@@ -199,7 +196,7 @@ class RoundFilter(TypedDict, total=False):
 
     home: str
     product: str
-    kind: Literal["OPENING", "TOTAL", "OUTCOME"]
+    kind: Literal["OPENING", "OUTCOME"]
     window_start: str
     window_end: str
 

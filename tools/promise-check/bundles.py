@@ -75,7 +75,6 @@ decode_event = create_decoder(
         23: ("notice_sent", create_decoder({2: ("numbers", decode_packed_varints)})),
         24: ("previous_hash", bytes),
         25: ("asked_early", decode_organization_ids),
-        26: ("total_sent", bytes),
     }
 )
 decode_run = create_decoder(

@@ -40,8 +40,6 @@ public enum Check {
     FRESH_CONFIRMATION,
     /** Before its deadline, a round only asks each organization once, asks idle shared pledges, and releases locks. */
     EARLY_REQUESTS,
-    /** Each total is true, crosses a threshold within the rate limit, and reaches the audience unchanged. */
-    ROUND_TOTALS,
     /** A round is settled only when every effect is known to be issued or cancelled. */
     SETTLEMENT,
     /** Nothing is decided or issued for a window that has ended, and nothing expires earlier. */

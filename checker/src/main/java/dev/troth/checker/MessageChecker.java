@@ -80,14 +80,6 @@ final class MessageChecker {
         if (round == null) {
             return;
         }
-        if (event.getRound().hasTotalSent()) {
-            for (String memberId : round.audience) {
-                expect(
-                        memberId,
-                        round.id,
-                        StreamMessage.newBuilder().setTotal(event.getRound().getTotalSent()));
-            }
-        }
         if (event.getRound().hasNoticeSent()) {
             Notice notice = event.getRound().getNoticeSent();
             for (String memberId : round.audience) {
@@ -152,7 +144,7 @@ final class MessageChecker {
     private void checkSent(String roundId, Message message) {
         StreamMessage body = message.body();
         switch (body.getKindCase()) {
-            case CONFIRM, CONFIRMED, ACTIVATED, NOTICE, TOTAL -> takeExpected(message.peerId(), body);
+            case CONFIRM, CONFIRMED, ACTIVATED, NOTICE -> takeExpected(message.peerId(), body);
             case VOTES -> {
                 NavigableSet<Long> unanswered = prepareMillisByRound.get(roundId);
                 if (unanswered != null) {
@@ -218,7 +210,6 @@ final class MessageChecker {
     private void report(String problem, Expected message) {
         Check check = switch (message.body().getKindCase()) {
             case NOTICE -> NOTICES;
-            case TOTAL -> Check.ROUND_TOTALS;
             case ACTIVATED -> SETTLEMENT;
             default -> FRESH_CONFIRMATION;
         };

@@ -20,7 +20,6 @@ import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
-import dev.troth.proto.Total;
 import dev.troth.protocol.Identifiers;
 
 /** Compares what clients were told with the logs. Thread-safe. */
@@ -159,14 +158,6 @@ final class ObservationChecker {
         RoundModel logged = federation.findRound(round.getId());
         if (logged != null && !RulesVersion.decode(round.getRulesVersion()).equals(logged.version)) {
             violations.add(RULES_VERSION, "%s reported another version for %s", organizationId, round.getId());
-        }
-        Total total = Total.newBuilder()
-                .setPledgedKw(round.getReportedKw())
-                .setTimeMillis(round.getReportedAtMillis())
-                .build();
-        if (round.hasReportedKw() && (logged == null || !logged.totals.sent.contains(total))) {
-            violations.add(
-                    Check.ROUND_TOTALS, "%s reported a total that %s did not send", organizationId, round.getId());
         }
         SettlementModel settlement = logged == null ? null : logged.settlement;
         if (round.hasRemainingKw()

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Follows one round's log at its home, and checks each event against those before it. */
 final class RoundModel {
     private static final Set<RoundEvent.KindCase> VERSION_2_KINDS =
-            EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.TOTAL_SENT);
+            EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY);
 
     final String id;
     final String homeId;
@@ -60,7 +60,6 @@ final class RoundModel {
     long pledgedKw;
 
     final EarlyRequestModel earlyRequests;
-    final TotalModel totals;
 
     // The next three fields are null in version 1.
     final @Nullable ConfirmationModel confirmations;
@@ -89,7 +88,6 @@ final class RoundModel {
         this.lastHeardMillis = lastHeardMillis;
         this.violations = violations;
         this.earlyRequests = new EarlyRequestModel(this, violations);
-        this.totals = new TotalModel(this, violations);
         boolean version2 = version.includesVersion2();
         this.confirmations = version2 ? new ConfirmationModel(this, violations) : null;
         this.settlement = version2 ? new SettlementModel(this, violations) : null;
@@ -99,7 +97,6 @@ final class RoundModel {
     /** Takes every event, {@code opened} included. {@code sender} is the organization whose message caused it, if any. */
     void apply(RoundEvent event, String sender, long timeMillis) {
         earlyRequests.apply(event, timeMillis);
-        totals.apply(event, timeMillis);
         if (!version.includesVersion2() && VERSION_2_KINDS.contains(event.getKindCase())) {
             violations.add(RULES_VERSION, "version 1 round %s logged %s", id, event.getKindCase());
         }

@@ -124,7 +124,6 @@ public final class EventDescriptions {
             case ACTIVATION_APPLIED ->
                 "logged the activation of "
                         + listPledges(event.getActivationApplied().getNumbersList());
-            case TOTAL_SENT -> "announced that " + event.getTotalSent().getPledgedKw() + " kW are pledged";
             case NOTICE_SENT ->
                 "announced that " + event.getNoticeSent().getRemainingKw() + " kW remain, and that "
                         + listPledges(event.getNoticeSent().getLostNumbersList()) + " lost a condition";

@@ -9,7 +9,6 @@ import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
 import dev.troth.protocol.Identifiers;
-import dev.troth.protocol.json.Times;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -40,19 +39,12 @@ public final class RoundText {
                     line.append(formatPower(round.getHoldingKw()) + " with conditions met, ");
                 }
                 line.append("target " + target);
-                if (round.hasReportedKw() && !round.getPledgedBy().isEmpty()) {
-                    line.append(formatTotal(round.getReportedKw(), round.getReportedAtMillis()));
-                }
             }
         }
         if (round.getWaitingForCount() > 0) {
             line.append("; waiting for " + String.join(", ", round.getWaitingForList()));
         }
         return Text.sanitize(line.toString());
-    }
-
-    static String formatTotal(long reportedKw, long reportedAtMillis) {
-        return "; " + formatPower(reportedKw) + " pledged in all at " + Times.formatTime(reportedAtMillis);
     }
 
     /** Returns what declines have left of a finalized round, or nothing if there were none. */

@@ -87,7 +87,6 @@ final class InputPreparer {
                     ACTIVATE,
                     CONFIRM,
                     NOTICE,
-                    TOTAL,
                     CONTROL,
                     KIND_NOT_SET -> false;
         };

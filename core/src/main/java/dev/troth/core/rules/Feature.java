@@ -25,9 +25,6 @@ public enum Feature {
     /** The home asks each participant one round trip before the deadline. */
     EARLY_REQUESTS(2),
 
-    /** The home tells its audience when the pledged kW cross a fraction of the target. */
-    ROUND_TOTALS(2),
-
     // These follow the version of the block.
 
     /** A header's digest covers the whole state, in a logical encoding. Version 1 chains the changed rows. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param answeredPledges this organization's pledges whose offer or withdrawal the home answered in this block
  * @param effects one for each {@code effect_issued} event, in the same order
  * @param notices in the order of their events; in the feed, they follow the effects of the same block
- * @param roundUpdates one for each announcement, total and outcome that this organization applied, in the order of their events
+ * @param roundUpdates one for each announcement and outcome that this organization applied, in the order of their events
  * @param nextTimerMillis when the next timer is due, or {@link Long#MAX_VALUE}; not after {@code timeMillis} if the
  *     work bound left a due timer unfired
  * @param nextKeySet set if this block ends a key epoch

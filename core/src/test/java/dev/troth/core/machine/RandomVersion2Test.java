@@ -49,16 +49,12 @@ class RandomVersion2Test {
     @ParameterizedTest
     @EnumSource
     void keepsThePromisesUnderContention(Rules initialRules) {
-        Set<Object> observed = checkSeeds(seed -> {
+        checkSeeds(seed -> {
             RandomWorkload workload = new RandomWorkload(seed, initialRules);
             runWithUpgrades(seed, workload.federation, workload::run);
             workload.federation.getOrganizations().forEach(Promises::checkCapacity);
             return workload.federation;
         });
-
-        if (initialRules == Rules.NEWEST) {
-            assertThat(observed).contains(RoundEvent.KindCase.TOTAL_SENT, ParticipationEvent.KindCase.TOTAL_RECEIVED);
-        }
     }
 
     @ParameterizedTest
@@ -85,9 +81,7 @@ class RandomVersion2Test {
                             EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY))
                     .containsAll(
                             listValuesExcept(EscrowEvent.KindCase.RESOURCE_STATE, EscrowEvent.KindCase.PLEDGE_STATE))
-                    // These rounds are too short for a total. The test under contention requires one.
-                    .containsAll(listValuesExcept(
-                            ParticipationEvent.KindCase.STATE, ParticipationEvent.KindCase.TOTAL_RECEIVED))
+                    .containsAll(listValuesExcept(ParticipationEvent.KindCase.STATE))
                     .containsAll(listValuesExcept(Disposition.UNRECOGNIZED))
                     .containsAll(listValuesExcept(EffectResponse.UNRECOGNIZED))
                     .containsAll(listValuesExcept(NoticeReason.UNRECOGNIZED))

@@ -1,8 +1,8 @@
 package dev.troth.node.peer;
 
 import dev.troth.core.view.BlockOutput;
+import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundUpdate;
-import dev.troth.proto.RoundUpdateKind;
 import dev.troth.protocol.Identifiers;
 
 /**
@@ -42,7 +42,7 @@ final class UrgentAnnouncements {
     }
 
     private boolean opensShortRound(RoundUpdate update, long nowMillis) {
-        return update.getKind() == RoundUpdateKind.ROUND_UPDATE_KIND_OPENING
+        return update.getStatus() == RoundStatus.ROUND_STATUS_OPEN
                 && update.getTerms().getDeadlineMillis() - nowMillis <= MAX_SHORT_ROUND_MILLIS
                 && Identifiers.getOrganizationId(update.getId()).equals(organizationId);
     }

@@ -85,21 +85,6 @@ class Version2CheckerTest extends CheckerScenario {
     }
 
     @Test
-    void catchesAFalseTotal() {
-        run.editEvent(
-                "home",
-                matchRound("home:outage", RoundEvent::hasTotalSent),
-                event -> event.getRoundBuilder().getTotalSentBuilder().setPledgedKw(987_654));
-        assertViolation(Check.ROUND_TOTALS, "sent pledged_kw=987654");
-    }
-
-    @Test
-    void catchesATotalThatIsNotSent() {
-        run.editMessages("home", StreamMessage::hasTotal, message -> message.clearKind());
-        assertViolation(Check.ROUND_TOTALS, "did not send");
-    }
-
-    @Test
     void catchesAnEarlyPrepareAfterTheDeadline() {
         run.editMessages(
                 "home",
