@@ -18,6 +18,7 @@ import planted_capacity_errors  # noqa: F401
 import planted_errors  # noqa: F401 (importing it registers the errors)
 import planted_notice_errors  # noqa: F401
 import refusal_checks
+import round_feed_checks
 from bundles import get_precommitted_numbers
 from client import get_error_code, parse_time
 from history import RESPONSE_OPERATIONS, History, load_entries
@@ -56,6 +57,7 @@ CHECKS = [
     api_checks.check_stale_tokens,
     api_checks.check_cancellations,
     api_checks.check_final_views,
+    round_feed_checks.check_round_feed,
     api_checks.check_agent_views,
     api_checks.check_bundles,
     hash_checks.check_round_hashes,

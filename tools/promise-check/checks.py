@@ -288,6 +288,8 @@ def check_liveness(history):
         *ROUND_OPERATIONS,
         "follow_feed",
         "read_feed",
+        "follow_round_feed",
+        "read_round_feed",
         "read_resource",
         "write_resource",
         "change_capacity",

@@ -10,6 +10,7 @@ from urllib.parse import quote
 
 from identifiers import get_organization_id, get_pledge_path
 from probes import repeat_name
+from round_feed_reads import read_round_feed
 from wire import encode_base64
 
 REPEATED_NAMES_PER_REPLICA = 200
@@ -100,6 +101,7 @@ def read_final_state(workload):
     run_in_parallel(workload.notice_rounds.put_and_read_budget, workload.organization_ids)
     run_in_parallel(read_feed, replicas)
     run_in_parallel(read_filtered_feed, resource_ids)
+    run_in_parallel(partial(read_round_feed, workload), replicas)
     run_in_parallel(list_rounds, replicas)
     run_in_parallel(repeat_name_at, replicas * REPEATED_NAMES_PER_REPLICA)
     run_in_parallel(export_round, settled_round_ids)

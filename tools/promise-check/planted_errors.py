@@ -8,6 +8,7 @@ import checks
 import clearing_checks
 import key_set_checks
 import refusal_checks
+import round_feed_checks
 from bundles import get_precommitted_numbers
 from identifiers import get_organization_id
 from planting import has_result, plant_error
@@ -286,11 +287,11 @@ def lose_effect_in_filtered_feed(entry):
     entry["response"]["effects"].pop()
 
 
-def is_final_resource(suffix: str) -> Callable[[dict], bool]:
-    return lambda entry: entry.get("final") and entry["response"].get("escrow") and entry["resource"].endswith(suffix)
+def is_final_escrow(entry: dict) -> bool:
+    return entry.get("final") and entry["response"].get("escrow") and entry["resource"].endswith("dependent")
 
 
-@plant_error(api_checks.check_final_views, is_final_resource("dependent"))
+@plant_error(api_checks.check_final_views, is_final_escrow)
 def forget_commitment(entry):
     entry["response"]["escrow"].pop(0)
 
@@ -354,6 +355,25 @@ def find_committed_amount_condition(entry: dict) -> dict | None:
 )
 def ignore_condition_amount(entry: dict) -> None:
     find_committed_amount_condition(entry)["min_kw"] *= 1000
+
+
+def has_updates(operation: str) -> Callable[[dict], bool]:
+    return lambda entry: entry["operation"] == operation and entry["response"].get("updates")
+
+
+@plant_error(round_feed_checks.check_round_feed, has_updates("follow_round_feed"))
+def deliver_round_update_twice(entry: dict) -> None:
+    entry["response"]["updates"].insert(0, entry["response"]["updates"][0])
+
+
+@plant_error(round_feed_checks.check_round_feed, has_updates("read_round_feed"))
+def lose_round_update_on_one_replica(entry: dict) -> None:
+    entry["response"]["updates"].pop()
+
+
+@plant_error(round_feed_checks.check_round_feed, is_finalized_at_home)
+def contradict_round_feed(entry: dict) -> None:
+    entry["response"]["committed_kw"] += 1
 
 
 def has_key_history(entry: dict) -> bool:

@@ -11,6 +11,7 @@ from threading import Event
 
 from client import RecordingClient
 from identifiers import get_organization_id, get_pledge_path
+from round_feed_reads import follow_round_feed
 
 ABANDON_TIMEOUTS_SECONDS = [0.005, 0.3, 0.3]
 # For how long after a revocation a replica that is cut off may still answer stale reads.
@@ -24,7 +25,14 @@ def create_probes(workload):
     probes = [
         partial(probe, workload, each.id)
         for each in organizations
-        for probe in (repeat_names, revoke_tokens, read_stale_after_revocation, exceed_ceiling, name_unknown_ids)
+        for probe in (
+            repeat_names,
+            revoke_tokens,
+            read_stale_after_revocation,
+            exceed_ceiling,
+            name_unknown_ids,
+            follow_round_feed,
+        )
     ]
     probes += [partial(workload.notice_rounds.move_budget, each.id) for each in organizations]
     return probes + [
