@@ -10,6 +10,7 @@ import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.ledger.hash.Hashes;
 import dev.troth.node.store.RocksStateStore;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.testkit.workload.Traffic;
@@ -72,9 +73,16 @@ public final class ExecutorBenchmark {
                 traffic,
                 Duration.ofSeconds(Integer.getInteger("seconds", 4)),
                 Duration.ofMillis(Integer.getInteger("block-millis", 10)));
+        benchmark.printLastHeaderHash();
         for (int pass = 1; pass <= Integer.getInteger("passes", 3); pass++) {
             benchmark.runPass(pass);
         }
+    }
+
+    /** The recording is deterministic, so two builds that print one hash wrote the same events, messages and state. */
+    private void printLastHeaderHash() {
+        System.out.println("last header: "
+                + Hashes.toHex(Hashes.hashHeader(recording.blocks().getLast().certificate().getHeader())));
     }
 
     private void runPass(int pass) {

@@ -14,9 +14,13 @@ final class RunClock {
     private final long originNanos;
 
     RunClock(Duration startDelay) {
+        this(Instant.now().plus(startDelay));
+    }
+
+    RunClock(Instant start) {
         Instant now = Instant.now();
         long nowNanos = System.nanoTime();
-        startEpochMillis = now.plus(startDelay).toEpochMilli();
+        startEpochMillis = start.toEpochMilli();
         originNanos = nowNanos
                 + Duration.between(now, Instant.ofEpochMilli(startEpochMillis)).toNanos();
     }

@@ -8,6 +8,7 @@ import dev.troth.proto.Slice;
 import dev.troth.testkit.workload.PlannedPledge;
 import dev.troth.testkit.workload.Workload;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -18,11 +19,13 @@ final class TrafficRecorder {
     record Recording(List<RecordedOrganization.RecordedBlock> blocks, long startMillis) {}
 
     private static final long SETTLING_MILLIS = 100;
+    /** Fixed, so that each recording of a workload has the same bytes. */
+    private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
 
     private final Workload workload;
     private final List<String> organizationIds;
     private final List<RecordedOrganization> organizations = new ArrayList<>();
-    private final RunClock clock = new RunClock(Duration.ZERO);
+    private final RunClock clock = new RunClock(START);
     private final RequestFactory requests;
 
     private TrafficRecorder(Workload workload, List<String> organizationIds, List<? extends StateStore> stores) {
