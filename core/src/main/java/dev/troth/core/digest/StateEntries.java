@@ -1,7 +1,7 @@
 package dev.troth.core.digest;
 
-import com.google.protobuf.ByteString;
-import dev.troth.core.actor.WireBody;
+import dev.troth.core.actor.PledgeRowEncoding;
+import dev.troth.core.actor.WireReader;
 import dev.troth.core.actor.WireWriter;
 import dev.troth.core.escrow.page.PledgeEncoding;
 import dev.troth.core.escrow.page.PledgePage;
@@ -10,111 +10,98 @@ import dev.troth.core.state.Table;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.hash.HashDomain;
 import dev.troth.ledger.hash.Hasher;
-import dev.troth.proto.AcceptedPledgeChunk;
 import dev.troth.proto.ParticipationRow;
-import dev.troth.proto.PledgePageRow;
 import dev.troth.proto.RoundRow;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.IntFunction;
 
 /**
  * Translates the store's rows into the logical entries that the digest covers. An entry does not show whether an actor is
- * live or retired, nor which page or pack holds something. Not thread-safe.
+ * live or retired, nor which page or pack holds something. Rows are read in place. Not thread-safe.
  */
 final class StateEntries {
+    /** Where the rows of one kind of actor keep its pledges. */
+    private record Layout(
+            Table liveTable, int countField, int lastPledgesField, Table pledgeTable, PledgeRowEncoding encoding) {}
+
     /** Part of the rules. One entry for each pledge would cost twice as much (journal/state-digest.md). */
     static final int PLEDGES_PER_ENTRY = 32;
 
     private static final int PLEDGE_FIELD_NUMBER = 1;
 
+    private final Layout participations = new Layout(
+            Table.LIVE_PARTICIPATION,
+            ParticipationRow.OFFERED_COUNT_FIELD_NUMBER,
+            ParticipationRow.LAST_PAGE_FIELD_NUMBER,
+            Table.PLEDGE_PAGE,
+            new PledgeEncoding());
+    private final Layout rounds = new Layout(
+            Table.LIVE_ROUND,
+            RoundRow.PLEDGE_COUNT_FIELD_NUMBER,
+            RoundRow.PARTIAL_CHUNK_FIELD_NUMBER,
+            Table.ACCEPTED_PLEDGE_CHUNK,
+            new AcceptedPledgeEncoding());
     private final Hasher hasher = new Hasher();
     private final WireWriter output = new WireWriter();
 
-    /** Returns the hash of each entry in a row, or of one entry of a pack. */
-    List<ByteString> hashEntries(byte[] key, byte[] value) {
-        Table table = Table.findByKey(key);
-        return switch (table) {
-            case LIVE_PARTICIPATION, RETIRED_PARTICIPATION ->
-                hashParticipation(table.parseValue(ParticipationRow.parser(), value));
-            case LIVE_ROUND, RETIRED_ROUND -> hashRound(table.parseValue(RoundRow.parser(), value));
-            case PLEDGE_PAGE ->
-                hashPage(
-                        Table.getId(key),
-                        getLastSuffix(key) * PledgePage.CAPACITY,
-                        table.parseValue(PledgePageRow.parser(), value));
+    /** Appends to {@code hashes} the hash of each entry in a row, or of one entry of a pack. */
+    void hashEntries(byte[] key, byte[] value, EntryHashes hashes) {
+        switch (Table.findByKey(key)) {
+            case LIVE_PARTICIPATION, RETIRED_PARTICIPATION -> hashActor(participations, key, value, hashes);
+            case LIVE_ROUND, RETIRED_ROUND -> hashActor(rounds, key, value, hashes);
+            case PLEDGE_PAGE -> hashPledgeRow(participations, key, value, PledgePage.CAPACITY, hashes);
             case ACCEPTED_PLEDGE_CHUNK ->
-                hashChunk(
-                        Table.getId(key),
-                        getLastSuffix(key) * AcceptedPledgeEncoding.CHUNK_CAPACITY,
-                        table.parseValue(AcceptedPledgeChunk.parser(), value));
-            case null, default -> List.of(hashEntry(key, value, value.length));
-        };
-    }
-
-    private List<ByteString> hashParticipation(ParticipationRow row) {
-        int firstIndex = row.getOfferedCount() - PledgeEncoding.countPledges(row.getLastPage());
-        List<ByteString> hashes = hashPage(row.getRoundId(), firstIndex, row.getLastPage());
-        byte[] value = row.toBuilder().clearLastPage().build().toByteArray();
-        hashes.add(hashEntry(Table.LIVE_PARTICIPATION.getKey(row.getRoundId()), value, value.length));
-        return hashes;
-    }
-
-    private List<ByteString> hashRound(RoundRow row) {
-        int firstIndex = row.getPledgeCount() - row.getPartialChunk().getOfferSizesCount();
-        List<ByteString> hashes = hashChunk(row.getRoundId(), firstIndex, row.getPartialChunk());
-        byte[] value = row.toBuilder().clearPartialChunk().build().toByteArray();
-        hashes.add(hashEntry(Table.LIVE_ROUND.getKey(row.getRoundId()), value, value.length));
-        return hashes;
-    }
-
-    private List<ByteString> hashPage(String roundId, long firstIndex, PledgePageRow page) {
-        return hashPledges(
-                Table.PLEDGE_PAGE,
-                roundId,
-                firstIndex,
-                PledgeEncoding.countPledges(page),
-                PledgeEncoding.createEncoders(page));
-    }
-
-    private List<ByteString> hashChunk(String roundId, long firstIndex, AcceptedPledgeChunk chunk) {
-        return hashPledges(
-                Table.ACCEPTED_PLEDGE_CHUNK,
-                roundId,
-                firstIndex,
-                chunk.getOfferSizesCount(),
-                AcceptedPledgeEncoding.createEncoders(chunk));
-    }
-
-    private List<ByteString> hashPledges(
-            Table table, String roundId, long firstIndex, int pledgeCount, IntFunction<WireBody> encoders) {
-        if (firstIndex % PLEDGES_PER_ENTRY != 0) {
-            throw new InvariantViolation("a row of table=" + table + " id=" + roundId + " starts at index=" + firstIndex
-                    + ", expected a multiple of " + PLEDGES_PER_ENTRY);
+                hashPledgeRow(rounds, key, value, AcceptedPledgeEncoding.CHUNK_CAPACITY, hashes);
+            case null, default -> hashes.add(beginEntry(key).put(value, 0, value.length));
         }
-        List<ByteString> hashes = new ArrayList<>();
+    }
+
+    /** The actor's own entry is its row without the field that has its last pledges. */
+    private void hashActor(Layout layout, byte[] key, byte[] value, EntryHashes hashes) {
+        long totalCount = 0;
+        int lastCount = 0;
+        int omittedStart = 0;
+        int omittedEnd = 0;
+        for (var reader = new WireReader(value, 0, value.length); reader.readField(); ) {
+            if (reader.getFieldNumber() == layout.countField()) {
+                totalCount = reader.getLong();
+            } else if (reader.getFieldNumber() == layout.lastPledgesField()) {
+                lastCount = layout.encoding().loadPledges(value, reader.getValueStart(), reader.getValueLength());
+                omittedStart = reader.getFieldStart();
+                omittedEnd = reader.getPosition();
+            }
+        }
+        String roundId = Table.getId(key);
+        hashPledges(layout, roundId, totalCount - lastCount, lastCount, hashes);
+        hashes.add(beginEntry(layout.liveTable().getKey(roundId))
+                .put(value, 0, omittedStart)
+                .put(value, omittedEnd, value.length - omittedEnd));
+    }
+
+    private void hashPledgeRow(Layout layout, byte[] key, byte[] value, int rowCapacity, EntryHashes hashes) {
+        long rowIndex = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+        int pledgeCount = layout.encoding().loadPledges(value, 0, value.length);
+        hashPledges(layout, Table.getId(key), rowIndex * rowCapacity, pledgeCount, hashes);
+    }
+
+    /** Hashes the pledges that the layout's encoding has loaded. */
+    private void hashPledges(Layout layout, String roundId, long firstIndex, int pledgeCount, EntryHashes hashes) {
+        if (firstIndex % PLEDGES_PER_ENTRY != 0) {
+            throw new InvariantViolation("a row of table=" + layout.pledgeTable() + " id=" + roundId
+                    + " starts at index=" + firstIndex + ", expected a multiple of " + PLEDGES_PER_ENTRY);
+        }
         for (int start = 0; start < pledgeCount; start += PLEDGES_PER_ENTRY) {
             output.clear();
-            for (int slot = start; slot < Math.min(pledgeCount, start + PLEDGES_PER_ENTRY); slot++) {
+            for (int position = start; position < Math.min(pledgeCount, start + PLEDGES_PER_ENTRY); position++) {
                 int mark = output.beginMessage(PLEDGE_FIELD_NUMBER);
-                encoders.apply(slot).writeFields(output);
+                layout.encoding().writePledge(position, output);
                 output.endMessage(mark);
             }
-            hashes.add(hashEntry(table.getKey(roundId, firstIndex + start), output.getBuffer(), output.getSize()));
+            hashes.add(beginEntry(layout.pledgeTable().getKey(roundId, firstIndex + start))
+                    .put(output.getBuffer(), 0, output.getSize()));
         }
-        return hashes;
     }
 
-    private ByteString hashEntry(byte[] key, byte[] value, int valueLength) {
-        return hasher.begin(HashDomain.STATE_ENTRY)
-                .putInt(key.length)
-                .put(key, 0, key.length)
-                .put(value, 0, valueLength)
-                .finish();
-    }
-
-    private static long getLastSuffix(byte[] key) {
-        return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+    private Hasher beginEntry(byte[] key) {
+        return hasher.begin(HashDomain.STATE_ENTRY).putInt(key.length).put(key, 0, key.length);
     }
 }

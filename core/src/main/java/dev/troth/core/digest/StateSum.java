@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The sum of a state's logical entries. Not thread-safe. */
 public final class StateSum {
@@ -20,6 +19,7 @@ public final class StateSum {
 
     private final MultisetHash hash;
     private final StateEntries entries = new StateEntries();
+    private final EntryHashes rowHashes = new EntryHashes(0);
 
     /** Creates the sum of the empty state. */
     public StateSum() {
@@ -65,27 +65,31 @@ public final class StateSum {
         return hash.toBytes();
     }
 
-    /** A null value means that the row or the entry of a pack does not exist. */
-    void replaceRow(byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
-        List<ByteString> removed = oldValue == null ? List.of() : entries.hashEntries(key, oldValue);
-        List<ByteString> added = newValue == null ? List.of() : entries.hashEntries(key, newValue);
-        for (ByteString entry : removed) {
-            if (!added.contains(entry)) {
-                hash.remove(entry);
+    /** Adds the entries of a row that did not exist, or one entry of a pack. */
+    void addRow(EncodedRow row) {
+        rowHashes.clear();
+        entries.hashEntries(row.key(), Objects.requireNonNull(row.value()), rowHashes);
+        for (int index = 0; index < rowHashes.size(); index++) {
+            hash.add(rowHashes.getArray(), EntryHashes.getOffset(index));
+        }
+    }
+
+    /** Takes the entries of one row before and after a change. */
+    void replaceEntries(EntryHashes removed, EntryHashes added) {
+        for (int index = 0; index < removed.size(); index++) {
+            if (!added.contains(removed, index)) {
+                hash.remove(removed.getArray(), EntryHashes.getOffset(index));
             }
         }
-        for (ByteString entry : added) {
-            if (!removed.contains(entry)) {
-                hash.add(entry);
+        for (int index = 0; index < added.size(); index++) {
+            if (!removed.contains(added, index)) {
+                hash.add(added.getArray(), EntryHashes.getOffset(index));
             }
         }
     }
 
     private void addRows(Stream<EncodedRow> rows) {
-        StateSum added = rows.collect(
-                StateSum::new,
-                (sum, row) -> sum.replaceRow(row.key(), null, Objects.requireNonNull(row.value())),
-                (left, right) -> left.hash.addAll(right.hash));
+        StateSum added = rows.collect(StateSum::new, StateSum::addRow, (left, right) -> left.hash.addAll(right.hash));
         hash.addAll(added.hash);
     }
 }

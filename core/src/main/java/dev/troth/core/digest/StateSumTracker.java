@@ -6,10 +6,9 @@ import dev.troth.core.store.Packs;
 import dev.troth.core.store.StateReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +19,18 @@ public final class StateSumTracker {
     /** The row has the checkpoint's height and the sum. It follows the block executor's other rows. */
     private static final byte[] SUM_KEY = {0x43};
 
-    /** @param rows ascending by key, without packs */
-    private record Changes(long height, List<EncodedRow> rows) {}
+    /** Most rows that change did so in one of this many previous checkpoints, and need no read from the store. */
+    private static final int MIN_RECENT_COUNT = 2;
 
     private final StateReader store;
     private final StateSum sum;
 
-    /** The checkpoints that the store may still lack, newest first. */
-    private final Deque<Changes> unstored = new ArrayDeque<>();
+    /** The last checkpoints, newest first. They include all that the store may still lack. */
+    private final Deque<CheckpointEntries> recent = new ArrayDeque<>();
+
+    private final StateEntries entries = new StateEntries();
+    private final EntryHashes removed = new EntryHashes(0);
+    private final EntryHashes added = new EntryHashes(0);
 
     /** Reads all of {@code store} if its checkpoint, at {@code loadedHeight}, was written by release 0.1.0. */
     public StateSumTracker(StateReader store, long loadedHeight) {
@@ -54,21 +57,25 @@ public final class StateSumTracker {
      * @return the row to store with them
      */
     public synchronized EncodedRow applyCheckpoint(long height, List<EncodedRow> rows) {
-        // The store may advance during the reads below, but only by rows that `unstored` has too.
+        // The store may advance during the reads below, but only by rows that `recent` has too.
         ByteBuffer storedRow = readSumRow();
         long storedHeight = storedRow == null ? 0 : storedRow.getLong();
-        unstored.removeIf(changes -> changes.height() <= storedHeight);
-        List<EncodedRow> unpacked = new ArrayList<>(rows.size());
+        while (recent.size() > MIN_RECENT_COUNT && recent.getLast().getHeight() <= storedHeight) {
+            recent.removeLast();
+        }
+        recent.forEach(CheckpointEntries::beginSearch);
+        var written = new CheckpointEntries(height, rows);
         for (EncodedRow row : rows) {
-            byte[] value = row.value();
-            if (value != null && Packs.isPacked(row.key())) {
-                Packs.visitEntries(value, entry -> sum.replaceRow(entry.key(), null, entry.value()));
+            if (Packs.isPacked(row.key())) {
+                Packs.visitEntries(Objects.requireNonNull(row.value()), sum::addRow);
             } else {
-                sum.replaceRow(row.key(), findPreviousValue(row), value);
-                unpacked.add(row);
+                loadPreviousHashes(row.key());
+                hashRow(row.key(), row.value(), added);
+                sum.replaceEntries(removed, added);
+                written.addRow(row.key(), added);
             }
         }
-        unstored.addFirst(new Changes(height, unpacked));
+        recent.addFirst(written);
         byte[] lanes = sum.toBytes();
         return new EncodedRow(
                 SUM_KEY.clone(),
@@ -78,14 +85,23 @@ public final class StateSumTracker {
                         .array());
     }
 
-    private byte @Nullable [] findPreviousValue(EncodedRow row) {
-        for (Changes changes : unstored) {
-            int index = Collections.binarySearch(changes.rows(), row, EncodedRow.KEY_ORDER);
-            if (index >= 0) {
-                return changes.rows().get(index).value();
+    /** Sets {@link #removed} to the entries of the row before this checkpoint. */
+    private void loadPreviousHashes(byte[] key) {
+        removed.clear();
+        for (CheckpointEntries checkpoint : recent) {
+            if (checkpoint.copyHashes(key, removed)) {
+                return;
             }
         }
-        return store.get(row.key());
+        hashRow(key, store.get(key), removed);
+    }
+
+    /** Sets {@code hashes} to the entries of a row. A null value means that the row does not exist. */
+    private void hashRow(byte[] key, byte @Nullable [] value, EntryHashes hashes) {
+        hashes.clear();
+        if (value != null) {
+            entries.hashEntries(key, value, hashes);
+        }
     }
 
     private @Nullable ByteBuffer readSumRow() {

@@ -1,6 +1,5 @@
 package dev.troth.ledger.hash;
 
-import com.google.protobuf.ByteString;
 import dev.troth.ledger.InvariantViolation;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -35,17 +34,18 @@ public final class MultisetHash {
         return hash;
     }
 
-    public void add(ByteString element) {
-        addLanes(expand(element));
+    /** Adds the element that starts at {@code offset}. */
+    public void add(byte[] elements, int offset) {
+        addLanes(expand(elements, offset));
     }
 
     public void addAll(MultisetHash other) {
         addLanes(other.lanes);
     }
 
-    /** Requires that {@code element} was added. */
-    public void remove(ByteString element) {
-        short[] removed = expand(element);
+    /** Requires that the element that starts at {@code offset} was added. */
+    public void remove(byte[] elements, int offset) {
+        short[] removed = expand(elements, offset);
         for (int lane = 0; lane < LANE_COUNT; lane++) {
             lanes[lane] = (short) (lanes[lane] - removed[lane]);
         }
@@ -64,12 +64,12 @@ public final class MultisetHash {
         }
     }
 
-    private short[] expand(ByteString element) {
+    private short[] expand(byte[] elements, int offset) {
         try {
-            cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(element.toByteArray(), "AES"), FIRST_COUNTER);
+            cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(elements, offset, Hashes.SIZE, "AES"), FIRST_COUNTER);
             cipher.doFinal(ZEROS, 0, BYTE_COUNT, keyStream, 0);
         } catch (GeneralSecurityException exception) {
-            throw new InvariantViolation("cannot expand an element of size=" + element.size(), exception);
+            throw new InvariantViolation("cannot expand the element at offset=" + offset, exception);
         }
         keyStreamLanes.get(0, expansion);
         return expansion;

@@ -13,19 +13,19 @@ final class MultisetHashTest {
     @Test
     void sumDependsOnlyOnTheRemainingElements() {
         var first = new MultisetHash();
-        first.add(hashText("c"));
-        first.add(hashText("b"));
+        first.add(hashText("c"), 0);
+        first.add(hashText("b"), 0);
         var second = new MultisetHash();
-        second.add(hashText("a"));
+        second.add(hashText("a"), 0);
 
         second.addAll(MultisetHash.fromBytes(ByteBuffer.wrap(first.toBytes())));
-        second.remove(hashText("c"));
+        second.remove(hashText("c"), 0);
 
         assertThat(Hashes.toHex(Hashes.sha256(ByteString.copyFrom(second.toBytes()))))
                 .isEqualTo(EXPECTED);
     }
 
-    private static ByteString hashText(String text) {
-        return Hashes.sha256(ByteString.copyFromUtf8(text));
+    private static byte[] hashText(String text) {
+        return Hashes.sha256(ByteString.copyFromUtf8(text)).toByteArray();
     }
 }

@@ -82,7 +82,8 @@ public final class ExecutorBenchmark {
     /** The recording is deterministic, so two builds that print one hash wrote the same events, messages and state. */
     private void printLastHeaderHash() {
         System.out.println("last header: "
-                + Hashes.toHex(Hashes.hashHeader(recording.blocks().getLast().certificate().getHeader())));
+                + Hashes.toHex(Hashes.hashHeader(
+                        recording.blocks().getLast().certificate().getHeader())));
     }
 
     private void runPass(int pass) {

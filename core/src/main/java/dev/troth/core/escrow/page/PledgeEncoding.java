@@ -1,13 +1,14 @@
 package dev.troth.core.escrow.page;
 
-import dev.troth.core.actor.WireBody;
+import dev.troth.core.actor.LongList;
+import dev.troth.core.actor.PledgeRowEncoding;
+import dev.troth.core.actor.WireReader;
 import dev.troth.core.actor.WireWriter;
 import dev.troth.proto.PledgePageRow;
 import java.util.List;
-import java.util.function.IntFunction;
 
 /** The bytes that the state digest covers of a pledge in a page. They are part of the rules; the page's layout is not. */
-public final class PledgeEncoding {
+public final class PledgeEncoding implements PledgeRowEncoding {
     private static final int NAME = 1;
     private static final int OPTIONS = 2;
     private static final int DETAILS = 3;
@@ -37,24 +38,52 @@ public final class PledgeEncoding {
             PledgeField.CONDITION_LOST,
             PledgeField.CONSUMED_BY_DECLINE);
 
-    private PledgeEncoding() {}
+    private static final PledgeField[] VALUE_ARRAY = VALUES.toArray(PledgeField[]::new);
 
-    public static int countPledges(PledgePageRow row) {
-        return row.getWordsCount() / PledgeField.STORED_WORD_COUNT;
-    }
+    private final LongList words = new LongList();
+    // The ranges of the pledges' details in `bytes`. Both are empty if no pledge has any.
+    private final LongList detailsOffsets = new LongList();
+    private final LongList detailsLengths = new LongList();
+    private byte[] bytes = {};
+    private int recordsOffset;
 
-    /** Returns the encoder of the pledge at each slot. */
-    public static IntFunction<WireBody> createEncoders(PledgePageRow row) {
-        PledgePage page = PledgePage.fromRow(row);
-        return slot -> output -> writePledge(page, slot, output);
-    }
-
-    private static void writePledge(PledgePage page, int slot, WireWriter output) {
-        output.writeBytes(NAME, page.getNameBytes(slot));
-        output.writeBytes(OPTIONS, page.getOptions(slot));
-        output.writeMessage(DETAILS, page.getDetails(slot));
-        for (int index = 0; index < VALUES.size(); index++) {
-            output.writeLong(FIRST_VALUE + index, page.get(slot, VALUES.get(index)));
+    @Override
+    public int loadPledges(byte[] pageBytes, int offset, int length) {
+        bytes = pageBytes;
+        words.clear();
+        detailsOffsets.clear();
+        detailsLengths.clear();
+        for (var reader = new WireReader(bytes, offset, length); reader.readField(); ) {
+            switch (reader.getFieldNumber()) {
+                case PledgePageRow.WORDS_FIELD_NUMBER -> reader.readPacked(words);
+                case PledgePageRow.RECORDS_FIELD_NUMBER -> recordsOffset = reader.getValueStart();
+                case PledgePageRow.DETAILS_FIELD_NUMBER -> {
+                    detailsOffsets.add(reader.getValueStart());
+                    detailsLengths.add(reader.getValueLength());
+                }
+                default -> {}
+            }
         }
+        return words.size() / PledgeField.STORED_WORD_COUNT;
+    }
+
+    @Override
+    public void writePledge(int slot, WireWriter output) {
+        int nameOffset = recordsOffset + (int) getValue(slot, PledgeField.RECORD_OFFSET);
+        int nameLength = (int) getValue(slot, PledgeField.NAME_LENGTH);
+        output.writeBytes(NAME, bytes, nameOffset, nameLength);
+        output.writeBytes(OPTIONS, bytes, nameOffset + nameLength, (int) getValue(slot, PledgeField.OPTIONS_LENGTH));
+        if (detailsOffsets.size() == 0) {
+            output.writeBytes(DETAILS, bytes, 0, 0);
+        } else {
+            output.writeBytes(DETAILS, bytes, detailsOffsets.getInt(slot), detailsLengths.getInt(slot));
+        }
+        for (int index = 0; index < VALUE_ARRAY.length; index++) {
+            output.writeLong(FIRST_VALUE + index, getValue(slot, VALUE_ARRAY[index]));
+        }
+    }
+
+    private long getValue(int slot, PledgeField field) {
+        return field.read(words.get(slot * PledgeField.STORED_WORD_COUNT + field.word()));
     }
 }
