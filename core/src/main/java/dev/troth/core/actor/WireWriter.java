@@ -32,6 +32,12 @@ public final class WireWriter {
         buffer = new byte[initialCapacity];
     }
 
+    /** Continues after the first {@code size} bytes of {@code buffer}, which it never changes. */
+    public WireWriter(byte[] buffer, int size) {
+        this.buffer = buffer;
+        this.size = size;
+    }
+
     /** Writes an integer, enum or boolean field, unless it has its default value. */
     public void writeLong(int field, long value) {
         if (value != 0) {
@@ -41,16 +47,32 @@ public final class WireWriter {
 
     /** Writes an integer field even if it is 0, as a member of a oneof and an optional field require. */
     public void writePresentLong(int field, long value) {
-        writeTag(field, WireFormat.WIRETYPE_VARINT);
-        writeRawVarint(value);
+        writeTagAndVarint(field, WireFormat.WIRETYPE_VARINT, value);
     }
 
     /** Writes a string field, unless it is empty. */
     public void writeString(int field, String value) {
-        if (!value.isEmpty()) {
-            int mark = beginMessage(field);
-            writeUtf8(value);
-            endMessage(mark);
+        int length = value.length();
+        if (length == 0) {
+            return;
+        }
+        // Identifiers are ASCII, and are copied without the temporary array of String.getBytes.
+        int fieldStart = size;
+        writeLength(field, length);
+        byte[] output = buffer;
+        int offset = size;
+        int allBits = 0;
+        for (int index = 0; index < length; index++) {
+            char character = value.charAt(index);
+            allBits |= character;
+            output[offset + index] = (byte) character;
+        }
+        if (allBits < 0x80) {
+            size += length;
+        } else {
+            size = fieldStart;
+            byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
+            writeBytes(field, encoded, 0, encoded.length);
         }
     }
 
@@ -75,23 +97,24 @@ public final class WireWriter {
     /** Writes the fields of {@code message} with no tag or length before them. */
     public void writeFields(MessageLite message) {
         int length = message.getSerializedSize();
-        reserve(length);
-        Protobufs.serializeInto(message, buffer, size);
-        size += length;
+        if (length > 0) {
+            reserve(length);
+            Protobufs.serializeInto(message, buffer, size);
+            size += length;
+        }
     }
 
     /** Starts a nested message or a packed field, and returns the argument of the matching {@link #endMessage}. */
     public int beginMessage(int field) {
-        writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-        writeRawVarint(0);
+        writeTagAndVarint(field, WireFormat.WIRETYPE_LENGTH_DELIMITED, 0);
         return size;
     }
 
     /** Ends the innermost open message. If it has 128 bytes or more, its content moves to make room for its length. */
     public void endMessage(int mark) {
         int length = size - mark;
-        int extraSize = CodedOutputStream.computeUInt32SizeNoTag(length) - 1;
-        if (extraSize > 0) {
+        if (length >= 0x80) {
+            int extraSize = CodedOutputStream.computeUInt32SizeNoTag(length) - 1;
             reserve(extraSize);
             System.arraycopy(buffer, mark, buffer, mark + extraSize, length);
             size += extraSize;
@@ -126,37 +149,14 @@ public final class WireWriter {
         }
     }
 
-    private void writeRawVarint(long value) {
-        reserve(MAX_VARINT_SIZE);
-        size = putVarint(size, value);
-    }
-
-    private void writeTag(int field, int wireType) {
-        writeRawVarint((field << TAG_TYPE_BITS) | wireType);
+    private void writeTagAndVarint(int field, int wireType, long value) {
+        reserve(2 * MAX_VARINT_SIZE);
+        size = putVarint(putVarint(size, (field << TAG_TYPE_BITS) | wireType), value);
     }
 
     private void writeLength(int field, int length) {
-        writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-        writeRawVarint(length);
+        writeTagAndVarint(field, WireFormat.WIRETYPE_LENGTH_DELIMITED, length);
         reserve(length);
-    }
-
-    /** Identifiers are ASCII, and are copied without the temporary array of {@link String#getBytes}. */
-    private void writeUtf8(String value) {
-        int length = value.length();
-        reserve(length);
-        int allBits = 0;
-        for (int index = 0; index < length; index++) {
-            char character = value.charAt(index);
-            allBits |= character;
-            buffer[size + index] = (byte) character;
-        }
-        if (allBits < 0x80) {
-            size += length;
-        } else {
-            byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
-            writeRawBytes(encoded, 0, encoded.length);
-        }
     }
 
     /** Returns the position after the varint. */
@@ -172,7 +172,12 @@ public final class WireWriter {
 
     private void reserve(int length) {
         if (length > buffer.length - size) {
-            buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, length), buffer.length * 2));
+            growBuffer(length);
         }
+    }
+
+    /** Separate, so that {@link #reserve} is small enough to be inlined everywhere. */
+    private void growBuffer(int addedLength) {
+        buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, addedLength), buffer.length * 2));
     }
 }

@@ -45,7 +45,7 @@ final class EscrowMemory {
         return (isShared ? SHARED_PLEDGE_BYTES : PLEDGE_BYTES) + 2 * recordLength;
     }
 
-    /** Call it after each event of {@code resource}. */
+    /** Call it after each change to the terms, the subjects or the holdings of {@code resource}. */
     void updateCharge(ResourceActor resource) {
         int windowCount = resource.getHoldings().getWindowCount();
         windowCount += windowCount > 0 ? 1 : 0;

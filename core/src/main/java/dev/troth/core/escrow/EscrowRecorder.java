@@ -166,8 +166,9 @@ final class EscrowRecorder {
         ResourceActor resource = resources.getOwner(pledge);
         LockState previousState = pledge.getLockState();
         appendEvent(resource, fields -> EscrowEventCodec.writePledgeEvent(fields, pledge.getNameBytes(), event));
-        resource.applyEvent(pledge, event, log.getHeight(), log.getRules());
-        resources.updateIndexes(resource);
+        if (resource.applyEvent(pledge, event, log.getHeight(), log.getRules())) {
+            resources.updateIndexes(resource);
+        }
         locks.requestPass(resource, log.getTimeMillis());
         rounds.markChanged(round);
         messages.sendMessages(round, pledge, event, previousState);

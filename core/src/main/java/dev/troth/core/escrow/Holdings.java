@@ -69,13 +69,13 @@ final class Holdings {
         pruning.restoreCommitment(row.getWindow());
     }
 
-    /** Accounts for a change to {@code pledge}. */
-    void updatePledge(OwnPledge pledge, OwnPledge.Contribution before, OwnPledge.Contribution after) {
+    /** Accounts for a change to {@code pledge}, and returns whether it changed anything here. */
+    boolean updatePledge(OwnPledge pledge, OwnPledge.Contribution before, OwnPledge.Contribution after) {
         long heldKw = after.heldKw() - before.heldKw();
         long lockedKw = after.lockedKw() - before.lockedKw();
         long precommittedKw = after.precommittedKw() - before.precommittedKw();
         if (before.live() == after.live() && heldKw == 0 && lockedKw == 0 && precommittedKw == 0) {
-            return;
+            return false;
         }
         // Only a live pledge consumes capacity, by the change that ends its life.
         long committedKw = pledge.getConsumedKw();
@@ -99,6 +99,7 @@ final class Holdings {
             pruning.endLivePledge(pledge.getWindow());
             releaseCacheIfIdle();
         }
+        return true;
     }
 
     /** A declined commitment stays consumed for other rounds; it only stops preventing a lower capacity. */
@@ -168,13 +169,21 @@ final class Holdings {
 
     /** Counts a window twice if it has both a reservation and a claim. */
     int getWindowCount() {
-        return reservations.size() + claims.getWindows().size();
+        // Without a shared pledge there is no claim, and reading the claims would cost two cache misses.
+        return reservations.size() + (hasClaims() ? claims.getWindows().size() : 0);
     }
 
     /** Returns whether a live pledge, or a commitment that is not pruned, overlaps {@code span}. */
     boolean overlaps(Window span) {
         return reservations.streamOverlapping(span).findAny().isPresent()
                 || claims.streamOverlapping(span).findAny().isPresent();
+    }
+
+    /** Prefetches the objects that every change reads, and through which {@link #prefetchWindow} reaches the arrays. */
+    void prefetchHeaders(Prefetcher prefetcher) {
+        prefetcher.touch(reservations.size());
+        prefetcher.touch(pruning.getNextEndMillis());
+        prefetcher.touch(capacity.hasEnergyBudget() ? 1 : 0);
     }
 
     /** Prefetches what a change to a firm pledge in {@code window} reads. */

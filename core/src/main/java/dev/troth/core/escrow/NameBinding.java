@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.actor.WireWriter;
 import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.PledgeRefused;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,13 @@ record NameBinding(String roundId, int index, @Nullable PledgeRefused refused) {
         return new NameBinding(row.getRoundId(), row.getIndex(), row.hasRefused() ? row.getRefused() : null);
     }
 
-    PledgeNameRow toRow() {
-        PledgeNameRow.Builder row = PledgeNameRow.newBuilder().setRoundId(roundId);
-        return (refused == null ? row.setIndex(index) : row.setRefused(refused)).build();
+    /** Writes the fields of a {@link PledgeNameRow}. */
+    void writeRow(WireWriter output) {
+        output.writeString(PledgeNameRow.ROUND_ID_FIELD_NUMBER, roundId);
+        if (refused == null) {
+            output.writePresentLong(PledgeNameRow.INDEX_FIELD_NUMBER, index);
+        } else {
+            output.writeMessage(PledgeNameRow.REFUSED_FIELD_NUMBER, refused);
+        }
     }
 }

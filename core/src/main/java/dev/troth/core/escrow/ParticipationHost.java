@@ -76,7 +76,7 @@ public final class ParticipationHost {
         decided = new WriteOnceIndex<>(
                 Table.DECIDED_ROUND,
                 DecidedRoundRow.parser(),
-                roundId -> DecidedRoundRow.newBuilder().setRoundId(roundId).build(),
+                (roundId, output) -> output.writeString(DecidedRoundRow.ROUND_ID_FIELD_NUMBER, roundId),
                 DecidedRoundRow::getRoundId,
                 store);
         rounds = new ActorTable<>(roundId -> {

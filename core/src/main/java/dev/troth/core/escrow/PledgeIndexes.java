@@ -25,7 +25,7 @@ final class PledgeIndexes {
 
     PledgeIndexes(StateReader store) {
         names = new WriteOnceIndex<>(
-                Table.PLEDGE_NAME, PledgeNameRow.parser(), NameBinding::toRow, NameBinding::fromRow, store);
+                Table.PLEDGE_NAME, PledgeNameRow.parser(), NameBinding::writeRow, NameBinding::fromRow, store);
     }
 
     /** The caller must not add a name. */

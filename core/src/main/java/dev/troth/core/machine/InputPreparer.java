@@ -126,6 +126,8 @@ final class InputPreparer {
         if (defect == null && message.hasAnnounce()) {
             newRoundIds.add(roundId);
         }
+        cacheHashCode(roundId);
+        cacheHashCode(message.getOffer().getName());
         return new PreparedInput.Message(inbound, defect);
     }
 
@@ -162,6 +164,9 @@ final class InputPreparer {
         switch (command.getKindCase()) {
             case SUBMIT_PLEDGE -> {
                 pledgeNames.add(command.getSubmitPledge().getName());
+                cacheHashCode(command.getSubmitPledge().getName());
+                cacheHashCode(command.getSubmitPledge().getRoundId());
+                cacheHashCode(command.getSubmitPledge().getTerms().getResource());
                 String replacedId = command.getSubmitPledge().getTerms().getReplaces();
                 if (!replacedId.isEmpty()) {
                     pledgeNames.add(Identifiers.getName(replacedId));
@@ -179,6 +184,11 @@ final class InputPreparer {
                         Identifiers.join(organizationId, command.getOpenRound().getName()));
             default -> {}
         }
+    }
+
+    /** A string keeps its hash code, so the fold's lookups need not compute it. */
+    private static void cacheHashCode(String key) {
+        var _ = key.hashCode();
     }
 
     private static Command canonicalize(Command command) {

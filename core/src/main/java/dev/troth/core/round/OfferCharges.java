@@ -1,5 +1,6 @@
 package dev.troth.core.round;
 
+import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.RoundRow;
 import java.util.Arrays;
 
@@ -39,6 +40,11 @@ final class OfferCharges {
 
     long getTotalBytes() {
         return totalBytes;
+    }
+
+    /** Prefetches what {@link #add} changes. */
+    void prefetchCharges(Prefetcher prefetcher) {
+        prefetcher.touch(bytesByOwner.length);
     }
 
     void forEach(Visitor visitor) {

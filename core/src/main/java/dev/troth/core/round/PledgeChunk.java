@@ -5,6 +5,7 @@ import static dev.troth.proto.Escrow.ESCROW_SHARED;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.core.actor.WireWriter;
+import dev.troth.core.codec.OfferCodec;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.ledger.Protobufs;
 import dev.troth.proto.AcceptedPledgeChunk;
@@ -98,12 +99,12 @@ final class PledgeChunk {
 
     /** Requires a validated offer, and that the chunk is not full. */
     void addOffer(int ownerIndex, Offer offer, String roundProduct) {
-        int offerSize = offer.getSerializedSize();
-        if (offerBytes + offerSize > offers.length) {
-            offers = Arrays.copyOf(offers, Math.max(2 * offers.length, offerBytes + offerSize));
+        var output = new WireWriter(offers, offerBytes);
+        OfferCodec.writeFields(output, offer);
+        if (output.getBuffer().length != offers.length) { // Storing the same reference would still mark a card.
+            offers = output.getBuffer();
         }
-        Protobufs.serializeInto(offer, offers, offerBytes);
-        addEntry(ownerIndex, offer, offerSize, roundProduct);
+        addEntry(ownerIndex, offer, output.getSize() - offerBytes, roundProduct);
     }
 
     /** Prefetches what {@link #addOffer} writes. */

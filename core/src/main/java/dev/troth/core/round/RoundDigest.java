@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import com.google.protobuf.ByteString;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.OutcomeSummary;
@@ -28,6 +29,13 @@ final class RoundDigest {
     void addEvent(long timeMillis, byte[] event, int eventSize) {
         if (logHash != null) {
             RoundHashes.extendLog(logHash, timeMillis, event, eventSize);
+        }
+    }
+
+    /** Prefetches what accepting an offer reads. */
+    void prefetchHashes(Prefetcher prefetcher) {
+        if (logHash != null) {
+            prefetcher.touch(logHash[0] + termsHash.byteAt(0));
         }
     }
 

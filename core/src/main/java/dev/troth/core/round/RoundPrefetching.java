@@ -35,9 +35,11 @@ public final class RoundPrefetching {
                 prefetcher.touch(round.getCharges().getTotalBytes());
             }
         }
-        for (AcceptedPledges roundPledges : pledges) {
-            if (roundPledges != null) {
-                roundPledges.prefetchHeaders(prefetcher);
+        for (RoundActor round : found) {
+            if (round != null) {
+                round.getPledges().prefetchHeaders(prefetcher);
+                round.getDigest().prefetchHashes(prefetcher);
+                round.getCharges().prefetchCharges(prefetcher);
             }
         }
         for (int index = 0; index < pledges.length; index++) {

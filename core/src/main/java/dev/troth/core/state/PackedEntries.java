@@ -1,6 +1,5 @@
 package dev.troth.core.state;
 
-import com.google.protobuf.MessageLite;
 import dev.troth.core.store.Packs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,14 +37,14 @@ final class PackedEntries {
         return entryCount;
     }
 
-    /** Requires that {@code key} is absent. */
-    void put(byte[] key, long hash, MessageLite value) {
-        int entrySize = Packs.computeEntrySize(key, value);
+    /** Requires that {@code key} is absent. The value is the start of {@code value}. */
+    void put(byte[] key, long hash, byte[] value, int valueLength) {
+        int entrySize = Packs.computeEntrySize(key, valueLength);
         if (entrySize > openPack.length - openPackLength) {
             closePack();
             openPack = new byte[Math.max(PACK_BYTES, entrySize)];
         }
-        Packs.writeEntry(openPack, openPackLength, key, value);
+        Packs.writeEntry(openPack, openPackLength, key, value, valueLength);
         int location = Math.toIntExact((long) packs.size() * PACK_BYTES + openPackLength);
         openPackLength += entrySize;
         if (++entryCount > slots.length / 2) {

@@ -2,6 +2,7 @@ package dev.troth.core.state;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.troth.core.actor.WireWriter;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.Packs;
@@ -11,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +25,21 @@ public final class WriteOnceIndex<V, R extends MessageLite> {
 
     private final Table table;
     private final Parser<R> parser;
-    private final Function<V, R> encoder;
+    private final BiConsumer<V, WireWriter> encoder;
+    private final WireWriter valueBytes = new WireWriter();
     private final Function<R, V> decoder;
     private final StateReader store;
     private final KeyHasher hasher;
     private final Deque<Generation> captured = new ArrayDeque<>();
     private PackedEntries current = new PackedEntries(0);
 
+    /** @param encoder writes the fields of the row that {@code parser} reads */
     public WriteOnceIndex(
-            Table table, Parser<R> parser, Function<V, R> encoder, Function<R, V> decoder, StateReader store) {
+            Table table,
+            Parser<R> parser,
+            BiConsumer<V, WireWriter> encoder,
+            Function<R, V> decoder,
+            StateReader store) {
         if (!Packs.isPacked(table.getKey(""))) {
             throw new IllegalArgumentException("table=" + table + " is not packed");
         }
@@ -46,7 +54,9 @@ public final class WriteOnceIndex<V, R extends MessageLite> {
     /** Requires that {@code id} is absent. */
     public void put(String id, V value) {
         byte[] key = table.getKey(id);
-        current.put(key, hasher.hashKey(key), encoder.apply(value));
+        valueBytes.clear();
+        encoder.accept(value, valueBytes);
+        current.put(key, hasher.hashKey(key), valueBytes.getBuffer(), valueBytes.getSize());
     }
 
     /** May read the store. */

@@ -1,8 +1,6 @@
 package dev.troth.core.store;
 
-import com.google.protobuf.MessageLite;
 import dev.troth.ledger.InvariantViolation;
-import dev.troth.ledger.Protobufs;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -33,19 +31,19 @@ public final class Packs {
         return key.length > 0 && (key[0] & 0xF0) == 0x30;
     }
 
-    public static int computeEntrySize(byte[] key, MessageLite value) {
-        return OVERHEAD_BYTES + key.length + value.getSerializedSize();
+    public static int computeEntrySize(byte[] key, int valueLength) {
+        return OVERHEAD_BYTES + key.length + valueLength;
     }
 
-    /** Writes {@link #computeEntrySize} bytes at {@code offset}. */
-    public static void writeEntry(byte[] pack, int offset, byte[] key, MessageLite value) {
+    /** Writes {@link #computeEntrySize} bytes at {@code offset}. The value is the start of {@code value}. */
+    public static void writeEntry(byte[] pack, int offset, byte[] key, byte[] value, int valueLength) {
         if (key.length > MAX_KEY_LENGTH) {
             throw new InvariantViolation("a packed key has length=" + key.length + ", above " + MAX_KEY_LENGTH);
         }
         pack[offset] = (byte) key.length;
         System.arraycopy(key, 0, pack, offset + 1, key.length);
-        INT_VIEW.set(pack, offset + 1 + key.length, value.getSerializedSize());
-        Protobufs.serializeInto(value, pack, offset + OVERHEAD_BYTES + key.length);
+        INT_VIEW.set(pack, offset + 1 + key.length, valueLength);
+        System.arraycopy(value, 0, pack, offset + OVERHEAD_BYTES + key.length, valueLength);
     }
 
     /** Returns the offset of the next entry, which is the length of the pack after the last one. */

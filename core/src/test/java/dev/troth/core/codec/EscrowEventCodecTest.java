@@ -73,6 +73,8 @@ class EscrowEventCodecTest {
                 NewPledge pledge = new NewPledge(
                         "home:r", offer.getName(), offer.getTerms(), "", Window.getDefaultInstance(), 0, false);
 
+                assertThat(encode(output -> OfferCodec.writeFields(output, offer)))
+                        .isEqualTo(offer.toByteString());
                 assertThat(encode(output -> OfferCodec.writeOffer(
                                 output, "r", pledge, offer.getProduct(), offer.getZone(), termsHash)))
                         .as("%s", offer)

@@ -30,7 +30,6 @@ import dev.troth.proto.AcceptedPledgeChunk;
 import dev.troth.proto.Block;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Organization;
-import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.RoundRow;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -205,10 +204,9 @@ final class StateDigestTest {
     private static void copyRow(EncodedRow row, MemoryStateStore target) {
         byte[] value = row.value();
         if (Packs.isPacked(row.key())) {
-            // The two packed tables have a round id in field 1, and unknown fields are kept.
-            PledgeNameRow entry = Table.PLEDGE_NAME.parseValue(PledgeNameRow.parser(), value);
-            value = new byte[Packs.computeEntrySize(row.key(), entry)];
-            Packs.writeEntry(value, 0, row.key(), entry);
+            byte[] entry = row.value();
+            value = new byte[Packs.computeEntrySize(row.key(), entry.length)];
+            Packs.writeEntry(value, 0, row.key(), entry, entry.length);
         }
         target.write(List.of(new EncodedRow(row.key(), value)));
     }

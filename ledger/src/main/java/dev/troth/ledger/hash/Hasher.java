@@ -3,6 +3,9 @@ package dev.troth.ledger.hash;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.ledger.InvariantViolation;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -14,6 +17,7 @@ import java.security.NoSuchAlgorithmException;
 public final class Hasher {
     private static final int BUFFER_SIZE = 512;
 
+    private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final ThreadLocal<Hasher> THREAD_INSTANCE = ThreadLocal.withInitial(Hasher::new);
 
     private final MessageDigest digest = createDigest();
@@ -43,9 +47,8 @@ public final class Hasher {
 
     public Hasher putInt(int value) {
         reserve(Integer.BYTES);
-        for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-            buffer[length++] = (byte) (value >>> shift);
-        }
+        INT_VIEW.set(buffer, length, value);
+        length += Integer.BYTES;
         return this;
     }
 

@@ -231,7 +231,7 @@ class PackedKeysTest {
         WriteOnceIndex<String, DecidedRoundRow> index = new WriteOnceIndex<>(
                 Table.DECIDED_ROUND,
                 DecidedRoundRow.parser(),
-                value -> DecidedRoundRow.newBuilder().setRoundId(value).build(),
+                (value, output) -> output.writeString(DecidedRoundRow.ROUND_ID_FIELD_NUMBER, value),
                 DecidedRoundRow::getRoundId,
                 store);
         IntStream.range(start, end).forEach(number -> index.put("key-" + number, getValue(number)));
