@@ -40,8 +40,9 @@ The grouping is defined by the digest, and a page of any multiple of 32 maps ont
 and hashing entries take 36%, expansions 26%, encoding the rows 22%, and reading their old values 5%. Pledge names are 18%. They
 could be left out as an index, but a transferred state would then need a second check, that the index has no extra name.
 
-Removing an entry needs its old value. Keeping each entry's hash in its actor would avoid the read and one decoding, at the price
-of digest code in every actor. The tracker reads the store instead, through the checkpoints that the store may still lack.
+Removing an entry needs its old hash. Keeping it in its actor would put digest code into every actor. The tracker keeps the
+hashes of the last two checkpoints instead, and reads the store only for other rows. [cheaper-rules-2.md](cheaper-rules-2.md) has
+the current cost.
 
 ## Activation
 
