@@ -50,11 +50,15 @@ Threads during those two measurements, in % of a core, as the sum of 12 replicas
 | These changes | 498, 67 | 340, 47 | 314, 27 | 199, 19 | 175 | 158, 16 | 109, 11 |
 
 **I had assumed that the fold was saturated, and no thread was.** The backlog existed before the measurement began, and did not
-drain. Three explanations remain untested:
+drain. That points to a limit in bytes, because version 2 moves more of them. In the benchmark's recording at 60,000 pledges/s, the
+busiest organization receives 3.76 MB/s of slices, against 2.65 with 0.1.0, and the same 2.18 MB/s of commands. The terms hash adds
+34 bytes to each offer and answer. None of these explanations was tested:
 
-1. A limit in bytes on a block's slices or a stream's window. The terms hash made each offer and answer 34 bytes longer.
-2. The seal stage waits for the previous digest on followers, whose checkpoints the leader's pacer does not see.
+1. The disk, which all 12 replicas share. A pledge stores 614 bytes instead of 469, and the Raft log has each slice too.
+2. The budget of 256 KiB of slices a block. Commands have the same budget and need only 58% as much, so under overload new pledges
+   overtake the messages that finish old ones. The deadline-to-effect p99 was 10.7 s, against 4.1 s for 0.1.0.
 3. Code that is not compiled when the ramp ends: the compilers were still taking three cores.
+4. The seal stage waiting for the previous digest. That is unlikely while the checkpoint thread is idle for half of the time.
 
 ## Tried without gain
 
