@@ -62,6 +62,7 @@ These were compared by reasoning. A new reader starts with the open rounds, beca
 
 ## Totals away from the home
 
-A view now says whose pledges it counts (`pledged_by`). Totals from the home are not part of this release. A prototype
+A view now says whose pledges it counts (`pledged_by`). Totals from the home are not part of this release. The prototype in commit 57f3920, which the next commit reverts,
 sends one when the pledged kW cross 50%, 75% or 100% of the target, at most once a second and never urgently. By
-count, that is up to 177 more messages for a round of 60 organizations, which has about 230 now. It was not measured.
+count, that is up to 177 more messages for a round of 60 organizations, which has about 230 now. The tests of the fold and the checker passed
+before its last rebase; it has not been simulated or measured.
