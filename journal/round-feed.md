@@ -23,6 +23,9 @@ on 32 cores. The changes were not timed separately. CPU is the thread time of th
 | A round at its home | 11,319 | 426 | over 2,200 | each under 20 |
 | The effect feed, warm | 1,589 | 323 | each under 20 | each under 10 |
 
+A second run of the new build gave 516, 441 and 635 ms. The first, cold wait on the effect feed took 802 ms before, and 704
+and 569 ms after.
+
 **The target of 150 ms is not shown.** The client alone needs 230 to 400 ms of CPU to read 4,000 answers, and the effect
 feed's row is mostly noise. What remains on a replica is its event loops: 45 ms for 1,333 effects, and 170 to 310 ms
 for 1,333 views, each of which has the same receipt of 17 KB. Printing that receipt once is the next step.
