@@ -53,6 +53,15 @@ All the changes are measured together.
 
 A hop on loopback is short, so the gain is small. At 556/s only the median effect improved, and the CPU did not change at either rate.
 
+A high rate did not regress. With early requests, `troth bench steady --heap 4g --rate 50000 --ramp 20 --warmup 2 --seconds 6
+--setup-seconds 4 --batch-interval-ms 2` gave these figures. The highest rate was not searched for.
+
+| | Before | After |
+| --- | --- | --- |
+| Acknowledgement p99, ms | 114, 63, 61 | 65, 58, 60 |
+| Deadline-to-effect p99 | 104, 62, 54 | 61, 50, 59 |
+| CPU a pledge, µs | 356, 311, 313 | 326, 315, 295 |
+
 ## Design
 
 [docs/replication.md](../docs/replication.md#commit) has the rules and the safety argument.
