@@ -238,3 +238,4 @@ second, the benchmark at 200 pledges a second, member changes and key rotations.
 | --- | --- | --- | --- | --- | --- |
 | `603abc8` | 240 | 11, 11, 5, 17, 12 | 1,202 | 1,111 | 0, and the benchmark's 3 above |
 | `f163c1a`, with early requests and early commits | 240 | 12, 27, 4, 8, 5 | 1,094 | 884 | 0 |
+| `48cf404`, with the round feed | 200 | 15, 12, 4, 5, 8 | 1,025 | 1,043 | 0; all 96 planted errors caught |
