@@ -36,7 +36,8 @@ final class BlockProposer {
     /** Commands and slices have separate budgets, so neither new work nor the closing of rounds starves the other. */
     private static final long MAX_COMMAND_BYTES = 256 << 10;
 
-    private static final long MAX_SLICE_BYTES = 256 << 10;
+    /** A pledge causes about 1.7 times its own bytes in messages, which would queue without limit behind an equal budget. */
+    private static final long MAX_SLICE_BYTES = 2 * MAX_COMMAND_BYTES;
     private static final int SALT_SEED_BYTES = 16;
     private static final Duration MAX_SLEEP = Duration.ofMillis(100);
     /** The clock counts whole milliseconds, so the last one before a timer is polled. */
