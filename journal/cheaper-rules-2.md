@@ -73,3 +73,17 @@ busiest organization receives 3.76 MB/s of slices, against 2.65 with 0.1.0, and 
 A third of `rows` is the expansion of entries, and most of that is the JDK's AES key schedule, which also derives the decryption
 keys. Pledge names are 23% of the stage, and could be hashed on another thread. In the fold, prefetching is 21% and parsing
 local messages 5%; nothing else is large.
+
+## Twice the budget for slices
+
+The second explanation was tested afterwards: f7fc00c against the same build with 512 KiB of slices a block, at 120,000 pledges/s on an idle
+32-vCPU machine, alternating. The checker passed in all six runs.
+
+| Slices a block | Acknowledgement p99, ms | Deadline-to-effect p99, ms | Timely acknowledged, % | CPU a pledge, µs |
+| --- | --- | --- | --- | --- |
+| 256 KiB | 3,897, 3,712, 4,579 | 7,711, 8,921, 9,742 | 84.7, 87.3, 81.5 | 196, 199, 201 |
+| **512 KiB** | 2,131, 824, 607 | 3,761, 749, 491 | 94.6, 99.80, 99.95 | 192, 189, 186 |
+
+So the budget explains the collapse and not the overload. Only the last run is valid, and 0.1.0 had a p99 of 111 to 158 ms at this rate. The
+replicas now need 23 of the 32 vCPUs, beside the load generator. Version 2's highest rate at a p99 of 100 ms is not known; at 50,000/s the p99
+was 58 to 65 ms.

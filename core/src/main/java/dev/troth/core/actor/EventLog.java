@@ -3,6 +3,8 @@ package dev.troth.core.actor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.wire.WireBody;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.proto.Event;
 import dev.troth.proto.EventRun;

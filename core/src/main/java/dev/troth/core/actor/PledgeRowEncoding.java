@@ -1,5 +1,7 @@
 package dev.troth.core.actor;
 
+import dev.troth.core.wire.WireWriter;
+
 /** Translates a stored page or chunk into the bytes that the state digest covers of each pledge. Not thread-safe. */
 public interface PledgeRowEncoding {
     /** Selects the serialized page or chunk in a range of {@code bytes}, and returns its number of pledges. */

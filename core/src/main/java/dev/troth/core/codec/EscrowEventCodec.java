@@ -1,11 +1,11 @@
 package dev.troth.core.codec;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.actor.WireWriter;
 import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.ConditionLost;
 import dev.troth.proto.EffectIssued;
 import dev.troth.proto.EffectResponded;

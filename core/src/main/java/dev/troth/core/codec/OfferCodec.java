@@ -1,8 +1,8 @@
 package dev.troth.core.codec;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.actor.WireWriter;
 import dev.troth.core.escrow.event.NewPledge;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.StreamMessage;

@@ -1,7 +1,7 @@
 package dev.troth.core.codec;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.actor.WireWriter;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.PledgeTerms;
 
 /** Encodes {@link PledgeTerms}. Most have no options, the fields that follow {@code escrow}, and take a short path. */

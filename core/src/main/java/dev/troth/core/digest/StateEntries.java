@@ -2,11 +2,11 @@ package dev.troth.core.digest;
 
 import dev.troth.core.actor.PledgeRowEncoding;
 import dev.troth.core.actor.WireReader;
-import dev.troth.core.actor.WireWriter;
 import dev.troth.core.escrow.page.PledgeEncoding;
 import dev.troth.core.escrow.page.PledgePage;
 import dev.troth.core.round.AcceptedPledgeEncoding;
 import dev.troth.core.state.Table;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.hash.HashDomain;
 import dev.troth.ledger.hash.Hasher;

@@ -1,6 +1,6 @@
 package dev.troth.core.escrow;
 
-import dev.troth.core.actor.WireWriter;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.PledgeRefused;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import static com.google.protobuf.CodedOutputStream.computeStringSize;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.actor.InboundMessage;
-import dev.troth.core.actor.WireWriter;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OfferAnswered;

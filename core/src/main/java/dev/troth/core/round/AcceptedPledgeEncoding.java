@@ -3,7 +3,7 @@ package dev.troth.core.round;
 import dev.troth.core.actor.LongList;
 import dev.troth.core.actor.PledgeRowEncoding;
 import dev.troth.core.actor.WireReader;
-import dev.troth.core.actor.WireWriter;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.AcceptedPledgeChunk;
 
 /** The bytes that the state digest covers of a pledge in a chunk. They are part of the rules; the chunk's layout is not. */

@@ -3,12 +3,12 @@ package dev.troth.core.round;
 import static dev.troth.core.round.PledgeChunk.CAPACITY;
 
 import dev.troth.core.actor.EffectResponses;
-import dev.troth.core.actor.WireWriter;
 import dev.troth.core.clearing.Candidate;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.AcceptedPledgeChunk;
 import dev.troth.proto.AcceptedPledgeState;
 import dev.troth.proto.Disposition;

@@ -4,9 +4,9 @@ import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.troth.core.actor.WireWriter;
 import dev.troth.core.codec.OfferCodec;
 import dev.troth.core.state.Prefetcher;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.ledger.Protobufs;
 import dev.troth.proto.AcceptedPledgeChunk;
 import dev.troth.proto.AcceptedPledgeState;

@@ -2,12 +2,12 @@ package dev.troth.core.state;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import dev.troth.core.actor.WireWriter;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.Packs;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

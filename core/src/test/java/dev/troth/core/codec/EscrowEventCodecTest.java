@@ -4,11 +4,11 @@ import static dev.troth.core.codec.FieldVariants.listVariants;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.actor.WireBody;
-import dev.troth.core.actor.WireWriter;
 import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.wire.WireBody;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Offer;

@@ -4,7 +4,7 @@ import static dev.troth.core.codec.FieldVariants.listVariants;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.troth.core.actor.WireWriter;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.PledgeTerms;
 import org.junit.jupiter.api.Test;
 

@@ -3,8 +3,8 @@ package dev.troth.core.digest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.actor.WireWriter;
 import dev.troth.core.state.Table;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.ledger.hash.HashDomain;
 import dev.troth.ledger.hash.Hasher;
 import dev.troth.ledger.hash.Hashes;

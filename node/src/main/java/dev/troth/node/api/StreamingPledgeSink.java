@@ -1,6 +1,6 @@
 package dev.troth.node.api;
 
-import dev.troth.core.actor.WireWriter;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.core.view.PledgeView;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.BatchProof;

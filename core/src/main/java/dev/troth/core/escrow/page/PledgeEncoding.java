@@ -3,7 +3,7 @@ package dev.troth.core.escrow.page;
 import dev.troth.core.actor.LongList;
 import dev.troth.core.actor.PledgeRowEncoding;
 import dev.troth.core.actor.WireReader;
-import dev.troth.core.actor.WireWriter;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.PledgePageRow;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package dev.troth.node.api.feed;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.troth.core.actor.WireWriter;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.StoredEffect;

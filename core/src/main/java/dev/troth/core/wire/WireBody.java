@@ -1,4 +1,4 @@
-package dev.troth.core.actor;
+package dev.troth.core.wire;
 
 /** The fields of a frequent event or message. It is called at once, so it may read mutable state. */
 @FunctionalInterface

@@ -1,4 +1,4 @@
-package dev.troth.core.actor;
+package dev.troth.core.wire;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;

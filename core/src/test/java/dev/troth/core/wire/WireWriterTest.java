@@ -1,4 +1,4 @@
-package dev.troth.core.actor;
+package dev.troth.core.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,2 @@
+/** Writes Protocol Buffers fields without building messages. */
+package dev.troth.core.wire;
