@@ -1,7 +1,7 @@
 package dev.troth.node.api;
 
-import dev.troth.core.wire.WireWriter;
 import dev.troth.core.view.PledgeView;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.BatchProof;
 import dev.troth.proto.PledgeResult;

@@ -38,6 +38,7 @@ final class BlockProposer {
 
     /** A pledge causes about 1.7 times its own bytes in messages, which would queue without limit behind an equal budget. */
     private static final long MAX_SLICE_BYTES = 2 * MAX_COMMAND_BYTES;
+
     private static final int SALT_SEED_BYTES = 16;
     private static final Duration MAX_SLEEP = Duration.ofMillis(100);
     /** The clock counts whole milliseconds, so the last one before a timer is polled. */

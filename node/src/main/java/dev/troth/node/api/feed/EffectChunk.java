@@ -1,8 +1,8 @@
 package dev.troth.node.api.feed;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.troth.core.wire.WireWriter;
 import dev.troth.core.view.IssuedEffect;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.StoredEffect;
 import dev.troth.proto.StoredEffects;
