@@ -35,12 +35,13 @@ final class BlockContext {
     private @Nullable Set<Instruction> instructions;
 
     /** Advances {@code receivedCounts}, the cursor of each sender's stream, past the messages that the block delivers. */
-    BlockContext(BlockHeader header, ArchivedBlock block, Map<String, Long> receivedCounts)
+    BlockContext(BlockHeader header, ArchivedBlock block, Map<String, Long> receivedCounts, Set<String> retiredIds)
             throws InvalidProtocolBufferException {
         this.header = header;
         List<Slice> slices = Block.parseFrom(block.getBlock()).getSlicesList();
         for (int index = 0; index < slices.size(); index++) {
-            if (!block.getRejectedSliceIndexesList().contains(index)) {
+            if (!block.getRejectedSliceIndexesList().contains(index)
+                    && !retiredIds.contains(slices.get(index).getSender())) {
                 addSlice(slices.get(index), receivedCounts);
             }
         }

@@ -19,6 +19,7 @@ import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Window;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class BlockContextTest {
@@ -41,7 +42,8 @@ class BlockContextTest {
                 ArchivedBlock.newBuilder()
                         .setBlock(block.build().toByteString())
                         .build(),
-                new HashMap<>());
+                new HashMap<>(),
+                Set.of());
 
         assertThat(context.delivers(StreamMessage.KindCase.RELEASE_LOCKS, createPledge(1)))
                 .isTrue();
@@ -53,7 +55,7 @@ class BlockContextTest {
     void rejectsAMalformedMessageOfTheOrganizationToItself() throws Exception {
         var outgoing = OutgoingBatch.newBuilder().setReceiver("own").setBatch(MALFORMED);
         var context = new BlockContext(
-                HEADER, ArchivedBlock.newBuilder().addOutgoing(outgoing).build(), new HashMap<>());
+                HEADER, ArchivedBlock.newBuilder().addOutgoing(outgoing).build(), new HashMap<>(), Set.of());
 
         assertThatThrownBy(() -> context.delivers(StreamMessage.KindCase.RELEASE_LOCKS, createPledge(1)))
                 .isInstanceOf(InvalidProtocolBufferException.class);

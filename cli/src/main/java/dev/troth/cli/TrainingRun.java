@@ -9,6 +9,7 @@ import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
+import dev.troth.node.warmup.Warmup;
 import dev.troth.proto.LaunchSettings;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.Round;
@@ -42,7 +43,7 @@ final class TrainingRun {
             ClusterReplica recordedReplica = cluster.getReplicas().getFirst();
             setJvmOptions(cluster, createRecordingOption(arguments[1]));
             cluster.launch(List.of(recordedReplica));
-            setJvmOptions(cluster, "-XX:TieredStopAtLevel=1");
+            setJvmOptions(cluster, "-XX:TieredStopAtLevel=1", Warmup.DISABLING_OPTION);
             cluster.start();
             runBenchmark(cluster, "--grid", "--rate=200", "--seconds=1");
             runBenchmark(cluster, "--interface=http", "--rate=200", "--seconds=1");
@@ -71,11 +72,11 @@ final class TrainingRun {
         return "-XX:AOTCacheOutput=" + cacheFile;
     }
 
-    private static void setJvmOptions(Cluster cluster, String option) {
+    private static void setJvmOptions(Cluster cluster, String... options) {
         cluster.setLaunchSettings(LaunchSettings.newBuilder()
                 .setHeap("512m")
                 .addJvmOptions("-XX:-AlwaysPreTouch")
-                .addJvmOptions(option)
+                .addAllJvmOptions(List.of(options))
                 .build());
     }
 

@@ -1,6 +1,7 @@
 package dev.troth.audit.bundle;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.round.RoundCauses;
 import dev.troth.core.round.RoundReplay;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
@@ -84,8 +85,8 @@ public final class BundleVerifier {
                 if (!RoundReplay.isAllowedInBlock(event.getRound(), rules)) {
                     throw createFailure(event, "needs newer rules than those of its block");
                 }
-                if (event.getRound().hasCause()) {
-                    verifyCause(remainingCauses, event, certificates.batches());
+                for (MessageLocation cause : RoundCauses.listCauses(event)) {
+                    verifyCause(remainingCauses, event, cause, certificates.batches());
                 }
             }
         }
@@ -98,7 +99,8 @@ public final class BundleVerifier {
         }
     }
 
-    private static List<Event> verifyRun(RunProof run, BlockHeader header) throws VerificationException {
+    /** Returns the events of {@code run}, if the verified {@code header} covers it. */
+    public static List<Event> verifyRun(RunProof run, BlockHeader header) throws VerificationException {
         if (!EventTree.computeRoot(run).equals(header.getEventsRoot())) {
             throw new VerificationException(
                     "an event run does not hash to the events_root at height " + header.getHeight());
@@ -128,24 +130,26 @@ public final class BundleVerifier {
         previousEvent = event;
     }
 
-    private void verifyCause(Iterator<BundleCause> remainingCauses, Event event, List<VerifiedBatch> batches)
+    private void verifyCause(
+            Iterator<BundleCause> remainingCauses, Event event, MessageLocation cause, List<VerifiedBatch> batches)
             throws VerificationException {
         BundleCause entry = remainingCauses.hasNext() ? remainingCauses.next() : null;
         if (entry == null || entry.getBatchIndex() < 0 || entry.getBatchIndex() >= batches.size()) {
             throw createFailure(event, "lacks the proof of the message that caused it");
         }
         VerifiedMessage message = batches.get(entry.getBatchIndex()).verifyMessage(entry.getMessage());
-        MessageLocation cause = event.getRound().getCause();
         if (!message.sender().equals(cause.getSender())
                 || !message.receiver().equals(Identifiers.getOrganizationId(roundId))
                 || message.sequence() != cause.getSequence()) {
             throw createFailure(event, "has the proof of another message than its cause");
         }
-        Long lastSequence = lastSequenceBySender.put(message.sender(), message.sequence());
+        // A round logs a shared answer when it needs it, which may be after later messages of the stream.
+        Long lastSequence =
+                event.getRound().hasCause() ? lastSequenceBySender.put(message.sender(), message.sequence()) : null;
         if (lastSequence != null && lastSequence >= message.sequence()) {
             throw createFailure(event, "takes a message from " + message.sender() + " twice or out of stream order");
         }
-        causes.put(cause.toBuilder().setHeight(event.getHeight()).build(), message.message());
+        causes.put(cause, message.message());
     }
 
     private static VerificationException createFailure(Event event, String reason) {

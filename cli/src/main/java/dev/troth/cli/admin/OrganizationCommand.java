@@ -23,10 +23,12 @@ import picocli.CommandLine.Spec;
 /** {@code troth organization}. */
 @Command(
         name = "organization",
-        description = "Generate an organization's keys, replace its CA, or admit another organization.",
+        description = "Generate an organization's keys, replace its CA, admit or retire another, or leave.",
         subcommands = {
             OrganizationCommand.InitCommand.class,
             OrganizationCommand.AdmitCommand.class,
+            RetireCommand.class,
+            LeaveCommand.class,
             OrganizationCommand.RotateCaCommand.class
         })
 public final class OrganizationCommand {

@@ -21,12 +21,13 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code troth updates}. */
-@Command(name = "updates", description = "Print the round feed: the open rounds, then openings and outcomes.")
+@Command(name = "updates", description = "Print the round feed: the open rounds, then openings, totals and outcomes.")
 public final class UpdatesCommand extends ClientCommand {
     private static final Duration FOLLOW_WAIT = Duration.ofSeconds(10);
 
     enum Kind {
         OPENING,
+        TOTAL,
         OUTCOME
     }
 
@@ -43,7 +44,7 @@ public final class UpdatesCommand extends ClientCommand {
     @Nullable
     String window;
 
-    @Option(names = "--kind", paramLabel = "KIND", description = "Only opening, or only outcome.")
+    @Option(names = "--kind", paramLabel = "KIND", description = "Only one of: opening, total, outcome.")
     @Nullable
     Kind kind;
 
@@ -88,10 +89,7 @@ public final class UpdatesCommand extends ClientCommand {
             request.setWindowStartMillis(resolved.getStartMillis()).setWindowEndMillis(resolved.getEndMillis());
         }
         if (kind != null) {
-            request.setKind(
-                    kind == Kind.OPENING
-                            ? RoundUpdateKind.ROUND_UPDATE_KIND_OPENING
-                            : RoundUpdateKind.ROUND_UPDATE_KIND_OUTCOME);
+            request.setKind(RoundUpdateKind.valueOf("ROUND_UPDATE_KIND_" + kind.name()));
         }
         return request.build();
     }
@@ -100,6 +98,7 @@ public final class UpdatesCommand extends ClientCommand {
         String detail = switch (update.getStatus()) {
             case ROUND_STATUS_FINALIZED -> formatPower(update.getCommittedKw()) + " committed";
             case ROUND_STATUS_ABORTED -> formatEnum(update.getAbortReason());
+            case ROUND_STATUS_ABANDONED -> RoundText.ABANDONED;
             default ->
                 "%s of %s during %s, deadline %s"
                         .formatted(
@@ -108,6 +107,9 @@ public final class UpdatesCommand extends ClientCommand {
                                 Text.formatWindow(update.getTerms().getWindow()),
                                 Times.formatTime(update.getTerms().getDeadlineMillis()));
         };
-        return Text.sanitize(update.getId() + " " + formatEnum(update.getStatus()) + ": " + detail);
+        return Text.sanitize(update.getId() + " " + formatEnum(update.getStatus()) + ": " + detail
+                + (update.hasReportedKw()
+                        ? RoundText.formatTotal(update.getReportedKw(), update.getReportedAtMillis())
+                        : ""));
     }
 }

@@ -7,6 +7,9 @@ import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.SliceVerdict;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,22 +19,48 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockExecutor {
     private final @Nullable ChainState loadedChainState;
-    private final long loadedNextTimerMillis;
+    private final Supplier<StateMachine> machineLoader;
     private final BlockVerifier verifier;
-    private final StateMachine machine;
     private final BlockSealer sealer;
+    private volatile @Nullable StateMachine machine;
 
-    private BlockExecutor(StateReader store) {
+    private BlockExecutor(StateReader store, Executor homeExecutor) {
         loadedChainState = ChainRows.readChainState(store);
         verifier = new BlockVerifier(loadedChainState);
-        machine = StateMachine.load(store);
+        machineLoader = () -> StateMachine.load(store, homeExecutor);
         sealer = new BlockSealer(loadedChainState, store);
-        loadedNextTimerMillis = machine.getNextTimerMillis();
     }
 
     /** Continues from the checkpoint in {@code store}. An empty store is the state before genesis. */
     public static BlockExecutor load(StateReader store) {
-        return new BlockExecutor(store);
+        return load(store, Runnable::run);
+    }
+
+    /** As above. {@link #execute} gives a part of its work to {@code homeExecutor}, and has the same results. */
+    public static BlockExecutor load(StateReader store, Executor homeExecutor) {
+        BlockExecutor executor = open(store, homeExecutor);
+        executor.loadActors();
+        return executor;
+    }
+
+    /** Like {@link #load}, but leaves the slow part to {@link #loadActors}. */
+    public static BlockExecutor open(StateReader store, Executor homeExecutor) {
+        return new BlockExecutor(store, homeExecutor);
+    }
+
+    /** Call it once, on any thread, before the first block or query. */
+    public void loadActors() {
+        machine = machineLoader.get();
+    }
+
+    public boolean hasLoadedActors() {
+        return machine != null;
+    }
+
+    /** Returns the height of the checkpoint in {@code store}, or 0, without loading it. */
+    public static long readStoredHeight(StateReader store) {
+        ChainState state = ChainRows.readChainState(store);
+        return state == null ? 0 : state.getHeight();
     }
 
     public long getLoadedHeight() {
@@ -43,8 +72,9 @@ public final class BlockExecutor {
         return loadedChainState;
     }
 
-    public long getLoadedNextTimerMillis() {
-        return loadedNextTimerMillis;
+    /** See {@link StateMachine#listRoundTimerMillis}. Call it on the thread that executes blocks. */
+    public long[] listRoundTimerMillis(int maxCount) {
+        return getMachine().listRoundTimerMillis(maxCount);
     }
 
     /**
@@ -57,11 +87,11 @@ public final class BlockExecutor {
         List<Delivery> deliveries = verified.listAcceptedSlices().stream()
                 .map(SliceVerdict.Accepted::delivery)
                 .toList();
-        return new PreparedBlock(verified, machine.prepare(height, verified.block(), deliveries, storedHeight));
+        return new PreparedBlock(verified, getMachine().prepare(height, verified.block(), deliveries, storedHeight));
     }
 
     public ExecutedBlock execute(PreparedBlock block) {
-        return new ExecutedBlock(block.verified, machine.execute(block.input));
+        return new ExecutedBlock(block.verified, getMachine().execute(block.input));
     }
 
     public SealedBlock seal(ExecutedBlock block) {
@@ -70,6 +100,10 @@ public final class BlockExecutor {
 
     /** Use the result on the thread that calls {@link #execute}. */
     public StateQueries getQueries() {
-        return machine.getQueries();
+        return getMachine().getQueries();
+    }
+
+    private StateMachine getMachine() {
+        return Objects.requireNonNull(machine, "loadActors has not returned");
     }
 }

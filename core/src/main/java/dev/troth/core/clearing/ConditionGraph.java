@@ -143,7 +143,7 @@ final class ConditionGraph {
     }
 
     int getPledgeCount() {
-        return pledges.size();
+        return pledgedKw.length;
     }
 
     PledgeTerms getTerms(int index) {

@@ -34,7 +34,7 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
 
     @Override
     public @Nullable MessageLocation getAnswerLocation() {
-        if (isPending()) {
+        if (!isSet(PledgeField.ANSWER_HEIGHT)) {
             return null;
         }
         return MessageLocation.newBuilder()
@@ -42,6 +42,11 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
                 .setSequence(get(PledgeField.ANSWER_SEQUENCE))
                 .setHeight(get(PledgeField.ANSWER_HEIGHT))
                 .build();
+    }
+
+    @Override
+    public long getDeclineHeight() {
+        return getDetails().getDeclineHeight();
     }
 
     @Override
@@ -62,7 +67,8 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
                 .setEffectResponse(getEffectResponse())
                 .setConditionLost(hasLostCondition())
                 .setEffectIssued(isEffectIssued())
-                .setLate(isLate());
+                .setLate(isLate())
+                .setConsumedKw(isAbandoned() ? getConsumedKw() : 0);
         if (!details.hasRefusal()) {
             return view.build();
         }

@@ -57,7 +57,7 @@ final class RoundSnapshot implements RoundView {
         }
         view = summary.build();
         outcomeLocation = participation.getOutcomeLocation();
-        lastEventHeight = round == null ? 0 : round.getLastHeight();
+        lastEventHeight = round == null ? participation.getLastHeight() : round.getLastHeight();
     }
 
     /** Returns the round without its pledges, and without the totals that need the solver. */
@@ -67,12 +67,19 @@ final class RoundSnapshot implements RoundView {
 
     @Override
     public Round toProto(Predicate<String> resourceFilter, long maxTermsBytes) {
-        PledgeRange.Page page = pledges.listPledges(resourceFilter, maxTermsBytes);
-        Round completed = completion.apply(view);
+        return addPage(completion.apply(view), pledges.listPledges(resourceFilter, maxTermsBytes));
+    }
+
+    @Override
+    public Round toFullProto(long maxTermsBytes) {
+        return completion.apply(addPage(view, pledges.listPledges(_ -> true, maxTermsBytes)));
+    }
+
+    private Round addPage(Round summary, PledgeRange.Page page) {
         boolean isLast = page.endIndex() >= storedPledgeCount;
         return isLast && page.pledges().isEmpty()
-                ? completed
-                : completed.toBuilder()
+                ? summary
+                : summary.toBuilder()
                         .addAllPledges(page.pledges())
                         .setNextCursor(isLast ? "" : Integer.toString(page.endIndex()))
                         .build();

@@ -20,6 +20,7 @@ import dev.troth.proto.MachineRow;
 import dev.troth.proto.OrganizationRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * One organization's state as a deterministic function of its blocks. No client or peer input makes it throw.
@@ -35,8 +36,12 @@ public final class StateMachine {
     /** Given the heartbeat, a longer gap between blocks means that the organization was down or its clock jumped. */
     private static final long MAX_CONTINUOUS_GAP_MILLIS = 1_000;
 
+    /** A second thread costs wake-ups and moves the rounds between caches, which a smaller block does not repay. */
+    private static final int MIN_PARALLEL_WORK = 750;
+
     private final StateReader store;
     private final EscrowLimits limits;
+    private final TaskQueue homeTasks;
 
     // The prepare stage's state.
     private String organizationId;
@@ -51,8 +56,13 @@ public final class StateMachine {
     private long evictedHeight;
 
     private StateMachine(
-            StateReader store, EscrowLimits limits, OrganizationRow organizationRow, MachineRow machineRow) {
+            StateReader store,
+            EscrowLimits limits,
+            TaskQueue homeTasks,
+            OrganizationRow organizationRow,
+            MachineRow machineRow) {
         this.limits = limits;
+        this.homeTasks = homeTasks;
         this.store = store;
         organizationId = organizationRow.getId();
         actors = new Actors(organizationRow, machineRow, store, limits);
@@ -62,17 +72,26 @@ public final class StateMachine {
         discontinuityMillis = machineRow.getDiscontinuityMillis();
     }
 
-    /** Loads the last stored checkpoint. An empty store is the state before genesis. */
-    public static StateMachine load(StateReader store) {
-        return load(store, EscrowLimits.DEFAULT);
+    /**
+     * Loads the last stored checkpoint. An empty store is the state before genesis.
+     *
+     * @param homeExecutor may run the round actors beside the others. No output depends on whether or when it does
+     */
+    public static StateMachine load(StateReader store, Executor homeExecutor) {
+        return load(store, EscrowLimits.DEFAULT, new TaskQueue(homeExecutor, MIN_PARALLEL_WORK));
     }
 
-    static StateMachine load(StateReader store, EscrowLimits limits) {
+    static StateMachine load(StateReader store, EscrowLimits limits, TaskQueue homeTasks) {
         MachineRow machineRow = Table.MACHINE.findRow(store, MachineRow.parser(), "");
         return machineRow == null
-                ? new StateMachine(store, limits, OrganizationRow.getDefaultInstance(), MachineRow.getDefaultInstance())
+                ? new StateMachine(
+                        store, limits, homeTasks, OrganizationRow.getDefaultInstance(), MachineRow.getDefaultInstance())
                 : new StateMachine(
-                        store, limits, Table.ORGANIZATION.getRow(store, OrganizationRow.parser(), ""), machineRow);
+                        store,
+                        limits,
+                        homeTasks,
+                        Table.ORGANIZATION.getRow(store, OrganizationRow.parser(), ""),
+                        machineRow);
     }
 
     /**
@@ -92,11 +111,14 @@ public final class StateMachine {
 
     /** Executes a block's messages, then its commands, then the due timers. */
     public BlockOutput execute(PreparedInput input) {
+        long previousMillis = timeMillis;
         beginBlock(input);
-        Dispatcher dispatcher = new Dispatcher(actors, input);
-        dispatcher.deliverMessages();
+        Dispatcher dispatcher = new Dispatcher(actors, input, homeTasks);
+        actors.organization.revokeExpiredTokens();
+        RetirementSteps.abandonRounds(actors);
+        dispatcher.deliverMessages(discontinuityMillis);
         List<List<CommandResult>> results = dispatcher.executeCommands();
-        dispatcher.fireTimers(discontinuityMillis);
+        dispatcher.fireTimers(discontinuityMillis, timeMillis - previousMillis);
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
         List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);
@@ -118,6 +140,11 @@ public final class StateMachine {
     /** Returns the block time at which the next block is needed even without input, or {@link Long#MAX_VALUE}. */
     public long getNextTimerMillis() {
         return Math.min(getNextProtocolTimerMillis(), actors.escrow.getNextPruningMillis(rules));
+    }
+
+    /** Returns the due times of the first {@code maxCount} timers of rounds, in ascending order. */
+    public long[] listRoundTimerMillis(int maxCount) {
+        return actors.rounds.listTimerMillis(maxCount);
     }
 
     /** Returns the first of the timers that can send a message. */
@@ -172,6 +199,7 @@ public final class StateMachine {
         Rules previousRules = rules;
         rules = Rules.decode(block.getRulesVersion());
         actors.log.beginBlock(input.height, timeMillis, rules, block.getSaltSeed());
+        actors.roundLog.beginBlock(input.height, timeMillis, rules, block.getSaltSeed());
         if (input.height == 1) {
             actors.organization.recordGenesis(block.getGenesis());
             previousRules = actors.streams.getInitialRules();
@@ -185,8 +213,10 @@ public final class StateMachine {
         // This input's lookups, and those of every later one, saw all rows up to its storedHeight.
         if (input.storedHeight > evictedHeight) {
             evictedHeight = input.storedHeight;
-            actors.evictStored(evictedHeight);
+            actors.escrow.evictStored(evictedHeight);
         }
+        actors.rounds.getTable().evictStored(evictedHeight);
+        actors.participations.evictStored(evictedHeight);
     }
 
     private List<RowSource> captureChanges(long height) {
@@ -197,12 +227,13 @@ public final class StateMachine {
                 .setInitialRulesVersion(actors.streams.getInitialRules().encode())
                 .setDiscontinuityMillis(discontinuityMillis)
                 .setDecidedRoundCount(actors.participations.getDecidedCount())
+                .setDeliveryEndMillis(actors.participations.getDeliveryEndMillis())
                 .addAllStreams(actors.streams.toRows())
-                .addAllRoundTrips(actors.rounds.captureRoundTrips())
+                .mergeFrom(actors.rounds.getConfirmations().toRow())
                 .build();
         List<RowSource> sources = new ArrayList<>();
         sources.add(output -> output.accept(Table.MACHINE.encodeRow(row, "")));
-        actors.captureChanges(height, sources);
+        actors.captureChanges(height, sources, homeTasks);
         return sources;
     }
 }

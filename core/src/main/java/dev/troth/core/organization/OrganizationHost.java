@@ -1,6 +1,7 @@
 package dev.troth.core.organization;
 
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAVAILABLE;
@@ -10,8 +11,10 @@ import static dev.troth.proto.StreamControl.STREAM_CONTROL_NEW_RULES;
 
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.Membership;
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.actor.Streams;
+import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.CommandResult;
@@ -32,6 +35,7 @@ import dev.troth.proto.RegisterToken;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.TokenRow;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +45,9 @@ public final class OrganizationHost {
     private final EventLog log;
     private final Streams streams;
     private final OrganizationActor actor;
+    private final Retirements retirements;
     /** The members at the start of the block. The inbox also accepts a new member from the next block on. */
-    private List<String> organizationIds;
+    private Membership membership;
 
     // What the executing block has logged that its end must announce.
     private @Nullable KeySet nextKeySet;
@@ -52,12 +57,16 @@ public final class OrganizationHost {
         this.log = log;
         this.streams = streams;
         actor = new OrganizationActor(row, store);
-        organizationIds = actor.getOrganizationIds();
+        retirements = new Retirements(actor, streams, this::recordEvent);
+        membership = actor.getMembership();
     }
 
-    /** Returns the ids of the federation's members, ascending. */
-    public List<String> getOrganizationIds() {
-        return organizationIds;
+    public Membership getMembership() {
+        return membership;
+    }
+
+    public Retirements getRetirements() {
+        return retirements;
     }
 
     /** Admission authenticated the caller, but a revocation may have been logged since. */
@@ -83,6 +92,12 @@ public final class OrganizationHost {
             return Refusals.refuse(
                     ERROR_CODE_ID_CONFLICT, "secret of token name=" + name + " was already used for another token");
         }
+        if (registration.getExpiresAtMillis() != 0 && registration.getExpiresAtMillis() <= log.getTimeMillis()) {
+            return Refusals.refuse(
+                    ERROR_CODE_INVALID_ARGUMENT,
+                    "expires_at=" + Instant.ofEpochMilli(registration.getExpiresAtMillis())
+                            + " must be after the current time " + Instant.ofEpochMilli(log.getTimeMillis()));
+        }
         recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setTokenRegistered(registration));
         return describeToken(name);
     }
@@ -97,9 +112,9 @@ public final class OrganizationHost {
             return Refusals.refuse(ERROR_CODE_NOT_FOUND, "token name=" + name + " does not exist");
         }
         if (!token.getRevoked()) {
-            if (isAdmin(token.getRegistration())
+            if (isPermanentAdmin(token.getRegistration())
                     && actor.listValidTokens().stream()
-                                    .filter(OrganizationHost::isAdmin)
+                                    .filter(OrganizationHost::isPermanentAdmin)
                                     .count()
                             == 1) {
                 return Refusals.refuse(
@@ -109,6 +124,22 @@ public final class OrganizationHost {
             recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setTokenRevoked(request));
         }
         return describeToken(name);
+    }
+
+    /** Call it before the block's commands. */
+    public void revokeExpiredTokens() {
+        while (getNextTimerMillis() <= log.getTimeMillis()) {
+            String name = Objects.requireNonNull(actor.findNextExpiringToken())
+                    .getHolder()
+                    .getTokenName();
+            recordEvent(OrganizationEvent.newBuilder()
+                    .setTokenRevoked(RevokeTokenRequest.newBuilder().setName(name)));
+        }
+    }
+
+    public long getNextTimerMillis() {
+        RegisterToken next = actor.findNextExpiringToken();
+        return next == null ? TimerQueue.NEVER : next.getExpiresAtMillis();
     }
 
     public CommandResult changeKeySet(Caller caller, KeySet keySet) {
@@ -136,6 +167,10 @@ public final class OrganizationHost {
     public CommandResult addOrganization(Caller caller, Organization organization) {
         if (!actor.hasOrganizationId(organization.getId())) {
             recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setOrganizationAdded(organization));
+        } else if (actor.getMembership().retiredIds().contains(organization.getId())) {
+            return Refusals.refuse(
+                    ERROR_CODE_ID_CONFLICT,
+                    "organization id=" + organization.getId() + " is retired; a successor needs a new id");
         } else if (!actor.hasOrganization(organization)) {
             return Refusals.refuse(
                     ERROR_CODE_ID_CONFLICT,
@@ -154,7 +189,7 @@ public final class OrganizationHost {
 
     public void recordGenesis(Genesis genesis) {
         recordEvent(OrganizationEvent.newBuilder().setGenesis(genesis));
-        organizationIds = actor.getOrganizationIds();
+        membership = actor.getMembership();
     }
 
     /** Call it at the start of a block whose rules are newer than the previous block's. */
@@ -180,13 +215,16 @@ public final class OrganizationHost {
 
     /** Returns the next key set if this block ends a key epoch, after putting END_OF_EPOCH on every stream. */
     public @Nullable KeySet endBlock() {
-        announceRules(rulesActivated ? List.of() : organizationIds);
-        rulesActivated = false;
-        organizationIds = actor.getOrganizationIds();
+        if (rulesActivated || !actor.getMembership().equals(membership)) {
+            announceRules(rulesActivated ? List.of() : membership.activeIds());
+            rulesActivated = false;
+            membership = actor.getMembership();
+        }
+        retirements.endBlock();
         KeySet keySet = nextKeySet;
         nextKeySet = null;
         if (keySet != null) {
-            organizationIds.forEach(receiver -> streams.sendControl(receiver, STREAM_CONTROL_END_OF_EPOCH));
+            membership.activeIds().forEach(receiver -> streams.sendControl(receiver, STREAM_CONTROL_END_OF_EPOCH));
         }
         return keySet;
     }
@@ -200,11 +238,10 @@ public final class OrganizationHost {
      * shows its own, which a version 1 block could not record.
      */
     private void announceRules(List<String> informedIds) {
-        List<String> currentIds = actor.getOrganizationIds();
-        if (currentIds.size() == informedIds.size() || log.getRules() == streams.getInitialRules()) {
+        if (log.getRules() == streams.getInitialRules()) {
             return;
         }
-        for (String receiver : currentIds) {
+        for (String receiver : actor.getMembership().activeIds()) {
             if (!informedIds.contains(receiver) && !receiver.equals(actor.getOrganizationId())) {
                 streams.sendControl(receiver, STREAM_CONTROL_NEW_RULES);
             }
@@ -219,6 +256,7 @@ public final class OrganizationHost {
                 .setRole(holder.getRole())
                 .setSubject(holder.getSubject())
                 .setRevoked(token.getRevoked())
+                .setExpiresAtMillis(token.getRegistration().getExpiresAtMillis())
                 .build());
     }
 
@@ -228,7 +266,7 @@ public final class OrganizationHost {
         actor.applyEvent(logged);
     }
 
-    private static boolean isAdmin(RegisterToken token) {
-        return token.getHolder().getRole() == ROLE_ADMIN;
+    private static boolean isPermanentAdmin(RegisterToken token) {
+        return token.getHolder().getRole() == ROLE_ADMIN && token.getExpiresAtMillis() == 0;
     }
 }

@@ -1,6 +1,8 @@
 package dev.troth.core.round;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.RoundRow;
 import java.util.BitSet;
 
@@ -31,7 +33,7 @@ final class Settlement {
         this.deferred = deferred;
         for (int index = 0; index < pledges.size(); index++) {
             int ownerIndex = pledges.getOwnerIndex(index);
-            if (pledgeCounts[ownerIndex]++ == 0) {
+            if (pledgeCounts[ownerIndex]++ == 0 && !pledges.isOwnerRetired(ownerIndex)) {
                 unapplied.set(ownerIndex);
             }
         }
@@ -79,9 +81,9 @@ final class Settlement {
     }
 
     /** Records that a committed pledge will not be delivered. */
-    void recordDeclined(int index) {
+    void recordDeclined(int index, Rules rules) {
         deferred.clear(index);
-        noticeDue = true;
+        noticeDue = rules.has(Feature.ANNOUNCED_DECLINES);
     }
 
     void recordNotice(BitSet newlyLost) {
@@ -116,6 +118,7 @@ final class Settlement {
         return unapplied.get(ownerIndex);
     }
 
+    /** Also true for a retired participant, each of whose committed pledges is either certified or abandoned. */
     boolean hasApplied(int ownerIndex) {
         return pledgeCounts[ownerIndex] > 0 && !unapplied.get(ownerIndex);
     }

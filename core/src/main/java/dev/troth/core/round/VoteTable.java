@@ -51,6 +51,10 @@ final class VoteTable {
         askedEarly.set(ownerIndex);
     }
 
+    void markContended() {
+        contended = true;
+    }
+
     void markOutstanding(int index) {
         outstanding.set(index);
     }

@@ -26,6 +26,11 @@ public interface PledgeView {
     @Nullable
     MessageLocation getAnswerLocation();
 
-    /** Returns every field except the receipt. */
+    /** Returns the height of the block that has the reason of this pledge's decline, or 0. */
+    default long getDeclineHeight() {
+        return 0;
+    }
+
+    /** Returns every field except the receipt and {@code decline_reason}. */
     Pledge toProto();
 }

@@ -14,7 +14,6 @@ import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeRecorded;
 import dev.troth.proto.StreamMessage;
-import dev.troth.proto.Window;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,8 +55,10 @@ class EscrowEventCodecTest {
             PledgeEvent decoded = EscrowEventCodec.decodePledgeEvent(event);
             if (decoded != null) {
                 decodedTypes.add(decoded.getClass());
-                assertThat(encode(output ->
-                                EscrowEventCodec.writePledgeEvent(output, event.getPledgeNameBytes(), decoded)))
+                assertThat(encode(output -> {
+                            output.writeString(EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, event.getPledgeName());
+                            EscrowEventCodec.writePledgeEvent(output, decoded);
+                        }))
                         .as("%s", event)
                         .isEqualTo(event.toByteString());
             }
@@ -70,20 +71,18 @@ class EscrowEventCodecTest {
         for (Offer variant : listVariants(Offer.getDefaultInstance())) {
             for (ByteString termsHash : List.of(ByteString.EMPTY, Hashes.sha256(ByteString.EMPTY))) {
                 Offer offer = variant.toBuilder().setTerms(variant.getTerms()).build();
-                NewPledge pledge = new NewPledge(
-                        "home:r", offer.getName(), offer.getTerms(), "", Window.getDefaultInstance(), 0, false);
+                var message = new OfferMessage(
+                        "home:r", offer.getName(), offer.getTerms(), offer.getProduct(), offer.getZone(), termsHash);
+                StreamMessage expected = StreamMessage.newBuilder()
+                        .setRoundName("r")
+                        .setOffer(offer)
+                        .setTermsHash(termsHash)
+                        .build();
 
-                assertThat(encode(output -> OfferCodec.writeFields(output, offer)))
+                assertThat(encode(output -> OfferMessage.writeOffer(output, offer)))
                         .isEqualTo(offer.toByteString());
-                assertThat(encode(output -> OfferCodec.writeOffer(
-                                output, "r", pledge, offer.getProduct(), offer.getZone(), termsHash)))
-                        .as("%s", offer)
-                        .isEqualTo(StreamMessage.newBuilder()
-                                .setRoundName("r")
-                                .setOffer(offer)
-                                .setTermsHash(termsHash)
-                                .build()
-                                .toByteString());
+                assertThat(message.toProto()).isEqualTo(expected);
+                assertThat(encode(message)).as("%s", offer).isEqualTo(expected.toByteString());
             }
         }
     }

@@ -72,12 +72,12 @@ class FreshConfirmationTest extends Scenario {
     }
 
     @Test
-    void needsOneMoreRoundTripAfterGraceIfTheOthersAreStillThere() {
+    void decidesAtTheEndOfGraceIfTheOthersAreStillThere() {
         openRound(ROUND, createRoundTerms(40));
         submitAccepted(ROUND, "p", createFirm("east:plant", 40));
         delayUntilGraceEnds();
 
-        federation.runUntil(DEADLINE + GRACE + 70);
+        federation.runUntil(DEADLINE + GRACE + 10);
 
         assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
         assertThat(hasRoundEvent(ROUND, RoundEvent::hasConfirmed)).isTrue();

@@ -59,8 +59,9 @@ class TakenVoteLimitTest extends ScriptedHome {
                         .mapToObj(index ->
                                 createSubmit("home:round-" + index, "waiting-" + index, createShared(FLEET, 1)))
                         .toList());
-        federation.runUntil(DEADLINE);
+        // These locks must precede the other rounds' early requests.
         sendPrepare(numbers.toArray(Integer[]::new));
+        federation.runUntil(DEADLINE);
         federation.runFor(REPLY_MILLIS);
 
         sendMessage(

@@ -19,4 +19,10 @@ public interface Disk {
     void delete(String name);
 
     void syncDirectory();
+
+    /** Durably deletes every file. */
+    default void deleteFiles() {
+        listFiles().forEach(this::delete);
+        syncDirectory();
+    }
 }

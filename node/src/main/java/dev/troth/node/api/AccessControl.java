@@ -16,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +29,18 @@ final class AccessControl {
     private final TokenTable tokens;
     private final AdmissionControl admission;
     private final TokenLease lease;
+    private final LongPredicate hasTimePassed;
 
     /** The open streams and long polls, each keyed by the callback that ends it with an error. */
     private final Map<Consumer<ApiError>, Caller> openCalls = new LinkedHashMap<>();
 
-    AccessControl(ReplicaService replica, TokenTable tokens, TokenLease lease, AdmissionControl admission) {
+    AccessControl(
+            ReplicaService replica,
+            TokenTable tokens,
+            TokenLease lease,
+            AdmissionControl admission,
+            LongPredicate hasTimePassed) {
+        this.hasTimePassed = hasTimePassed;
         this.replica = replica;
         this.tokens = tokens;
         this.lease = lease;
@@ -67,7 +75,7 @@ final class AccessControl {
             return response.handle((_, failure) -> lease.isValid() || isIndependentOfState(failure))
                     .thenCompose(mayRespond -> mayRespond ? CompletableFuture.allOf() : lease.renewLease())
                     .thenCompose(_ -> {
-                        requireNotRevoked(caller);
+                        requireValidToken(caller);
                         return response;
                     });
         });
@@ -95,7 +103,7 @@ final class AccessControl {
             long reservedBytes,
             Supplier<CompletableFuture<T>> action) {
         return Futures.call(() -> {
-            requireNotRevoked(caller);
+            requireValidToken(caller);
             permission.require(caller);
             return admission.run(caller.getTokenName(), costBytes, reservedBytes, action);
         });
@@ -106,7 +114,7 @@ final class AccessControl {
      * refused.
      */
     void openStream(Caller caller, Permission permission, long costBytes, ResponseStream<?> stream) {
-        requireNotRevoked(caller);
+        requireValidToken(caller);
         permission.require(caller);
         admission.acquire(caller.getTokenName(), costBytes);
         Futures.runFinally(stream.getClosed(), () -> admission.release(caller.getTokenName(), costBytes));
@@ -141,12 +149,19 @@ final class AccessControl {
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
                     "replica " + status.getReplicaId() + " is not ready: " + status.getWaitReason());
         }
-        requireNotRevoked(caller);
+        requireValidToken(caller);
     }
 
-    private void requireNotRevoked(Caller caller) {
-        if (tokens.isRevoked(caller.getTokenName())) {
+    private void requireValidToken(Caller caller) {
+        Token token = tokens.getByName(caller.getTokenName());
+        if (token.getRevoked()) {
             throw new ApiException(createRevokedError(caller.getTokenName()));
+        }
+        // A stalled group logs the expiry late. This clock may be wrong, so the error is retryable.
+        if (token.getExpiresAtMillis() != 0 && hasTimePassed.test(token.getExpiresAtMillis())) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "token " + token.getName() + " has passed its expires_at by this replica's clock");
         }
     }
 
@@ -200,6 +215,7 @@ final class AccessControl {
     }
 
     private static ApiError createRevokedError(String tokenName) {
-        return ApiErrors.create(ErrorCode.ERROR_CODE_UNAUTHENTICATED, "token " + tokenName + " is revoked");
+        return ApiErrors.create(
+                ErrorCode.ERROR_CODE_UNAUTHENTICATED, "token " + tokenName + " is revoked or has expired");
     }
 }

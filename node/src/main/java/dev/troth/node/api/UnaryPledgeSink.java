@@ -30,6 +30,10 @@ final class UnaryPledgeSink implements PledgeSink {
 
     @Override
     public void addError(PledgeCall call, ApiError error) {
+        fail(error);
+    }
+
+    void fail(ApiError error) {
         result.completeExceptionally(new ApiException(error));
     }
 }

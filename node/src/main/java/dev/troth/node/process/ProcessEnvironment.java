@@ -9,6 +9,7 @@ import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.runtime.StateCopies;
 import dev.troth.node.store.RocksStateStore;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.protocol.json.InputErrors;
@@ -17,10 +18,12 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,23 +48,25 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     private final Path dataDirectory;
     private final Path hostDirectory;
-    private final TlsNetwork network;
+    private final Supplier<TlsNetwork> networkFactory;
     private final FileChannel lockFile;
     private final SecureRandom random = new SecureRandom();
     private final WorkerPool workers;
-    private @Nullable RocksStateStore stateStore;
+    private final StateDirectories state;
+    private @Nullable TlsNetwork network;
 
-    public ProcessEnvironment(Path dataDirectory, Path hostDirectory, TlsIdentity identity, String peerListenAddress) {
+    public ProcessEnvironment(
+            Path dataDirectory, Path hostDirectory, Supplier<TlsIdentity> identity, String peerListenAddress) {
         this.dataDirectory = dataDirectory.toAbsolutePath();
         this.hostDirectory = hostDirectory.toAbsolutePath();
-        this.network = new TlsNetwork(identity, peerListenAddress, this::halt);
+        this.networkFactory = () -> new TlsNetwork(identity.get(), peerListenAddress, this::halt);
         try {
             this.lockFile = lockDirectory(this.dataDirectory);
         } catch (IOException e) {
-            network.close();
             throw new UncheckedIOException(
                     "cannot lock data_directory=" + dataDirectory + ": " + InputErrors.describeFileFailure(e), e);
         }
+        this.state = new StateDirectories(this.dataDirectory);
         this.workers = new WorkerPool(this::halt);
     }
 
@@ -87,7 +92,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     @Override
     public SerialExecutor createGroupIoExecutor(String name) {
-        return network.getGroupExecutor();
+        return openNetwork().getGroupExecutor();
     }
 
     @Override
@@ -101,16 +106,18 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
-    public synchronized RocksStateStore openStateStore() {
-        if (stateStore == null) {
-            stateStore = new RocksStateStore(createDirectory(dataDirectory.resolve("state")));
-        }
-        return stateStore;
+    public RocksStateStore openStateStore() {
+        return state.openStore();
+    }
+
+    @Override
+    public StateCopies getStateCopies() {
+        return state;
     }
 
     @Override
     public Network getNetwork() {
-        return network;
+        return openNetwork();
     }
 
     /** Runs no shutdown hook: a replica whose invariant is broken must not write or send anything more. */
@@ -122,18 +129,19 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
                 discardLogsOfOtherThreads();
                 LOG.error("halting the replica: {}", cause.toString(), cause);
             } finally {
-                Runtime.getRuntime().halt(isRestartable(cause) ? RESTART_EXIT_STATUS : HALT_EXIT_STATUS);
+                Runtime.getRuntime()
+                        .halt(isRestartable(cause) || isDeletedFile(cause) ? RESTART_EXIT_STATUS : HALT_EXIT_STATUS);
             }
         }
     }
 
     /**
-     * Blocks until the process ends, and halts it on a storage fault that makes no task throw. Writes to the open files of a
+     * Blocks until the replica asks for a restart, and then stops its tasks. Meanwhile it halts on a storage fault that makes
+     * no task throw. Writes to the open files of a
      * deleted directory succeed, so the replica would count toward a majority with data that no restart can find.
      */
     public void monitorStorage() throws InterruptedException {
-        while (true) {
-            Thread.sleep(POLL_INTERVAL);
+        while (!state.awaitRestartRequest(POLL_INTERVAL)) {
             RuntimeException corruption = openStateStore().getCorruption();
             if (corruption != null) {
                 halt(corruption);
@@ -141,18 +149,15 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
                 halt(new IOException("data_directory=" + dataDirectory + " or its lock file was deleted or moved"));
             }
         }
+        workers.close();
     }
 
     /** Waits for running tasks and discards queued ones. Must not be called from one of this environment's threads. */
     @Override
     public void close() {
         workers.close();
-        network.close();
-        synchronized (this) {
-            if (stateStore != null) {
-                stateStore.close();
-            }
-        }
+        openNetwork().close();
+        state.close();
         try {
             lockFile.close();
         } catch (IOException e) {
@@ -175,6 +180,14 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
         return file;
     }
 
+    /** Setting up TLS takes 0.5 s in a new JVM, so it waits until another thread can load the state meanwhile. */
+    private synchronized TlsNetwork openNetwork() {
+        if (network == null) {
+            network = networkFactory.get();
+        }
+        return network;
+    }
+
     /** Keeps the cause of a halt on the log's last line. */
     private static void discardLogsOfOtherThreads() {
         Thread haltingThread = Thread.currentThread();
@@ -193,6 +206,13 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
         return cause instanceof RecoverableCorruptionException
                 || cause instanceof OutOfMemoryError
                 || (cause != null && isRestartable(cause.getCause()));
+    }
+
+    /** A start recovers from the loss of any file or subdirectory. The loss of the data directory itself may be a mistake. */
+    private boolean isDeletedFile(@Nullable Throwable cause) {
+        return cause instanceof NoSuchFileException
+                ? Files.exists(dataDirectory.resolve(LOCK_FILE))
+                : cause != null && isDeletedFile(cause.getCause());
     }
 
     /** Syncs the parent too: without its directory entry, power loss would drop a directory's synced files. */

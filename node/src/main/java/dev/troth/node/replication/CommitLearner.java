@@ -29,6 +29,9 @@ final class CommitLearner {
 
     private @Nullable RaftEnvelope ownReport;
 
+    /** How far the log matches that of this term's leader, whether or not it is synced. */
+    private LogPosition matchedPosition = LogPosition.EMPTY;
+
     CommitLearner(Supplier<RaftNodeImpl> node) {
         this.node = node;
     }
@@ -52,6 +55,13 @@ final class CommitLearner {
         }
         ownReport = report;
         return report;
+    }
+
+    void recordMatch(int term, long index) {
+        LogPosition position = new LogPosition(term, index);
+        if (matchedPosition.isBefore(position)) {
+            matchedPosition = position;
+        }
     }
 
     void receiveReport(String senderId, RaftEnvelope report) {
@@ -80,20 +90,19 @@ final class CommitLearner {
     /** Commits the entries that the reports show to be committed, as far as this log is known to match the leader's. */
     void advanceCommitIndex() {
         RaftState state = node.get().state();
-        RaftEnvelope own = ownReport;
-        if (own == null
-                || own.getProgress().getSyncedIndex() <= state.commitIndex()
-                || own.getTerm() != state.term()
+        if (matchedPosition.index() <= state.commitIndex()
+                || matchedPosition.term() != state.term()
                 || state.role() != RaftRole.FOLLOWER) {
             return;
         }
-        long commitIndex = findQuorumIndex(state, own);
+        long commitIndex =
+                ownReport != null && ownReport.getTerm() == state.term() ? findQuorumIndex(state, ownReport) : 0;
         for (RaftEnvelope report : reports.values()) {
-            if (report.getTerm() == own.getTerm()) {
+            if (report.getTerm() == state.term()) {
                 commitIndex = Math.max(commitIndex, report.getProgress().getCommitIndex());
             }
         }
-        commitIndex = Math.min(commitIndex, own.getProgress().getSyncedIndex());
+        commitIndex = Math.min(commitIndex, matchedPosition.index());
         if (commitIndex > state.commitIndex()) {
             state.commitIndex(commitIndex);
             node.get().applyLogEntries();

@@ -11,7 +11,13 @@ export function renderRoundNotices(session, round, index) {
   const isFinalized = round.status === 'FINALIZED';
   return [
     renderWaitNotice(session, round),
-    round.status !== 'ABORTED' &&
+    round.status === 'ABANDONED' &&
+      renderNotice(
+        'warning',
+        'The home was retired before its outcome arrived.',
+        'It may have finalized the round, so firm holds and locks stay consumed for the window. No effect is issued.',
+      ),
+    !['ABORTED', 'ABANDONED'].includes(round.status) &&
       !isCurrent(session, round) &&
       renderNotice(
         'warning',

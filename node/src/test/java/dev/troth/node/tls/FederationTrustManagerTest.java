@@ -23,7 +23,11 @@ class FederationTrustManagerTest {
         X509Certificate certificate = identity.parseCertificate();
         assertThat(ReplicaName.fromCertificate(certificate)).isEqualTo(new ReplicaName("north", "replica-2"));
         assertThat(certificate.getSubjectAlternativeNames())
-                .containsExactly(List.of(2, "localhost"), List.of(7, "127.0.0.1"), List.of(7, "0:0:0:0:0:0:0:1"));
+                .containsExactlyInAnyOrder(
+                        List.of(2, "replica.troth.internal"),
+                        List.of(2, "localhost"),
+                        List.of(7, "127.0.0.1"),
+                        List.of(7, "0:0:0:0:0:0:0:1"));
         assertThat(identity.toString()).doesNotContain("PRIVATE KEY");
     }
 

@@ -111,10 +111,12 @@ final class Provisioner {
         return overrunNanos.get();
     }
 
-    private CompletableFuture<?> openRound(int homeIndex, int key, OpenRoundRequest request) {
-        return clients.getClient(homeIndex, key)
-                .openRound(request)
-                .thenAccept(round -> history.record(new Observation.RoundOpened(round.getId(), request.getTerms())));
+    /** Returns the round's id. */
+    CompletableFuture<String> openRound(int homeIndex, int key, OpenRoundRequest request) {
+        return clients.getClient(homeIndex, key).openRound(request).thenApply(round -> {
+            history.record(new Observation.RoundOpened(round.getId(), request.getTerms()));
+            return round.getId();
+        });
     }
 
     private int getOwnerIndex(int resourceIndex) {

@@ -3,6 +3,7 @@ package dev.troth.testkit.simulation;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.MemoryStateStore;
+import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateStore;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,8 +35,8 @@ final class SimulatedStateStore implements StateStore {
     }
 
     @Override
-    public void visitPackedEntries(Consumer<EncodedRow> visitor) {
-        rows.visitPackedEntries(visitor);
+    public List<RowSource> partitionPackedEntries() {
+        return rows.partitionPackedEntries();
     }
 
     @Override

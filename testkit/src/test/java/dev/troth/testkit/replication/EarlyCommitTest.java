@@ -43,12 +43,14 @@ class EarlyCommitTest {
     void aFollowerAndItsLeaderAreNoMajorityOfALargerGroup(int size) {
         var group = SimulatedGroup.start(2, size);
 
-        group.isolate(group.getLeader(), group.getFollowers().getFirst());
+        TestReplica leader = group.getLeader();
+        TestReplica follower = group.getFollowers().getFirst();
+        group.isolate(leader, follower);
         group.runFor(ofMillis(20));
         long height = group.getChecker().getCommittedHeight();
         group.runFor(ofMillis(250));
 
-        assertThat(group.getChecker().getCommittedHeight()).isEqualTo(height);
+        assertThat(Math.max(getHeight(leader), getHeight(follower))).isLessThanOrEqualTo(height);
     }
 
     @Test

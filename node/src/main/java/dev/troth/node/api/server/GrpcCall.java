@@ -120,6 +120,10 @@ final class GrpcCall<R> implements ResponseStream<R> {
 
     /** Passes the call's one request message to {@code onRequest}, once the client has finished sending. */
     <T extends Message> void readSingle(Parser<T> parser, Consumer<T> onRequest) {
+        readSingleUnparsed(bytes -> onRequest.accept(GrpcPayloads.parse(parser, bytes, 0, bytes.length)));
+    }
+
+    void readSingleUnparsed(Consumer<byte[]> onRequest) {
         List<byte[]> messages = new ArrayList<>(1);
         readStream(
                 bytes -> {
@@ -135,8 +139,7 @@ final class GrpcCall<R> implements ResponseStream<R> {
                         throw InputErrors.create(request.methodName() + " takes one request message, but got none");
                     }
                     input.getAccount().clear();
-                    byte[] bytes = messages.removeFirst();
-                    onRequest.accept(GrpcPayloads.parse(parser, bytes, 0, bytes.length));
+                    onRequest.accept(messages.removeFirst());
                 });
     }
 

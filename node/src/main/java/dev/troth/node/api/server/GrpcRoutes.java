@@ -86,10 +86,13 @@ final class GrpcRoutes {
         addAuthenticated(
                 endpoint.route().rpc().getName(),
                 GrpcRoutes::encodeMessage,
-                (GrpcCall<Message> call, Caller caller) -> call.readSingle(
-                        parser,
-                        request -> call.reply(
-                                endpoint.call(service, metrics, caller, call.getResponses(), () -> request))));
+                (GrpcCall<Message> call, Caller caller) -> call.readSingleUnparsed(bytes -> call.reply(endpoint.call(
+                        service,
+                        metrics,
+                        caller,
+                        call.getResponses(),
+                        bytes.length,
+                        () -> GrpcPayloads.parse(parser, bytes, 0, bytes.length)))));
     }
 
     private void addStreams() {
@@ -101,8 +104,8 @@ final class GrpcRoutes {
         addAuthenticated(
                 "WatchOutcomes",
                 GrpcRoutes::encodeMessage,
-                (GrpcCall<OutcomeBatch> call, Caller caller) ->
-                        call.readSingle(WatchOutcomesRequest.parser(), _ -> service.watchOutcomes(caller, call)));
+                (GrpcCall<OutcomeBatch> call, Caller caller) -> call.readSingle(
+                        WatchOutcomesRequest.parser(), request -> service.watchOutcomes(caller, request, call)));
         addAuthenticated(
                 "ExportRound",
                 GrpcRoutes::encodeMessage,

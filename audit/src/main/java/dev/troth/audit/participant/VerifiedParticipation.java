@@ -1,0 +1,58 @@
+package dev.troth.audit.participant;
+
+import dev.troth.audit.bundle.VerifiedRound.CertifiedEvent;
+import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.Event;
+import dev.troth.proto.Outcome;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.StreamMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The certified messages of one round between its home and one participant.
+ *
+ * @param received the home's messages in stream order, from the announcement
+ * @param sent the participant's messages in stream order
+ * @param abandonment the participant's event, if it retired the home before it had the outcome
+ * @param disagreements empty if the two sides agree
+ */
+public record VerifiedParticipation(
+        String roundId,
+        String participantId,
+        List<VerifiedMessage> received,
+        List<VerifiedMessage> sent,
+        @Nullable CertifiedEvent abandonment,
+        List<String> disagreements) {
+    /** What only the home's bundle or a replay can show. */
+    public static final List<String> NOT_PROVEN = List.of(
+            "the pledges and effects of other organizations",
+            "that the home decided by the rules, and sent every participant the same outcome",
+            "that no message is omitted on which no listed one depends, such as a refused offer, a decline or a notice");
+
+    /** Returns the home's outcome. A participant that was retiring the home may have received it and not applied it. */
+    public @Nullable Outcome findOutcome() {
+        return received.stream()
+                .map(VerifiedMessage::message)
+                .filter(StreamMessage::hasOutcome)
+                .map(StreamMessage::getOutcome)
+                .findFirst()
+                .orElse(null);
+    }
+
+    public boolean hasApplied() {
+        return sent.stream().anyMatch(verified -> verified.message().hasApplied());
+    }
+
+    /** Returns whether the participant has certified its effects or its abandonment, or has no pledge in the outcome. */
+    public boolean isSettled() {
+        Outcome outcome = findOutcome();
+        return abandonment != null
+                || (outcome != null
+                        && (hasApplied() || outcome.getDispositions().getNumbersCount() == 0));
+    }
+
+    static boolean isAbandonment(Event event) {
+        return event.getParticipation().getOutcomeApplied().getStatus() == RoundStatus.ROUND_STATUS_ABANDONED;
+    }
+}
