@@ -14,25 +14,6 @@ tests:
             exp_annotations: {summary: north told an agent to act after its window began}
       - {alertname: TrothLateEffects, eval_time: 40m, exp_alerts: []}
 
-  - name: a replica that is degraded most of the time alerts, and so do frequent elections
-    interval: 1m
-    input_series:
-      - {series: 'troth_degraded{instance="a"}', values: 1 1 0 1 1 0 1 1 0 1 1}
-      - {series: 'troth_degraded{instance="b"}', values: 0 0 1 0 0 1 0 0 1 0 0}
-      - {series: 'troth_term{organization="north"}', values: 1+2x10}
-      - {series: 'troth_term{organization="south"}', values: 1+1x10}
-    alert_rule_test:
-      - alertname: TrothReplicaDegraded
-        eval_time: 10m
-        exp_alerts:
-          - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "The network, CPU or disk of a is much slower than those of the other replicas"}
-      - alertname: TrothFrequentElections
-        eval_time: 10m
-        exp_alerts:
-          - exp_labels: {organization: north, severity: warning}
-            exp_annotations: {summary: north has held 20 elections in 10 minutes}
-
   - name: a notice alerts for 15 minutes, at its owner by reason and at the round's home
     interval: 10m
     input_series:
@@ -109,33 +90,3 @@ tests:
               summary: south holds the rounds of north at rules version 1
               description: A round whose audience includes that organization lacks the guarantees of later versions.
       - {alertname: TrothPeerHasOldRules, eval_time: 2h, exp_alerts: []}
-
-  - name: a certificate alerts 60 days before it expires
-    interval: 1m
-    input_series:
-      - {series: 'troth_certificate_expiry_time_seconds{instance="a", certificate="replica"}', values: 5184060x5}
-    alert_rule_test:
-      - {alertname: TrothCertificateExpires, eval_time: 1m, exp_alerts: []}
-      - alertname: TrothCertificateExpires
-        eval_time: 2m
-        exp_alerts:
-          - exp_labels: {instance: a, certificate: replica, severity: warning}
-            exp_annotations: {summary: The replica certificate of a expires in 59d 23h 59m 0s}
-
-  - name: a disk alerts when it is nearly full or fills quickly
-    interval: 1m
-    input_series:
-      - {series: 'troth_disk_size_bytes{instance="a"}', values: 1000x30}
-      - {series: 'troth_disk_free_bytes{instance="a"}', values: 100x30}
-      - {series: 'troth_disk_size_bytes{instance="b"}', values: 1000x30}
-      - {series: 'troth_disk_free_bytes{instance="b"}', values: 900-1x30}
-      - {series: 'troth_disk_size_bytes{instance="c"}', values: 1000x30}
-      - {series: 'troth_disk_free_bytes{instance="c"}', values: 900x30}
-    alert_rule_test:
-      - alertname: TrothDiskFilling
-        eval_time: 20m
-        exp_alerts:
-          - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "The disk of a is over 85% full, or fills within a week"}
-          - exp_labels: {instance: b, severity: warning}
-            exp_annotations: {summary: "The disk of b is over 85% full, or fills within a week"}

@@ -58,19 +58,6 @@ groups:
         annotations:
           summary: "The leader of {{ $labels.organization }} reaches {{ $labels.peer }} only through a follower"
 
-      - alert: TrothReplicaDegraded
-        expr: avg_over_time(troth_degraded[5m]) > 0.5
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "The network, CPU or disk of {{ $labels.instance }} is much slower than those of the other replicas"
-
-      - alert: TrothFrequentElections
-        expr: max by (organization) (troth_term) - max by (organization) (troth_term offset 10m > 0) > 10
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.organization }} has held {{ $value }} elections in 10 minutes"
-
       - alert: TrothClockSkew
         expr: abs(troth_clock_skew_seconds) > 0.5
         for: 1m
@@ -130,16 +117,3 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses requests with 429"
-
-      - alert: TrothCertificateExpires
-        expr: troth_certificate_expiry_time_seconds - time() < 60 * 86400
-        labels: {severity: warning}
-        annotations:
-          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
-
-      - alert: TrothDiskFilling
-        expr: troth_disk_free_bytes / troth_disk_size_bytes < 0.15 or predict_linear(troth_disk_free_bytes[6h], 7 * 86400) < 0
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: "The disk of {{ $labels.instance }} is over 85% full, or fills within a week"

@@ -33,5 +33,3 @@ simulation now damages any replica's archive, and counts the damage as a loss un
 which a disk is lost beside unnoticed damage, so one replica of each organization still gets no scrub.
 
 A scrub reads through the page cache, so it does not see damage on the device under a cached page.
-
-The background scrub starts 10 minutes after the replica does, reads at most about 10 MiB/s, and repeats a day after it ends.

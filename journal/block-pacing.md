@@ -86,14 +86,3 @@ No fixed interval was better at both ends, and the adaptive one needs no setting
   Eight full blocks in flight carry 40 MB/s of each at a latency of 50 ms.
 - **Forwarding is paced too.** A frame costs about as much as tens of commands, so a follower waits up to 2 ms between
   forwards, in proportion to its load. A command is serialized once, and everything after that is per batch.
-
-## The terms by input
-
-Commands have 256 KiB of a block and slices 512 KiB. The most urgent input that waits selects the latency term.
-
-| Input | Priority term |
-| --- | --- |
-| A due timer, or a closing round's message from its home, such as `Prepare` or `Outcome` | None. From 350 to 700 such slices a second, it rises to that of commands |
-| `Votes`, `Confirmed`, `Recall` | Half the median time to certify a block, up to 40 ms; that limit falls to 6 ms at 2 MiB/s |
-| Commands and other messages | That whole time, with the same limit |
-| Acknowledgements, and outcomes of rounds in which the organization has no pledge | The same, and at least 25 ms |

@@ -80,27 +80,3 @@ figure in its text, because a bundle cannot show the home's other rounds; replay
 Every organization holds every home's rounds, so 60 limits of 256 MiB came to 15 GiB. A receiver cannot refuse an honest announcement, so the
 home's own limit falls with the size of the federation. A receiver allows the limit of half as many members, because the two add a new
 organization at different times.
-
-## Repeating the long partition
-
-`LongPartitionTest` cuts two simulated organizations apart. They keep taking 556 pledges/s, a tenth of them for the
-unreachable home. It fails if a replica's estimated heap exceeds 64 MiB, or keeps growing outside its fixed-size caches.
-By default it simulates 210 s. An hour needs about 30 GB in the `argLine` of `pom.xml`, for the simulated disks:
-
-```sh
-./mvnw -Dquick -pl testkit -am test -Dtest=LongPartitionTest -Dtroth.partition.seconds=3600
-```
-
-## The charges behind the limits
-
-| State | Charge in bytes |
-| --- | --- |
-| A resource | 1,664, plus 768 for each agent or pledging subject, 320 for a step and 384 for a budget. A ceiling's steps and budgets count too while an agent has other limits |
-| An organization's own pledge | 384 if firm or 896 if shared, plus twice the size of its name and condition, until its round has an outcome and no deferred effect. Each window of a resource adds 1,024, and each round 768 |
-| An accepted pledge at its home | 128, plus twice its encoded size, 64 for each node of its condition and 192 more for a node that has a name |
-| An unsettled round | 512, plus 128 for each entry of its `audience`. A home's limit is 2 GiB divided by the number of organizations, but from 32 to 256 MiB |
-
-The heap of 8 GiB is 2 GiB for the rounds of all homes, 1 for accepted pledges, 1.5 for own resources and pledges, and 0.5 for calls. The rest is
-for blocks in progress, closing, faulty homes' excess and garbage collection.
-
-The limits on amounts bound a round's total at 6 x 10^14 kW and a pledge's energy at 7.9 x 10^18 kW ms, which both fit in 64 bits.

@@ -21,8 +21,6 @@ moves its calls only if that probe fails **and another replica answers ready**. 
 from becoming a retry storm: when all replicas are slow, nothing is resent (`sendsNoRetriesWhileAllReplicasAreSilent`).
 The cost is about six status requests a second from each client that is waiting in a long poll.
 
-[client-hedging.md](client-hedging.md) later replaced this probe.
-
 ## Measurements
 
 One organization of three processes on loopback, and one `PledgeStream` at about 900 pledges/s. The replica that the client

@@ -49,9 +49,3 @@ messages. It found no bug in the actors, so its checks were tested with planted 
 | A lock ignores other locks | 2 | Committed kW above capacity |
 | An unanswered firm pledge is left out | 6 | Firm pledges are counted |
 | A subscription is never answered | 6 | Nothing is held after healing |
-
-## Not solved: one very large round
-
-Closing a capped round of 300,000 conditional pledges still delays other rounds by 2.0 s (one run), because compiling, solving and selecting
-take one block. The plan, which is not built: at the deadline, start that work on another thread from a snapshot of the pledges, and set the round's next timer by a
-deterministic estimate of the work. The fold joins the result when the timer fires, so replicas agree however fast they are. The price is that a safe estimate delays the large round itself.

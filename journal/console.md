@@ -65,27 +65,3 @@ nothing. Data is now stale by age, and a decided round is read every second, bec
 Screenshots again found what the assertions missed. The pledge of a paused organization was a green "Committed" with "No
 response", although that organization had never heard the outcome. It is now "Unapplied". And the ellipsis of a long
 condition hid exactly its `min_kw`.
-
-## Speed
-
-Measured in headless Chromium against 3 organizations of 3 replicas on one 32-core machine that other work held at a load
-average of 40 to 53. The home had 50,000 open rounds, and half of the pledges had a condition. Each time runs from the
-navigation, click or keystroke to the rendered result.
-
-| Action | Runs | Median | Slowest |
-| --- | --- | --- | --- |
-| List rounds | 5 | 75 ms | 107 ms |
-| Open round of 10,000 pledges: totals | 5 | 78 ms | 133 ms |
-| The same: pledge table and graph | 5 | 366 ms | 654 ms |
-| Finalized round of 10,000 pledges: pledge table and graph | 5 | 391 ms | 530 ms |
-| Search those pledges | 5 | 28 ms | 37 ms |
-| Open round of 100,000 pledges: totals | 3 | 238 ms | 344 ms |
-| The same: the first 50,000 pledges | 3 | 2.1 s | 3.5 s |
-
-A round's totals are read every second for each 50,000 pledges, and its pledges every second plus a second for each 1,000. A hidden tab
-reads nothing. Each visit to the deliveries, or to a resource with commitments, reads the effect feed from its start.
-
-## Structure
-
-The console is plain ES modules in `node`'s resources, with no build step. `main.js` renders the current page from its state, and `dom.js`
-patches the result into the document. The Content-Security-Policy allows no inline code, and no markup from strings.

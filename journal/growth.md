@@ -1,7 +1,7 @@
 # What a pledge costs as the federation grows
 
 The goal: with 200 organizations and 100,000 agents, a pledge costs at most twice as much as with 60 and 4,000.
-`troth bench growth` measures it in the simulation; `docs/testing.md` defines its runs.
+`troth bench growth` measures it in the simulation; `docs/testing.md` defines its runs and fields.
 
 ## Fitting 600 replicas into one process
 
@@ -49,16 +49,3 @@ last pledge is sent 150 ms before its deadline; we read the cause of one refusal
 - Heartbeats grow with the square of the federation and not at all with the rate, which is most of the 6.63.
 - A block is made for almost every input at both sizes, so the fixed cost of a block, which does not grow, dominates and keeps
   the CPU ratio low. Making blocks cheaper would raise the ratio.
-
-## What the report counts
-
-Each run measures half a second of virtual time. The counts are the same in every run of a seed.
-
-| Field | Counts |
-| --- | --- |
-| `simulation_cpu_us` | The CPU time of the run's thread, without garbage collection |
-| `cpu_us` | Also the time of the verifications that simulated replicas save by sharing one cache |
-| `blocks`, `slices`, `messages` | Once for an organization |
-| `signatures`, `verifications` | Ed25519 operations of all replicas, derived from the blocks |
-| `peer_frames`, `peer_bytes`, `group_frames`, `group_bytes` | Traffic between organizations and inside them, without TLS |
-| `archive_bytes` | All replicas' archives, before compression |

@@ -52,5 +52,3 @@ the paused organization, which suggests the clients' move to another replica.
 On an idle 32-vCPU machine with 4 organizations, e31e291 and 51ad6dc alternated three times. The slowest reply after a kill fell from
 640, 579 and 620 ms to 163, 136 and 149, and after a pause from 620, 624 and 621 to 574, 594 and 593. The 60 organizations were not
 measured again.
-
-The timeout later became 150 ms ([replica-health.md](replica-health.md)).

@@ -68,29 +68,3 @@ At `c2437d3`, on one machine at a load average of 25 to 95:
 --seconds 300 --warmup 10 --fault kill --fault-interval 20s`. The checker and the replay passed on 172,713 pledges. Of the
 timely pledges 99.979% were acknowledged and none failed. Acknowledgement took 50 / 158 / 1,181 ms (p50 / p99 / maximum), and
 deadline-to-effect 76 / 516 / 1,223 ms. Service resumed 502 to 938 ms after each of the 15 kills.
-
-## The method of the other benchmarks
-
-`tools/executor-benchmark` runs `steady` through four block executors in one process, in virtual time. It then executes the
-busiest organization's blocks again on one thread, with RocksDB and the archive on disk. For each stage it prints the
-thread's CPU time and allocation per pledge, counting both of the pledge's sides.
-
-`troth bench overload --dir D` finds the highest rate of HTTP pledges between two organizations, and then offers three times
-that from 300 tokens whose clients wait 250 ms for a stream and 1 s for an answer, and retry for 1.5 s.
-It also times valid pledges beside oversized ones.
-
-`troth bench paths` times each path of the API by itself, on two organizations, in about 90 s. It checks that every pledge
-is accepted and that every gRPC read has the expected size, but does not run the history checker.
-
-```sh
-PYTHONPATH=python ./troth bench paths --python python3
-```
-
-| Field | Meaning |
-| --- | --- |
-| `stream_*`, `unary_*`, `http_*` | Pledges to another organization's rounds. `cold` and `highest` are closed-loop, before and after the JVMs have compiled the path; `at_RATE` is open-loop |
-| `open_round_SIZE` | Median time to read all pages of an open round at its home, one of its pledges, and the resource that has them all; linearizable and stale |
-| `stream_during_reads` | Pledges at the first rate, while a client reads the largest round in a loop |
-| `finalized_round_SIZE` | Deadline until a long poll returns the first effect; then the time to read all effects, the round, a pledge and the bundle |
-| `listing` | Opening `--open-rounds` rounds, and listing them 1,000 at a time. They stay open for an hour |
-| `python` | The Python client on the smallest round, with receipt verification |

@@ -67,35 +67,3 @@ asserts that, with idle actors and no timers, the round of the highest priority 
 
 Twenty-one configurations with 25 million states have no violation, and all 57 planted bugs are caught. The whole run
 took 2 min 50 s on four cores of a loaded machine.
-
-## The size of each search
-
-The counts are the stored states of Spin 6.5.2's cycle search.
-
-| Configuration | Covers | Rounds | Resources | Pledges | Timeouts at any moment | Stale answers | States |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| `crossed-locks` | Recall and parking, with two rounds that need the same two resources | 2 | 2 | 4 | 2 | 0 | 253,819 |
-| `lock-cycle` | A wait cycle of three rounds | 3 | 3 | 6 | 1 | 0 | 4,768,559 |
-| `unequal-amounts` | A large request behind small locks | 3 | 2 | 4 | 1 | 0 | 122,589 |
-| `precommit` | Precommit that crosses a recall or a cancellation | 2 | 2 | 4 | 2 | 0 | 3,094,679 |
-| `overlapping-windows` | One window that overlaps two disjoint ones; cancellation | 3 | 1 | 3 | 3 | 0 | 721,731 |
-| `firm-changes` | Admission, withdrawal, a smaller replacement, cancellation | 2 | 1 | 4 | 1 | 0 | 487,413 |
-| `shared-changes` | A larger replacement, and a condition that follows it | 2 | 2 | 4 | 1 | 0 | 448,521 |
-| `required-amount` | A smaller replacement that satisfies one dependent and not the other | 1 | 2 | 4 | 1 | 0 | 25,447 |
-| `deferred-effects` | Deferral and `Activate` over a chain and a cycle of conditions | 1 | 3 | 5 | 3 | 0 | 177,891 |
-| `stale-answers` | `Confirm` before a precommit or the decision; silence and parking | 1 | 3 | 4 | 2 | 2 | 353,209 |
-| `stale-activation` | `Confirm` before `Activate`; the home's own pledges | 1 | 3 | 4 | 2 | 2 | 144,607 |
-| `stale-locks` | `Confirm` that crosses a recall | 2 | 2 | 4 | 1 | 1 | 736,977 |
-| `declined-effects` | Declines before the decision, after a precommit, before `Activate` and after settlement | 1 | 2 | 4 | 1 | 0 | 575,733 |
-| `declined-locks` | Declines that cross a vote, a recall, a release or a precommit | 2 | 2 | 3 | 2 | 0 | 575,655 |
-| `expiry` | The window's end, before and after a precommit and between effects | 1 | 2 | 4 | 1 | 0 | 115,009 |
-| `mixed-faults` | A stale answer, a decline and the window's end together | 1 | 3 | 3 | 1 | 1 | 2,682,057 |
-| `early-confirm` | An early `Confirm` that is late, stale or never sent; a pledge accepted after it | 1 | 3 | 4 | 2 | 1 | 1,511,849 |
-| `early-locks` | Early locks in a wait cycle, while the later round is still open | 2 | 2 | 4 | 0 | 0 | 2,983,497 |
-| `early-changes` | Withdrawal and replacement that cross an early request, vote or recall | 2 | 1 | 3 | 1 | 0 | 4,198,963 |
-| `early-admission` | A firm pledge beside an early lock, and the replacement of a `TAKEN` pledge | 2 | 1 | 4 | 0 | 0 | 141,333 |
-| `early-declines` | Declines and cancellation that cross early requests | 1 | 2 | 3 | 1 | 1 | 660,949 |
-
-Only the `early-*` configurations ask before the deadline. A round that yields takes the steps of one whose grace elapses. Each
-round has its own `Confirm`, and a stale answer may also be renewed by that of another, which covers the shared `Confirm`. The
-model's home evaluates after every vote, while the implementation skips the evaluations that cannot lead to an event.

@@ -79,13 +79,3 @@ Left as it is:
   organization that the home knows, and the outcome names the false condition.
 - The API does not give a pledge's product, so the console cannot mark which row is a line. Nor does it give a budget's remaining energy.
 - `promtool check metrics` objects to two of Micrometer's names, `process_cpu_time_ns_total` and `system_cpu_count`.
-
-## From the release archive
-
-A further trial used the archive of 0.2.0 and its manual, with 3 organizations of 3 replicas on loopback and no load. It unpacked the release over a
-running 0.1.0, restarted each replica, cleared a round and declined one effect. It then stopped a participant, let the home decide another round,
-stopped the home and retired it from a following backup. The participant got its missing effect from that backup. Bundles from the backup and
-from a participant verified, and so did the cross-check of all three logs.
-
-It found one fault. An abandoned round's outcome is unknown, but the lists of rounds in the command and the console, and the history's CSV, gave its
-committed amount as 0. They printed the default of an unset field. They now print "unknown" or an empty cell.

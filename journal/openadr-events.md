@@ -87,23 +87,3 @@ session replays the history, one chain of overlapping effects at a time, and can
 
 An effect that loses its condition is declined by the adapter. OpenADR has no way to say "your neighbor's line is gone", and
 the pledge's owner had said that it must not run without it.
-
-## Immutable events after all
-
-Two faults came from modifying an event when an effect joined it.
-
-- OpenLEADR passes a modification to `on_update_event`, whose default repeats the previous answer. A controller with only `on_event`
-  therefore acknowledged 10 MW that it never saw.
-- An event's first modification number was its number of effects minus 1, and a cancellation's was the Unix time. OpenADR starts at 0 and counts by 1.
-
-| Option | Result |
-| --- | --- |
-| Log no acknowledgement for an effect that a modification added | The log is true, but the plant still does not deliver, and a correct controller can never acknowledge |
-| Number events from the state file | A restored file lowers the numbers |
-| Give every change a new id, and cancel the old event | Chosen. The first table rejected it because it cancels a running event, but the replacement is in the same distribution, and listed first |
-
-A controller that ignores cancellations and adds events up now counts the first effect twice. It already did so after every decline.
-Without a state file, a chain of n effects now gives n - 1 cancellations in the first distribution, since the VEN may hold any of those ids.
-
-A cancellation counts from 1 if this process saw the event as current. Otherwise an earlier process may have sent cancellations that an old file does
-not show, and a repeated number makes OpenLEADR opt out of everything, so those keep the clock. That departs from the rule, on purpose.

@@ -136,9 +136,3 @@ estimated, and the rule takes the minimum of the ready replicas. So a false aler
 | `increase()` of the counter | Silent after an outage of 5.5 minutes, which is the usual cause: the counter was already 1 at the first scrape |
 | Also fire for a new process whose counter is positive | Fired again after a plain restart, which re-executed the old effect |
 | **A gauge with the block time of the last late effect** | Fired 5 s after the same outage. Re-execution gives the same time, so it raises no new alert |
-
-## Two refusals
-
-`declare-disk-intact` needs a signature by the replica's own key besides a token, because a recovering replica cannot know that a token was revoked.
-
-`resource import` refuses scientific notation, because spreadsheets round such numbers when they save.

@@ -75,40 +75,3 @@ its first new block. The cost is that it can certify a few blocks before a peer'
 Tests failed, as they should, for: no grant check, halting on any later certificate, no majority test for being current,
 and both relay timeouts above. A slice that crosses a key epoch went unnoticed at first. The test delivered each block at
 once, and its second version started at sequence 0, where a slice carries the key history and verifies anyway.
-
-## The thresholds of route selection
-
-| Event | Reaction |
-| --- | --- |
-| The receiver's leader changes | The new leader subscribes on the idle connection that each replica keeps to each peer |
-| The connection closes, or is silent or leaves a request unanswered for a heartbeat interval plus 75 ms (up to 360 ms on a long or irregular route) | The leader also subscribes to the sender's other replicas, and through each follower's idle connection. It keeps the first route that is current, and probes better ones until one works |
-| The serving replica hears no majority of its group, lags it by two heartbeats, or cannot read its archive | It reports that it is not current; as above |
-| The sender's replicas find the serving one silent, [degraded](../docs/replication.md#leadership) or 150 ms behind | They send a notice on the idle connections; as above, avoiding that replica |
-| Several frames within a second or two are over 25 ms late, and the stream carries under 1 MiB/s | The receiver keeps a standby (see below) until 5 s after the last one |
-| The leader's own link works again | The proxied route stays as a standby for 5 s, so an intermittent link delays a stream only once |
-| A slice is invalid | The receiver drops that subscription and avoids that replica for 1 s. Other streams continue |
-| The round trip is 60 ms or more, and the stream carries under 512 KiB/s | The receiver keeps a standby subscription to a second replica, through a follower if it can, and takes each slice from whichever delivers it first. A lost packet or one machine's failed link then delays nothing |
-| No direct or proxied route answers within a round trip plus 30 ms | The receiver asks other organizations to relay, on their idle connections |
-| A relay delivers nothing for 3 s | The receiver tries another |
-| No route works for 3 s | New pledges to that home are refused as retryable |
-
-A route has at most one relay, and a grant covers 20,000 messages.
-
-## The settings of flow control
-
-| Setting | 4 organizations | 60 organizations |
-| --- | --- | --- |
-| Heartbeat interval | 100 ms | 240 ms |
-| Longest delay of messages that are not urgent, such as long rounds' announcements | 10 ms | 500 ms, rising to 1 s at 118 |
-| Bytes that one stream may have in flight or waiting for a block | 8 MiB | 1.1 MiB |
-
-All senders send heartbeats at the same multiples of the interval on the wall clock, so that a receiver handles them together.
-
-A proxied stream has a quarter of those bytes in flight. Urgent messages leave at once, and take any delayed ones with them. An announcement is urgent if its deadline is at most 30 s away, for two blocks of a home in a burst and then one every 5 s. When a
-client names an unknown round, the receiver asks the round's home to flush, at most every 50 ms for each replica, and the home then delays nothing for
-100 ms. Peers with waiting slices get equal shares of a
-block's bytes. A sender keeps up to 16 MiB of unacknowledged batches in memory and reads older ones from its archive, so a
-long partition does not fill its memory.
-
-Slices of one peer that wait together, for verification or for a block, are joined under the last one's certificate. A
-busy receiver therefore verifies and stores one certificate per peer and block.

@@ -130,7 +130,7 @@ answered one request, and if that majority was the two wrong clocks, it took the
 ### Fourth run: passed
 
 The same build, seeds and hypervisor schedule, with the corrected injector. It ran once, and no two clock steps of a group
-overlapped. The replicas repaired 21 archive blocks and 6 Raft
+overlapped. [The manual](../docs/promise-check.md#result) has the figures. The replicas repaired 21 archive blocks and 6 Raft
 logs, and halted 8 times on a damaged name index.
 
 It had more faults than the second run (269 against 224), but fewer of two kinds: 12 corrupt disks against 17, and 30 clock
@@ -239,92 +239,3 @@ second, the benchmark at 200 pledges a second, member changes and key rotations.
 | `603abc8` | 240 | 11, 11, 5, 17, 12 | 1,202 | 1,111 | 0, and the benchmark's 3 above |
 | `f163c1a`, with early requests and early commits | 240 | 12, 27, 4, 8, 5 | 1,094 | 884 | 0 |
 | `48cf404`, with the round feed | 200 | 15, 12, 4, 5, 8 | 1,025 | 1,043 | 0; all 96 planted errors caught |
-
-## The acknowledged share and the slowest answers
-
-The seventh and eighth runs gave 73.0% and 66.7%, and slowest answers of 25 and 48 s. Their logs were not kept, so those two runs cannot be traced.
-Release 0.1.0 instead ran the same host schedule twice, side by side, while the recorder sampled every replica's status. Each run had 235 or 233 host faults, 16
-partitions, and 12 kills of an organization or the federation in place of power losses. There were no member changes, and the histories were not checked.
-
-| | First | Second |
-| --- | --- | --- |
-| The benchmark's timely pledges acknowledged | 79.6% | 80.2% |
-| Its slowest answer | 27.8 s | 18.3 s |
-| The longest time that an organization had no ready majority | 31.1 s | 15.6 s |
-| Share of the run without one, by organization (3, 4, 5, 3 replicas) | 31, 25, 8, 19% | 26, 25, 8, 25% |
-| The recorder's pledges answered in time: both organizations healthy | 98.86% of 8,918 | 98.93% of 8,801 |
-| The same, with a majority not ready; down | 85.0%; 72.5% | 87.2%; 73.8% |
-
-The share measures the schedule: a group of 3 or 4 has no ready majority for about a quarter of the time. The slowest answer follows the longest outage,
-which is a chain of faults. In the first run, org-01's replica-2 had lost its disk and was re-executing 31,000 blocks when replica-3 halted on a full
-disk. That one then needed an answer from replica-1, which was paused twice, and a kill restarted the whole group.
-
-One build and one seed gave longest outages that differ by a factor of 2, as the two slowest answers had. The seed does not fix the faults: a target can be the leader, and a disk
-fault becomes a pause unless the group is ready. The share differed by only 0.6 points, so chance is a plausible cause of the drop of 6 points, but not a proven one. Two
-runs are too few, and `e6c1086` was not run again.
-
-The 1.1% that were late in healthy periods were not traced. The recorder waits 8 s for a paused replica, which alone would make some late.
-
-## Retirement, upgrade and gRPC
-
-The product then gained asynchronous Raft syncs, health-based handover, state transfer, shared `Confirm` messages, a two-thread fold,
-totals, token expiry and retirement. A further author, who wrote none of it, extended the check from 33 to 41 checks.
-
-| Question | Choice | Reason |
-| --- | --- | --- |
-| When to lose an organization | In a phase of its own, after the final reads | Every other check needs the home's outcome and bundle. A loss during the workload would have exempted rounds from all of them |
-| How to know a lost home's outcome | Its last answers, and the receipt of each outcome that a survivor reports | An `ABORTED` that stands for "unknown" has no valid receipt |
-| How to get outcomes that only a backup has | Two survivors crash 2 s before the loss, and one of them imports nothing | Otherwise (reasoning) only a round trip's outcomes are in flight |
-| How to check consumed holds | A window for each round, and its `free_kw` | The amount is then exact, not a bound |
-| How to check an upgrade | One workload, whose version 2 requests start once every home has it | Each round is judged by its logged version. Exemptions for 0.1.0's API apply only to requests sent before that replica's upgrade, and without an upgrade a version 1 round is a violation |
-| How to check gRPC | Convert each call to its documented HTTP form | All checks then apply to both, and one name is retried across transports |
-
-Two mistakes in the check:
-
-- `check_resource_writes` reported 14 `PUT`s without `if_version` that changed a resource. All had gone to replicas of 0.1.0, whose manual allows that.
-- The copy for an old disk pauses the replica, which now replaces a leader within 150 ms. Its successor could then take the same fault, and
-  two old disks are outside the model. The injector now tests the group again before it restores the copy. No run had shown this.
-
-A build with two planted bugs, on 3 organizations, showed that the retirement's workload reaches them:
-
-| Bug | Violations |
-| --- | --- |
-| An abandoned firm hold is released | `check_retired_escrow` 47 |
-| `troth organization retire` imports no messages | `check_retired_outcomes` 8 |
-
-The simulation has no retirement, so the history checker's `retirement` check got three planted errors in a recorded run instead
-(`RetirementCheckerTest`).
-
-Five rehearsals on one overloaded machine, with 119 faults, found no bug in the product. In two of them the upgrade ended before the
-first round opened, which `check_upgrade` reported.
-
-### Ninth run: one violation
-
-At commit `d90a79b`, once, on two federations with the first run's topology: one of 0.2.0, and one that was upgraded from 0.1.0
-during the faults. The hosts' schedule lasted 280 s. The hypervisor added 30 faults to each: power loss of a replica (1), an organization (4) and the
-federation (3), 9 partitions, 4 one-way partitions, 4 lossy networks, and 5 slow disks. Three organizations lost power after 4 s with all disks at 50
-operations a second, to expose anything that is answered before its sync.
-
-| | 0.2.0 | Upgrade |
-| --- | --- | --- |
-| Kill; pause; clock step | 24; 57; 19 | 24; 59; 18 |
-| Empty; old; corrupt; full disk | 10; 5; 8; 16 | 8; 5; 10; 17 |
-| Key epochs | 48 | 47 |
-| Rounds of version 1; of version 2 | 0; 1,896 | 748; 828 |
-| Attempts to pledge, withdraw, cancel or respond; over gRPC | 41,437; 13,867 | 36,051; 11,852 |
-| Effects; notices; receipts | 5,033; 1,955; 57,600 | 4,097; 855; 45,779 |
-| Survivors' views of a round that are `ABANDONED`; their abandoned pledges | 34; 75 | 32; 66 |
-| Timely pledges answered when `healthy` | 5,564 of 5,635 | 4,496 of 4,584 |
-| When `peer_unreachable` | 242 of 296 | 153 of 183 |
-| When `majority_not_ready` | 3,740 of 4,082 | 3,180 of 3,583 |
-| When `majority_down` | 2,385 of 3,229 | 1,644 of 2,472 |
-| Longest time without a ready majority | 20.8 s | 11.2 s |
-
-The upgraded federation passed all 41 checks. The other had two reports in its 40:
-
-| Report | Cause | Result |
-| --- | --- | --- |
-| `check_token_expiry`: of 2,500 answered reads, one that was sent 1.09 s after `expires_at` got 200, 1.45 s later | One replica of 3 had halted on a full disk while another recovered from an empty one, and the group stalled for about 5 s. Only a timer in a block revokes a token, and the API does not compare `expires_at` with the clock. Presumably the read was answered before that block; the next read got 401 | Fixed after the run: past `expires_at` by its own clock, a replica answers 503 until the expiry is logged. A 401 could be wrong, as that clock can. `RevocationTest` covers it; the check was not repeated |
-| `check_merit_order`: a capped round called a dearer pledge than expected | A mistake in the check. The cheaper selection needed a firm pledge of a silent organization to meet the target. The check took every pledge as confirmed until `grace` after the deadline, but silence counts from the early request, 80 ms sooner | The oracle now reads the silent organizations from the bundle. On the same records it still recomputes all 66 selections, agrees with each, and catches its planted error |
-
-The misses in `healthy` periods were not traced. Those periods include paused replicas, for which the recorder waits 8 s, and lossy networks.

@@ -52,24 +52,3 @@ Three replicas in one JVM with real threads and one shared disk, an in-memory ne
 
 The last row fell behind, with no election. It asks 600 MB/s of a disk on which `dd` with synchronous 2 MiB writes reached
 226 MB/s, so the disk is the likely limit; I did not confirm that on a faster one.
-
-## The layout and its bounds
-
-`raft/` in the data directory holds checksummed segments of about 8 MiB (`*.log`), and up to 64 retired ones that await
-reuse (`*.spare`). On start, the log is cut at its first invalid record, and recovery supplies the rest.
-
-Every 1,024 entries the log takes a snapshot: a manifest, and references to the committed blocks that are not yet
-archived. A replica that lags further receives the snapshot from the leader, and older blocks from the others' archives.
-
-| Bound | Value |
-| --- | --- |
-| Block data cached on the heap | 16 MiB |
-| Block data in one message | 4 MiB, or one block |
-| Queue to one replica | 32 MiB; 16 MiB for commands and block transfers |
-| Entries that wait for the disk; received messages that wait for the log | 32 MiB each |
-
-This runs the replication tests with more seeds:
-
-```sh
-./mvnw -pl testkit -am test -Dtest='dev.troth.testkit.replication.*Test' -Dreplication.seeds=1000
-```

@@ -77,7 +77,7 @@ a new cluster with `--heap 2g` on 8 cores that other work also used. The builds 
 ## An empty disk
 
 `troth bench recovery empty_disk` took 38.7, 40.4 and 38.8 s (7f4b34a, load 25-36, beside a replay). The replica re-executes
-every block, so this time is linear in history, at about the speed of a replay. It has since been replaced by a [state transfer](state-transfer.md).
+every block, so this time is linear in history, at about the speed of a replay. No checkpoint is transferred.
 
 ## Replay
 
@@ -129,32 +129,3 @@ valid, so no round aborted avoidably. There was no run without the pause to comp
 | Untouched | Deadline to effect, p99 | 87, 55, 57 | Unchanged |
 | Contended, without the paused organization | Deadline to effect, p99 | 117, 93, 47 | |
 | Need the paused organization | Deadline to effect, maximum | 8,289, 8,204, 8,200 | |
-
-## The targets of 2 s
-
-A restart under load and a backlog of 600,000 messages should each take 2 s. **Both miss, and neither is shown to be faster than
-release 0.1.0.** Seconds to the first write at 5,560 pledges/s, or until drained, with the load average in brackets:
-
-| Scenario | This release | 0.1.0 |
-| --- | --- | --- |
-| One replica; two new clusters, both at once on 32 cores | 9.6, 7.1, 7.0 (77) | 7.3, 7.7, 5.9 (77) |
-| One replica; long history, 8 cores | 10.2, 9.5, 8.4 (101) | 4.6, 4.4, 4.2 (48) |
-| The organization; the same | 10.6, 10.2, 9.3 (99) | 8.8, 14.5, 21.4 (54 to 87) |
-| Backlog; new clusters, 8 cores | 3.7, 7.9, 5.3 (57) | 4.0, 4.5, 5.2 (49 to 81) |
-
-Only the first row compares like with like. In the next two, this release had 101 million events and 50,000 open rounds, and 0.1.0 had
-64 million and none. The 8 cores also ran other work at a lower priority.
-
-Where the time goes:
-
-| Part | Evidence |
-| --- | --- |
-| Cold code | A restart used about 16 s of CPU, half of it in the compilers. The first second of catching up executed 550 blocks and the next 1,400, while 370 arrived each second. Three such starts share a busy machine when an organization restarts |
-| Loading the actors | 1.4 to 1.7 s of CPU, of which 0.5 to 0.7 s in RocksDB's iterator, probably skipping deleted rows |
-| Touching the heap | `-Xms4g` with `AlwaysPreTouch` took 0.14 to 1.5 s, against 0.06 s without. It probably explains one start that listened after 9.9 s |
-| Waiting clients | 0.1.0's organization was ready after 6.5 to 8.7 s, and took up to 13 s more for a write while the load generator retried. Now that gap is 1.2 to 1.4 s |
-
-A start now loads the actors on the prepare stage while it sets up TLS, binds the API and recovers its log. The API listens about a
-second earlier; the noise hides any gain in the time to serve. Lower thresholds for C2 made it worse (9.0 s twice, against 7.5 s twice).
-Not tried: running the synthetic warm-up during the load, loading rounds and escrow in parallel, and compacting ranges of deleted
-rows. The backlog was only measured.

@@ -28,19 +28,7 @@ and 569 ms after.
 
 **The target of 150 ms is not shown.** The client alone needs 230 to 400 ms of CPU to read 4,000 answers, and the effect
 feed's row is mostly noise. What remains on a replica is its event loops: 45 ms for 1,333 effects, and 170 to 310 ms
-for 1,333 views, each of which has the same receipt of 17 KB.
-
-A replica now prints that receipt once, and a reader may omit it. These are the last answers, in ms, for successive rounds of another home. Five client
-processes and the six replicas shared 8 cores.
-
-| Build | First round after the start | Later rounds | With `omit_receipt` |
-| --- | --- | --- | --- |
-| 0.1.0 | 1,276 | | |
-| One event loop a replica | 391 | 220, 193 | 160, 212, 223 |
-| Four, as on a machine of 8 cores; the warm-up also prints rounds | 410 | 185, 230 | 109, 134, 117 |
-
-**So 150 ms is met only without receipts, and not the first time.** Three quarters of an event loop's time go into encrypting and writing the answers, 70 MB in all.
-The [warm-up](warm-up.md) does not cover long polls or HTTP, and printing rounds in it gained nothing visible.
+for 1,333 views, each of which has the same receipt of 17 KB. Printing that receipt once is the next step.
 
 ## Announcements
 
@@ -77,9 +65,7 @@ These were compared by reasoning. A new reader starts with the open rounds, beca
 
 ## Totals away from the home
 
-A view now says whose pledges it counts (`pledged_by`). The home sends a certified total
-when the pledged kW cross 50%, 75% or 100% of the target, at most once a second, never urgently, and not in a round's last second.
-A total for every change, at one a second, would cost 59 messages for each pledge of a slow round. By
-count, that is up to 177 more messages for a round of 60 organizations, which has about 230 now. A simulated round
-went from 25 to 34 messages between two builds that differ by this, among other changes. So a round with fewer pledges than half its audience sends none in its last 10 s, when
-load peaks. That exempts most of `steady`'s rounds at 60 organizations, whose pledges all arrive then: its figures show little of this cost.
+A view now says whose pledges it counts (`pledged_by`). Totals from the home are not part of this release. The prototype in commit 57f3920, which the next commit reverts,
+sends one when the pledged kW cross 50%, 75% or 100% of the target, at most once a second and never urgently. By
+count, that is up to 177 more messages for a round of 60 organizations, which has about 230 now. The tests of the fold and the checker passed
+before its last rebase; it has not been simulated or measured.

@@ -185,52 +185,3 @@ Reading the code against the design found two faults that no workload drew:
 The oracle also shared one fault with the code. Both tested only the increase of a shared replacement, even if the original no longer
 fitted and so was counted nowhere. The promise check, which shares no code with either, found it. With the oracle corrected,
 the old code fails at seed 133: the workload had drawn the case all along.
-
-## A sweep of 1,500 seeds
-
-Seeds 1 to 1,500 passed with both profiles, in 543 s with `--threads 8` on a busy 32-vCPU AMD EPYC machine
-(`TROTH_JAVA_OPTIONS=-XX:+UseParallelGC`). They covered 1.2 million blocks, 56,547 rounds, 73,931 replica starts,
-6,024 lost or damaged disks and 1,000 upgrades. Rare paths included 1,021 parked rounds, 580 recalls,
-657 confirmation timeouts, 394 activations of deferred effects and 5,494 notices.
-
-## What catches each planted bug
-
-| Bug | What catches it | What the audit rejects |
-| --- | --- | --- |
-| `skipped-fsync` | After a power loss, the leader's Raft log ends before its executed height | |
-| `copied-rows-not-verified` | A replica installs a wrong state, and halts or fails the digest check | |
-| `copied-state-not-synced` | After a power loss, a verified copy fails its checksum | |
-| `ready-with-missing-blocks` | The transfer probe finds a ready replica that lacks a block | |
-| `snapshot-without-projections` | Two replicas' projections differ at one height | |
-| `send-before-certification` | A block is published with fewer signatures than a majority | |
-| `commit-without-majority` | A replica's header differs from the certified one | |
-| `skipped-duplicate-check` | A delivery does not start at the stream's cursor | |
-| `lock-released-on-timeout` | A round does not settle after healing | The archives |
-| `vote-after-disk-loss`, `lost-disks-counted`, `host-record-ignored` | One height is certified with two headers | |
-| `activation-by-any-member` | An organization activates while a member has the old release | |
-| `peer-version-ignored` | A peer logs an invalid message | |
-| `activation-not-announced` | A round opens with version 1 after every organization has activated version 2 | |
-| `digest-of-stale-row` | Two replicas compute different headers | |
-| `no-proxy-routes` | No probe round finalizes while a leader is cut from its peers | |
-| `reversed-merit-order` | A capped round calls other amounts than the checker's own merit order | The round's bundle and its home's archive |
-| `stale-vote-counted` | A round decides on a stale vote | The home's archive |
-| `unanswered-early-request-counted` | A round rests on an organization that has never answered | The home's archive |
-| `withdrawn-pledge-keeps-lock` | A `TAKEN` vote is untrue | The owner's archive |
-| `settled-before-activation` | A round settles before `Activated` | The home's archive |
-| `finalized-after-window`, `effect-after-window` | A decision or an effect follows the window's end | The archives |
-| `early-decline-ignored` | A declined pledge has another disposition | The home's archive |
-| `declined-capacity-released` | The escrow on a resource exceeds its capacity | The owner's archive |
-| `dependents-not-notified`, `lost-target-not-notified` | The notices differ from the checker's, and an agent acts without one | The archives |
-| `required-amount-ignored` | A pledge commits although its condition's amount is not met | The round's bundle and its home's archive |
-| `event-time-not-hashed` | A round's hash chain differs | The bundles and the archives |
-| `pruned-energy-forgotten` | The pruning probe | The owner's archive |
-| `ceiling-ignored` | An agent's terms exceed the admin's | The owner's archive |
-| `uncounted-reserved-energy`, `uncounted-locked-energy` | The escrow on a resource exceeds an energy budget | The owner's archive; a bundle holds no resource's terms |
-
-Most fail within the first 25 seeds. The rarest need 60 to 100.
-
-## Bugs reported in other systems
-
-Fourteen public reports against Aeron, etcd, CCF, TigerBeetle, Cosmos, Fabric and Tendermint each have a test of the
-nearest scenario in Troth, which cites the report. Eleven are in `BugReportTest`. Sustained overload is in `OverloadTest`,
-hash map order is in `ScenarioTest`, and a channel that a failed proof leaves unusable is in `peer.FaultyPeerTest`.

@@ -55,8 +55,7 @@ Export plus verification in seconds, alternating, on 12 cores at load 76 to 86:
 **The target of 1 s is still missed on this busy machine.** An idle one was not measured.
 
 - Moving picocli to the front of the class path, `-XX:-UsePerfData`, `-Xmn128m`, small pages and a smaller fork-join pool gained
-  no time beyond the noise. Two compiler threads saved about 0.3 s of CPU a command, and no clear time. On 32 cores they save a quarter of it
-  ([audit-cost.md](audit-cost.md#start-up)).
+  no time beyond the noise. Two compiler threads saved about 0.3 s of CPU a command, and no clear time.
 - Replacing the script's `sed` with a pattern match saves a process for each candidate JDK, which was too little to measure.
 - About 70 ms remain in opening every jar, because protobuf looks for an Android class that no jar has. A shorter class path
   for these commands was not tried.
@@ -89,5 +88,3 @@ noisily after a copy that changed them. A long-running launcher stops passing th
 Recording takes 50 to 70 s on the busy machine. Only an explicit `troth build` does it, so the build before each command and
 the tests are no slower. The release archive cannot ship a cache, which is valid for one build of the JDK only. Under systemd
 a second unit records it in the background, because a step before the start would delay a replica after every JDK update.
-
-The two caches take 140 MB. The JVM cannot use them with ZGC or with a heap above 31 GiB, and the systemd unit limits the heap to that size.

@@ -59,5 +59,3 @@ blocks, in a replay too, pays for a digest that they do not use.
 - The first scan of a RocksDB store read packs by key range, and took the batch counter's two keys for packs. Every test passed,
   the one with released data too. The upgrade of real processes failed at its first replica.
 - The digest's old row turned out to be needed for another purpose: see [rules-upgrade.md](rules-upgrade.md#a-release-that-is-too-old).
-
-The first start after release 0.1.0 reads the whole state once, which took about 2.5 s for each million pledges on 4 cores.

@@ -97,8 +97,3 @@ Each batch now overwrites one key with its number and adds 1 to another through 
 at open, the store is corrupt and is rebuilt from the archive. Losing only the last batches leaves them equal, which is an old
 disk. The cost is two 8-byte values a checkpoint. I did not try RocksDB's `track_and_verify_wals`: its header marks it
 experimental.
-
-## The checkpoint interval follows the write's duration
-
-At 150,000 pledges a second, a checkpoint every 2 s wrote each round three times and took a sixth of all CPU time. The leader
-therefore waits 12 times the previous write's duration, from 2 to 6 s. Ordinary loads keep 2 s, and so their restart time.

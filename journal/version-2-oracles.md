@@ -40,7 +40,6 @@ agent that would have acted alone.
 
 The 10 s is a choice. The rule's own bound is at most 1 s, doubled at each repeated request, so five requests in a row could pass
 10 s legally. No seed has done that; if one does, the rule should be questioned first.
-The second question skips rounds with `confirm_firm_pledges=false`, and the target of a round that has precommitted.
 
 ## Wrong guesses
 

@@ -70,8 +70,6 @@ end:
 #define MAY_BECOME_STALE(round, organization) \
     (staleAnswerCount < MAX_STALE_ANSWER_COUNT && (PLEDGES_OF(round, organization) & FRESH & ~homePledges) != 0 && \
     phase[round] != OPEN && (HAS(dueRounds, round) || HAS_LOCKS_TO_PRECOMMIT(round)))
-#define MAY_BE_RENEWED(round, organization) \
-    ((PLEDGES_OF(round, organization) & stale & ~awaited & ~silent) != 0 && HAS(dueRounds, round))
 #define MAY_END_WINDOW(round, organization) \
     (HAS(expirableRounds, round) && (PLEDGES_OF(round, organization) & homeCommitted & ~windowEnded) != 0 && \
     (toEscrow[STREAM(round, organization)] ? [OUTCOME, _, _, _] || toEscrow[STREAM(round, organization)] ? [ACTIVATE, _, _, _]))
@@ -83,8 +81,6 @@ end:
     :: d_step { nempty(toEscrow[STREAM(round, organization)]) -> receiveAtEscrow(round, organization); skip }
     :: d_step { MAY_ASK_EARLY(round, organization) -> askEarly(round, organization); skip }
     :: d_step { MAY_BECOME_STALE(round, organization) -> staleAnswerCount++; stale = stale | PLEDGES_OF(round, organization) }
-    /* SharedConfirmations.collectAnswers: the answer to another round's Confirm renews an earlier one. */
-    :: d_step { MAY_BE_RENEWED(round, organization) -> recordAnswer(round, organization, true) }
     :: d_step { MAY_END_WINDOW(round, organization) -> windowEnded = windowEnded | PLEDGES_OF(round, organization) }
     od
 }

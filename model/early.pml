@@ -17,7 +17,7 @@ inline decideEarly(round) {
 /* An organization's lead may have any value, so its first request comes at any moment before the deadline, or never. */
 #define MAY_ASK_EARLY(round, organization) \
     (phase[round] == OPEN && IS_WORTH_ASKING(round) && \
-    (PLEDGES_OF(round, organization) & homeAccepted & ~askedEarly) != 0)
+    (PLEDGES_OF(round, organization) & homeAccepted & ~askedEarly & ~homePledges) != 0)
 
 /* RoundMessages.sendMessages for an asked_early that names the organization. */
 inline askEarly(round, organization) {

@@ -133,7 +133,7 @@ public final class BatteryAgent {
 
         private Executor getExecutor(String homeId) {
             return executorsByHome.computeIfAbsent(
-                    homeId, unused -> Executors.newFixedThreadPool(MAX_REQUESTS_PER_HOME, Thread.ofVirtual().factory()));
+                    homeId, _ -> Executors.newFixedThreadPool(MAX_REQUESTS_PER_HOME, Thread.ofVirtual().factory()));
         }
 
         /** Returns whether the answer is definite. */

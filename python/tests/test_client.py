@@ -9,7 +9,6 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 import unittest
 from collections.abc import Callable, Iterator
@@ -76,8 +75,7 @@ def intercept_first_response(transform_body: Callable[[bytes], bytes]) -> Iterat
 
     def read_transformed_body(response: http.client.HTTPResponse) -> bytes:
         body = read_body(response)
-        is_result = response.status == 200 and threading.current_thread().name != "troth-probe"
-        return pending_transforms.pop()(body) if pending_transforms and is_result else body
+        return pending_transforms.pop()(body) if pending_transforms and response.status == 200 else body
 
     with mock.patch.object(http.client.HTTPResponse, "read", read_transformed_body):
         yield
@@ -96,16 +94,13 @@ class ClientTest(unittest.TestCase):
         self.federation = Federation.load(self.federation_file)
         self.home, self.participant = cluster["organizations"][:2]
         self.operator = Client(self.federation, self.home["id"], self.home["admin_token"])
-        # The admin and the agent must not hedge: a hedge would replace the retry that intercept_first_response provokes.
-        self.admin = Client(
-            self.federation, self.participant["id"], self.participant["admin_token"], failover_timeout=600
-        )
+        self.admin = Client(self.federation, self.participant["id"], self.participant["admin_token"])
         # The resource, its agent and its product share one name, which no other test uses.
         self.name = create_name()
         resource = self.admin.put_resource(self.name, {"capacity_kw": 100, "agents": [self.name], "product": self.name})
         self.resource_id = resource["id"]
         self.token = self.admin.create_token(self.name, "AGENT")
-        self.agent = self.create_agent(failover_timeout=600)
+        self.agent = self.create_agent()
         self.terms: PledgeTerms = {"resource": self.resource_id, "kw": 40}
 
     def create_agent(self, **options: Any) -> Client:
@@ -280,27 +275,8 @@ class ClientTest(unittest.TestCase):
             mock.patch.object(http.client.HTTPConnection, "request", autospec=True, side_effect=request) as spy,
         ):
             self.assertEqual(poll_feed(EffectFeed(self.agent, self.resource_id), wait=2), [])
-        targets = [call.args[2] for call in spy.call_args_list if call.args[2].startswith("/v1/effects")]
-        self.assertIn("&wait=", targets[0])
-        self.assertNotIn("wait=", targets[-1])
-
-    def test_hedges_long_poll_whose_replica_is_paused(self) -> None:
-        round_id = self.open_round(deadline_seconds=2)
-        request = http.client.HTTPConnection.request
-        with contextlib.ExitStack() as stack:
-
-            def pause_before_first_request(connection: http.client.HTTPConnection, *arguments: Any) -> None:
-                if spy.call_count == 1:
-                    stack.enter_context(pause_replicas(self.participant["replicas"][:1]))
-                request(connection, *arguments)
-
-            patch = mock.patch.object(http.client.HTTPConnection, "request", autospec=True)
-            spy = stack.enter_context(patch)
-            spy.side_effect = pause_before_first_request
-            self.assertEqual(self.create_agent().get_round(round_id, wait=60)["status"], "ABORTED")
-        # Without a hedge, the second attempt would follow the whole wait.
-        targets = [call.args[2] for call in spy.call_args_list if call.args[2].startswith("/v1/rounds")]
-        self.assertIn("wait=", targets[-1])
+        self.assertIn("&wait=", spy.call_args_list[0].args[2])
+        self.assertNotIn("wait=", spy.call_args_list[-1].args[2])
 
     def test_does_not_trust_other_organization(self) -> None:
         agent = self.create_agent(urls=[self.home["replicas"][0]["url"]], timeout=2)

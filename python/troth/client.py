@@ -27,7 +27,7 @@ from .models import (
 from .receipts import normalize_terms, require_equal, verify_outcome, verify_pledge
 
 _MAX_WAIT_SECONDS = 60.0
-_DECIDED_STATUSES = ("FINALIZED", "ABORTED", "ABANDONED")
+_DECIDED_STATUSES = ("FINALIZED", "ABORTED")
 # For each kind of write, the refusals that cover its earlier attempts too: its name is bound, or its round is closed.
 _CREATION_REFUSALS = ("ID_CONFLICT",)
 _CLOSED_ROUND_REFUSALS = ("DEADLINE_PASSED", "ROUND_DECIDED")
@@ -46,9 +46,8 @@ class Client:
     Each method repeats its request for up to `timeout` seconds. A write raises `UnknownResultError` if it may take
     effect, and another `ApiError` only if it has none. A read raises `ApiError` or `VerificationError`.
 
-    `urls` replaces the URLs of the federation file. A replica with an open request is probed every twelfth of
-    `failover_timeout` seconds. The request is hedged if another replica is clearly faster, and its attempt is cancelled
-    after `failover_timeout` seconds of silence.
+    `urls` replaces the URLs of the federation file. A replica that does not complete a TLS handshake within
+    `failover_timeout` seconds is skipped.
     """
 
     def __init__(
@@ -204,9 +203,8 @@ class Client:
 
     def _verify_round(self, round_id: str, response: Round) -> Round:
         require_equal(response, {"id": round_id})
-        has_outcome = response["status"] in ("FINALIZED", "ABORTED")
         # An agent gets no receipt that would show it other agents' terms.
-        if has_outcome and ("receipt" in response or not response.get("receipt_withheld")):
+        if response["status"] in _DECIDED_STATUSES and ("receipt" in response or not response.get("receipt_withheld")):
             verify_outcome(self._federation, response)
         return response
 

@@ -1,4 +1,4 @@
-"""The durable feeds: of effects and the notices about them, and of rounds' openings, totals and outcomes."""
+"""The durable feeds: of effects and the notices about them, and of rounds' openings and outcomes."""
 
 from collections.abc import Callable
 

@@ -98,7 +98,6 @@ class Resource(ResourceTerms):
     escrow: NotRequired[list[EscrowInterval]]
     holders: NotRequired[list[EscrowHolder]]
     energy_balances: NotRequired[list[EnergyBalance]]
-    free_kw: NotRequired[int]
 
 
 class PledgeTerms(TypedDict):
@@ -134,16 +133,12 @@ class Pledge(PledgeTerms, total=False):
         "ROUND_ABORTED",
         "SURPLUS",
         "DECLINED",
-        "ABANDONED",
     ]
     committed_kw: int
     deferred: bool
     taken_by: list[str]
     reason: str
-    effect_response: EffectResponse | Literal["EXPIRED", "ABANDONED"]
-    consumed_kw: int
-    decline_reason: str
-    unmet_condition: str
+    effect_response: EffectResponse | Literal["EXPIRED"]
     condition_lost: bool
     effect_issued: bool
     late: bool
@@ -164,7 +159,7 @@ class RoundTerms(TypedDict, total=False):
 
 class Round(RoundTerms, total=False):
     id: Required[str]
-    status: Required[Literal["OPEN", "CLOSING", "FINALIZED", "ABORTED", "ABANDONED"]]
+    status: Required[Literal["OPEN", "CLOSING", "FINALIZED", "ABORTED"]]
     committed_kw: Required[int]
     pledged_kw: Required[int]
     pledge_count: Required[int]
@@ -176,26 +171,20 @@ class Round(RoundTerms, total=False):
     holding_kw: int
     waiting_for: list[str]
     applied_by: list[str]
-    retired_participants: list[str]
     settled: bool
     rules_version: int
     remaining_kw: int
     pledged_by: str
-    reported_kw: int
-    reported_at: str
-    opened_by: str
-    cancelled_by: str
     pledges_filtered: bool
     receipt_withheld: bool
     receipt: Receipt
 
 
 class RoundUpdate(RoundTerms, total=False):
+    """An opening if `status` is OPEN, and otherwise an outcome."""
+
     id: Required[str]
-    kind: Required[Literal["OPENING", "TOTAL", "OUTCOME"]]
-    reported_kw: int
-    reported_at: str
-    status: Required[Literal["OPEN", "FINALIZED", "ABORTED", "ABANDONED"]]
+    status: Required[Literal["OPEN", "FINALIZED", "ABORTED"]]
     committed_kw: int
     abort_reason: Literal["TARGET_NOT_MET", "CANCELLED", "EXPIRED"]
     shortfall_kw: int
@@ -207,7 +196,7 @@ class RoundFilter(TypedDict, total=False):
 
     home: str
     product: str
-    kind: Literal["OPENING", "TOTAL", "OUTCOME"]
+    kind: Literal["OPENING", "OUTCOME"]
     window_start: str
     window_end: str
 
@@ -234,7 +223,7 @@ class EffectNotice(TypedDict):
     resource: str
     kw: int
     window: Window
-    reason: Literal["DECLINED", "CONDITION_LOST", "TARGET_LOST", "EXPIRED", "ABANDONED"]
+    reason: Literal["DECLINED", "CONDITION_LOST", "TARGET_LOST", "EXPIRED"]
     issued: bool
     remaining_kw: int
     target_kw: int

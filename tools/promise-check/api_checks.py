@@ -63,9 +63,7 @@ def check_resource_writes(history):
             is_newer = capacity_kw > latest[0] and version > latest[1]
             if capacity_kw not in possible_capacities or not (is_newer or (current == latest and not request)):
                 yield f"{resource_id} had (capacity_kw, version)={current} at {entry['sent_at']:.3f}, after {latest}"
-            # In release 0.1.0, a PUT without `if_version` is unconditional.
-            default_version = version - 1 if history.is_from_old_release(entry) else 0
-            if request and request.get("if_version", default_version) != version - 1:
+            if request and request.get("if_version", 0) != version - 1:
                 yield f"{resource_id} has version={version} after a PUT with if_version={request.get('if_version')}"
             latest = current
 
@@ -82,16 +80,6 @@ def check_tokens(history):
             expected = 200 if last["operation"] == "create_token" else 401
             if last["status"] == 200 and use["status"] not in (expected, *UNKNOWN_RESULT_STATUSES):
                 yield f"{key} got HTTP {use['status']} at {use['replica']} after {last['operation']}"
-
-
-def check_token_expiry(history: History) -> Iterator[str]:
-    """A token is valid until its `expires_at`, and not after it."""
-    for use in get_known_results(history, "use_expiring_token"):
-        is_expired = use["sent_at"] > use["expires_at"] + CLOCK_TOLERANCE_SECONDS
-        may_be_expired = use["received_at"] > use["expires_at"] - CLOCK_TOLERANCE_SECONDS
-        if not is_expired <= (use["status"] == 401) <= may_be_expired:
-            replica, age_seconds = f"{use['organization']}:{use['replica']}", use["sent_at"] - use["expires_at"]
-            yield f"a token got HTTP {use['status']} at {replica}, {age_seconds:.3f} s after expires_at={use['expires_at']:.3f}"
 
 
 def check_stale_tokens(history: History) -> Iterator[str]:
@@ -141,8 +129,6 @@ def find_commitment_errors(history: History, entry: dict, pledges: list[dict]) -
 def check_agent_views(history: History) -> Iterator[str]:
     """An agent sees only its own pledges, and gets the outcome's receipt unless that has details of another's."""
     for entry in filter(is_decided, history.get_successes("read_round_as_agent")):
-        if history.is_from_old_release(entry):
-            continue
         view, outcome = entry["response"], history.outcomes[entry["round"]]
         pledges = [each for each in outcome["pledges"] if get_organization_id(each["id"]) == entry["organization"]]
         own_ids = [each["id"] for each in pledges if each["resource"].endswith("-resource-0")]

@@ -51,19 +51,9 @@ decode_dispositions = create_decoder(
         3: ("details", [create_decoder({1: ("number", int), 3: ("deferred", bool)})]),
     }
 )
-decode_shared_answers = create_decoder(
-    {
-        1: ("organization_ids", [bytes.decode]),
-        2: ("age_millis", decode_packed_varints),
-        3: ("round_trip_millis", decode_packed_varints),
-        4: ("sequences", decode_packed_varints),
-    }
-)
-decode_confirmed = create_decoder({19: ("confirmed", create_decoder({1: ("request_time_millis", int)}))})
 decode_event = create_decoder(
     {
         1: ("cause", create_decoder({1: ("sender", bytes.decode), 2: ("sequence", int)})),
-        2: ("opened", create_decoder({4: ("rules_version", int)})),
         3: ("offer_answered", create_decoder({1: ("offer", decode_offer), 2: ("number", int)})),
         5: ("attempt_started", create_decoder({1: ("attempt", int)})),
         6: ("votes_requested", decode_numbers),
@@ -79,13 +69,12 @@ decode_event = create_decoder(
         16: ("effect_reported", create_decoder({1: ("number", int), 2: ("response", EFFECT_RESPONSES.get)})),
         18: ("precommitted", decode_numbers),
         19: ("confirmation_requested", decode_organization_ids),
-        20: ("confirmed", decode_shared_answers),
+        20: ("confirmed", create_decoder({1: ("request_time_millis", int)})),
         21: ("confirmation_timed_out", bytes),
         22: ("activation_applied", decode_numbers),
         23: ("notice_sent", create_decoder({2: ("numbers", decode_packed_varints)})),
         24: ("previous_hash", bytes),
         25: ("asked_early", decode_organization_ids),
-        26: ("total_sent", bytes),
     }
 )
 decode_run = create_decoder(
@@ -107,25 +96,9 @@ def select_key_history(key_histories: dict[str, list[dict]], certificate: dict) 
     return key_history[:epoch]
 
 
-def list_shared_answers(event: dict) -> list[dict]:
-    answers = event.get("confirmed", {})
-    columns = (answers.get(name, []) for name in ("organization_ids", "sequences", "age_millis", "round_trip_millis"))
-    return [
-        {
-            "sender": sender,
-            "sequence": sequence,
-            "request_millis": event["time_millis"] - age,
-            "round_trip_millis": trip,
-        }
-        for sender, sequence, age, trip in zip(*columns, strict=True)
-    ]
-
-
 def verify_causes(receipt_verifier, key_histories, block, events, home_id):
     """Adds the certified message to each `cause` of `events`."""
-    locations = [
-        each for event in events for each in ([event["cause"]] if "cause" in event else list_shared_answers(event))
-    ]
+    locations = [event["cause"] for event in events if "cause" in event]
     for location, cause in zip(locations, block.get("causes", []), strict=True):
         batch = block["batches"][cause.get("batch_index", 0)]
         key_history = select_key_history(key_histories, batch["certificate"])
@@ -134,9 +107,6 @@ def verify_causes(receipt_verifier, key_histories, block, events, home_id):
         proven = (certified.sender, certified.receiver, certified.sequence)
         claimed = (location["sender"], home_id, location.get("sequence", 0))
         require(proven == claimed, f"a cause proves (sender, receiver, sequence)={proven}, expected {claimed}")
-        if "request_millis" in location:
-            echo = decode_confirmed(certified.message).get("confirmed", {}).get("request_time_millis")
-            require(echo == location["request_millis"], f"answer={location} proves request_time_millis={echo}")
         location["message"] = certified.message
 
 
@@ -219,15 +189,3 @@ def select_events_before(events: list[dict], *kinds: str) -> list[dict]:
 
 def list_numbers(events: list[dict], kind: str) -> list[int]:
     return [number for event in events for number in event.get(kind, {}).get("numbers", [])]
-
-
-def find_silent_ids(events: list[dict]) -> set[str]:
-    """Returns the organizations whose confirmation timed out in `events`, and that have not answered since."""
-    awaited_ids: set[str] = set()
-    silent_ids: set[str] = set()
-    for event in events:
-        for kind in ("asked_early", "confirmation_requested"):
-            awaited_ids.update(event.get(kind, {}).get("organization_ids", []))
-        awaited_ids -= {answer["sender"] for answer in list_shared_answers(event)}
-        silent_ids = set(awaited_ids) if "confirmation_timed_out" in event else silent_ids & awaited_ids
-    return silent_ids

@@ -86,7 +86,7 @@ class MemberChanger:
 
     def start_process(self, replica_id: str) -> None:
         log_path = self.get_log_path(replica_id)
-        self.processes[replica_id] = start_replica(self.options.troth, self.get_directory(replica_id), log_path)
+        self.processes[replica_id] = start_replica(self.options, self.get_directory(replica_id), log_path)
 
     def restart_exited_replicas(self) -> None:
         for replica_id, process in self.processes.items():

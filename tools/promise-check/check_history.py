@@ -10,22 +10,18 @@ import api_checks
 import capacity_checks
 import checks
 import clearing_checks
-import compatibility_checks
 import confirmation_checks
 import hash_checks
 import key_set_checks
 import notice_checks
 import planted_capacity_errors  # noqa: F401
 import planted_errors  # noqa: F401 (importing it registers the errors)
-import planted_lifecycle_errors  # noqa: F401
 import planted_notice_errors  # noqa: F401
 import refusal_checks
-import retirement_checks
 import round_feed_checks
-from availability import describe_availability
 from bundles import get_precommitted_numbers
 from client import get_error_code, parse_time
-from history import RESPONSE_OPERATIONS, RETIREMENT_PREFIX, History, load_entries
+from history import RESPONSE_OPERATIONS, History, load_entries
 from planting import run_planted_errors
 from receipts import ReceiptVerifier
 from views import CLOCK_TOLERANCE_SECONDS
@@ -58,22 +54,13 @@ CHECKS = [
     api_checks.check_names,
     api_checks.check_resource_writes,
     api_checks.check_tokens,
-    api_checks.check_token_expiry,
     api_checks.check_stale_tokens,
     api_checks.check_cancellations,
     api_checks.check_final_views,
     round_feed_checks.check_round_feed,
-    round_feed_checks.check_round_totals,
     api_checks.check_agent_views,
     api_checks.check_bundles,
     hash_checks.check_round_hashes,
-    compatibility_checks.check_transports,
-    compatibility_checks.check_rules_versions,
-]
-RETIREMENT_CHECKS = [
-    retirement_checks.check_retired_outcomes,
-    retirement_checks.check_retired_escrow,
-    retirement_checks.check_retired_waits,
 ]
 
 
@@ -90,7 +77,6 @@ def print_coverage(history, entry_count):
         "change_capacity",
         "use_token",
         "use_token_stale",
-        "use_expiring_token",
         "move_budget",
         "exceed_ceiling",
         "name_unknown_round",
@@ -109,14 +95,6 @@ def print_coverage(history, entry_count):
             }
         ),
         "requests": count_results(requests),
-        "requests over gRPC": count_results(each for each in requests if each.get("grpc")),
-        "rounds by version": Counter(str(each.get("rules_version", 1)) for each in history.outcomes.values()),
-        "rounds at each survivor of the retirement": Counter(
-            each["response"].get("status", "unknown") for each in retirement_checks.list_final_reads(history.retirement)
-        ),
-        "survivors' pledges": Counter(
-            str(each.get("disposition")) for each in history.retirement.final_pledges.values()
-        ),
         "probes": count_results(probes),
         "outcomes": Counter(each.get("abort_reason", each["status"]) for each in history.outcomes.values()),
         "dispositions": Counter(str(each.get("disposition")) for each in history.listed_pledges.values()),
@@ -150,15 +128,10 @@ def main():
     options = parser.parse_args()
 
     entries = load_entries(options.files)
-    # A planted error alters the last suitable entry, which must be the workload's unless it names the retirement.
-    entries.sort(key=lambda entry: not entry["operation"].startswith(RETIREMENT_PREFIX))
     history = History(entries, ReceiptVerifier(options.federation))
     print_coverage(history, len(entries))
-    print(*describe_availability(entries), sep="\n")
     failure_count, known_violations = 0, set()
-    selected_checks = CHECKS + ([compatibility_checks.check_upgrade] if history.upgrade_times else [])
-    selected_checks += RETIREMENT_CHECKS if history.retirement.round_terms else []
-    for check in selected_checks:
+    for check in CHECKS:
         violations = list(check(history))
         failure_count += len(violations)
         known_violations.update(violations)
@@ -169,9 +142,7 @@ def main():
             flush=True,
         )
     if options.plant_errors:
-        for error_name, check_name, is_caught in run_planted_errors(
-            history, entries, known_violations, selected_checks
-        ):
+        for error_name, check_name, is_caught in run_planted_errors(history, entries, known_violations):
             failure_count += not is_caught
             print(f"{error_name}: {'caught' if is_caught else 'MISSED'} by {check_name}", flush=True)
     return 1 if failure_count else 0

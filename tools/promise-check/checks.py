@@ -1,7 +1,6 @@
 """One generator of violations for each promise in docs/guarantees.md."""
 
 from collections import Counter
-from collections.abc import Iterator
 
 from bundles import get_precommitted_numbers
 from client import get_error_code, parse_time
@@ -238,7 +237,8 @@ def describe_response(entry):
     return round_name, get_summary(view)
 
 
-def find_receipt_errors(history: History) -> Iterator[str]:
+def check_verifiable(history):
+    """Promise 7: receipts verify and say what their responses say, no two contradict, and the audit commands pass."""
     for entry in history.get_successes("submit_pledge", "read_round"):
         if (entry["response"]["status"] == "ACCEPTED" or is_decided(entry)) and "receipt" not in entry["response"]:
             yield f"{entry['operation']} of {entry['response']['id']} at {entry['organization']} has no receipt"
@@ -256,11 +256,6 @@ def find_receipt_errors(history: History) -> Iterator[str]:
         position = (certified.sender, certified.receiver, certified.sequence)
         if messages.setdefault(position, certified.message) != certified.message:
             yield f"two messages are certified at (sender, receiver, sequence)={position}"
-
-
-def check_verifiable(history):
-    """Promise 7: receipts verify and say what their responses say, no two contradict, and the audit commands pass."""
-    yield from find_receipt_errors(history)
     audits = history.get_entries("audit")
     for command in {"verify", "replay", "cross-check"} - {entry["command"][1] for entry in audits}:
         yield f"troth audit {command} did not run"

@@ -2,9 +2,7 @@
 
 from dataclasses import replace
 
-from bundles import find_silent_ids, select_events_before
 from history import History, group_by
-from identifiers import get_organization_id
 from oracle import Bid, Member, get_total_kw, select_by_merit, solve_conditions
 from views import (
     compute_overlap_seconds,
@@ -14,17 +12,17 @@ from views import (
 )
 
 # No vote could have committed these.
-IMPOSSIBLE_DISPOSITIONS = ("WITHDRAWN", "DECLINED", "CAPACITY_TAKEN", "ABANDONED")
+IMPOSSIBLE_DISPOSITIONS = ("WITHDRAWN", "DECLINED", "CAPACITY_TAKEN")
 
 
 def create_members(history, outcome, excluded_dispositions):
-    members, has_amounts = {}, not history.is_version_1(outcome["id"])
+    members = {}
     for pledge in (each for each in outcome["pledges"] if each.get("disposition") not in excluded_dispositions):
         resource = history.resource_terms[pledge["resource"]]
         # The workload replaces no replacement. Only its capped rounds have a `min_kw`.
         chain = [each for each in outcome["pledges"] if each["id"] in (pledge["id"], pledge.get("replaces"))]
         members[pledge["id"]] = Member(
-            required_kw_by_id={each["id"]: each.get("min_kw", each["kw"]) if has_amounts else 0 for each in chain},
+            required_kw_by_id={each["id"]: each.get("min_kw", each["kw"]) for each in chain},
             resource=pledge["resource"],
             zone=resource["zone"],
             kw=pledge["kw"],
@@ -96,9 +94,7 @@ def check_right_answers(history):
     requests_by_resource = group_by(largest_requests, lambda entry: entry["request"]["resource"])
     for pledge_id, pledge in history.listed_pledges.items():
         disposition = pledge.get("disposition")
-        if disposition in (None, "ABANDONED") or (
-            disposition in ("CAPACITY_TAKEN", "UNCONFIRMED") and pledge["escrow"] != "SHARED"
-        ):
+        if not disposition or (disposition in ("CAPACITY_TAKEN", "UNCONFIRMED") and pledge["escrow"] != "SHARED"):
             yield f"{pledge['escrow']} pledge {pledge_id} has disposition={disposition}"
         if disposition == "CAPACITY_TAKEN" and not could_be_taken(
             history, pledge, requests_by_resource[pledge["resource"]]
@@ -123,10 +119,7 @@ def get_expected_calls(history, outcome):
         for each in outcome["pledges"]
         if each["id"] in holding
     ]
-    silent_ids = find_silent_ids(select_events_before(history.valid_bundles.get(outcome["id"], []), "decided"))
-    silent_ids.discard(get_organization_id(outcome["id"]))
-    unconfirmed_ids = {key for key in holding if get_organization_id(key) in silent_ids}
-    return select_by_merit(holding, bids, terms["target_kw"], terms["cap_kw"], unconfirmed_ids)
+    return select_by_merit(holding, bids, terms["target_kw"], terms["cap_kw"])
 
 
 def check_merit_order(history):

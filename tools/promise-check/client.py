@@ -1,4 +1,4 @@
-"""A client that records every attempt. It speaks HTTP/JSON, and gRPC through grpc_transport.py."""
+"""An HTTP/JSON client that records every attempt."""
 
 import contextlib
 import functools
@@ -15,7 +15,6 @@ from datetime import UTC, datetime
 from urllib.parse import urlsplit
 
 REQUEST_TIMEOUT_SECONDS = 8
-GRPC_SHARE = 1 / 3
 NO_RESPONSE = 0
 UNKNOWN_RESULT_STATUSES = {NO_RESPONSE, 202, 429, 500, 503}
 
@@ -125,9 +124,8 @@ class Recorder:
 
 
 class RecordingClient:
-    def __init__(self, cluster, recorder, retry_timeout_seconds, grpc_transport=None):
+    def __init__(self, cluster, recorder, retry_timeout_seconds):
         self.cluster = cluster
-        self.grpc_transport = grpc_transport
         self.recorder = recorder
         self.retry_timeout_seconds = retry_timeout_seconds
 
@@ -143,7 +141,6 @@ class RecordingClient:
         timeout_seconds=REQUEST_TIMEOUT_SECONDS,
         connection=None,
         parse_content=json.loads,
-        grpc_share=GRPC_SHARE,
         **labels,
     ):
         """Sends one request, by default to a random replica, and returns its entry. `labels` are added to the entry."""
@@ -151,14 +148,7 @@ class RecordingClient:
         replica_id = replica_id or random.choice(list(organization.replica_urls))
         url, token = organization.replica_urls[replica_id], token or organization.admin_token
         sent_at = time.time()
-        grpc_result = None
-        if self.grpc_transport and random.random() < grpc_share:
-            grpc_result = self.grpc_transport.send_request(url, token, method, path, body, timeout_seconds)
-        if grpc_result:
-            status, response = grpc_result
-        else:
-            status, content = self.cluster.send_request(url, token, method, path, body, timeout_seconds, connection)
-            response = parse_content(content) if status == 200 else json.loads(content)
+        status, content = self.cluster.send_request(url, token, method, path, body, timeout_seconds, connection)
         entry = {
             "operation": operation,
             "organization": organization_id,
@@ -167,8 +157,7 @@ class RecordingClient:
             "received_at": time.time(),
             "request": body,
             "status": status,
-            "response": response,
-            "grpc": bool(grpc_result),
+            "response": parse_content(content) if status == 200 else json.loads(content),
             **labels,
         }
         self.recorder.append_entry(entry)

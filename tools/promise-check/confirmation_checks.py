@@ -19,7 +19,6 @@ class HomeKnowledge:
 
     def __init__(self, history: History, outcome: dict, events: list[dict]) -> None:
         self.outcome = outcome
-        self.is_version_1 = history.is_version_1(outcome["id"])
         self.pledge_ids = bundles.get_pledge_ids(events)
         self.needs_confirmation = history.round_terms[outcome["id"]].get("confirm_firm_pledges", True)
         self.firm_ids = {each["id"] for each in outcome["pledges"] if each["escrow"] == "FIRM"}
@@ -47,18 +46,17 @@ class HomeKnowledge:
         for pledge_id in self.get_ids(event, "votes_requested") & self.firm_ids:
             if not self.needs_confirmation or get_organization_id(pledge_id) in self.asked_early_ids:
                 self.ready_ids.add(pledge_id)
-        for number in () if self.is_version_1 else bundles.get_undelivered_numbers([event]):
+        for number in bundles.get_undelivered_numbers([event]):
             self.undeclined.pop(self.pledge_ids[number], None)
-        request_millis = event.get("votes_received", {}).get("request_time_millis")
+        request_millis = (event.get("votes_received") or event.get("confirmed") or {}).get("request_time_millis")
         if "applied" in event:
             self.applied_ids.add(sender)
             request_millis = parse_millis(self.outcome["decided_at"])
-        if request_millis:
-            self.record_answer(sender, request_millis, event["time_millis"] - request_millis)
-        for answer in bundles.list_shared_answers(event):
-            self.record_answer(answer["sender"], answer["request_millis"], answer["round_trip_millis"])
-            self.awaited_ids.discard(answer["sender"])
-            self.silent_ids.discard(answer["sender"])
+        if request_millis and request_millis >= self.answers.get(sender, (0, 0))[0]:
+            self.answers[sender] = request_millis, event["time_millis"] - request_millis
+        if "confirmed" in event:
+            self.awaited_ids.discard(sender)
+            self.silent_ids.discard(sender)
         if "confirmation_timed_out" in event:
             self.silent_ids, self.awaited_ids = self.silent_ids | self.awaited_ids, set()
         for kind in ("asked_early", "confirmation_requested"):
@@ -68,16 +66,8 @@ class HomeKnowledge:
         if "decided" in event or "activated" in event:
             self.request_count = 0
 
-    def record_answer(self, sender: str, request_millis: int, round_trip_millis: int) -> None:
-        if request_millis >= self.answers.get(sender, (0, 0))[0]:
-            self.answers[sender] = request_millis, round_trip_millis
-
     def is_fresh(self, organization_id: str, now_millis: int) -> bool:
-        if (
-            self.is_version_1
-            or not self.needs_confirmation
-            or organization_id == get_organization_id(self.outcome["id"])
-        ):
+        if not self.needs_confirmation or organization_id == get_organization_id(self.outcome["id"]):
             return True
         if organization_id not in self.answers or organization_id in self.awaited_ids | self.silent_ids:
             return False
@@ -150,7 +140,7 @@ def check_deferred_effects(history: History) -> Iterator[str]:
     issued += [
         (entry["pledge"], entry)
         for entry in history.get_successes(*PLEDGE_OPERATIONS)
-        if history.is_effect_issued(entry)
+        if entry["response"].get("effect_issued")
     ]
     # A deferred effect that was never activated must never be issued.
     activation_times = {

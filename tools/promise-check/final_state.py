@@ -1,14 +1,14 @@
 """After the faults have ended: reads everything back, and runs the audit commands."""
 
 import json
-import random
+import os
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from urllib.parse import quote
 
 from identifiers import get_organization_id, get_pledge_path
-from launcher import record_command
 from probes import repeat_name
 from round_feed_reads import read_round_feed
 from wire import encode_base64
@@ -36,13 +36,6 @@ def read_final_state(workload):
     def read_round(round_id):
         for organization_id in workload.audiences[round_id]:
             client.call("read_round", organization_id, "GET", f"/v1/rounds/{round_id}", round=round_id, final=True)
-
-    def compare_transports(round_id: str) -> None:
-        organization = client.cluster.organizations[random.choice(workload.audiences[round_id])]
-        arguments = ("compare_transports", organization.id, "GET", f"/v1/rounds/{round_id}")
-        replica_id = random.choice(list(organization.replica_urls))
-        for grpc_share in (0, 1):
-            client.call(*arguments, replica_id=replica_id, grpc_share=grpc_share, round=round_id)
 
     def read_pledge(pledge_id):
         round_id = workload.pledge_rounds[pledge_id]
@@ -112,7 +105,6 @@ def read_final_state(workload):
     run_in_parallel(list_rounds, replicas)
     run_in_parallel(repeat_name_at, replicas * REPEATED_NAMES_PER_REPLICA)
     run_in_parallel(export_round, settled_round_ids)
-    run_in_parallel(compare_transports, settled_round_ids)
     run_in_parallel(read_status, replicas)
     return settled_round_ids
 
@@ -120,7 +112,14 @@ def read_final_state(workload):
 def run_audits(cluster, recorder, troth, output_directory, round_ids):
     """Verifies a bundle of each of `round_ids`, and replays and cross-checks a backup of each organization."""
 
-    run_command = partial(record_command, cluster, recorder, troth)
+    def run_command(*arguments, token=""):
+        command = [str(each) for each in arguments]
+        environment = {**os.environ, "TROTH_FEDERATION": str(cluster.federation_file), "TROTH_TOKEN": token}
+        result = subprocess.run([troth, *command], env=environment, capture_output=True, text=True, check=False)
+        output = result.stderr[-500:] + result.stdout[-1000:]
+        recorder.append_entry(
+            {"operation": "audit", "command": command, "exit_status": result.returncode, "output": output}
+        )
 
     def verify_bundle(round_id):
         bundle_file = output_directory / f"{round_id.replace(':', '-')}.bundle"
@@ -135,9 +134,9 @@ def run_audits(cluster, recorder, troth, output_directory, round_ids):
         return backup_directory / "archive"
 
     output_directory.mkdir()
-    run_in_parallel(verify_bundle, round_ids, thread_count=6)
     archives = run_in_parallel(create_backup, cluster.organizations)
     commands = [("audit", "cross-check", *(f"--archive={archive}" for archive in archives))]
     commands += [("audit", "replay", "--archive", archive) for archive in archives]
-    print("The remaining audits need no replica", flush=True)
-    run_in_parallel(lambda command: run_command(*command), commands, thread_count=len(commands))
+    tasks = [partial(run_command, *command) for command in commands]
+    tasks += [partial(verify_bundle, round_id) for round_id in round_ids]
+    run_in_parallel(lambda task: task(), tasks, thread_count=len(commands))

@@ -47,19 +47,14 @@ def compute_outcome_hash(view: dict, log_hash: bytes) -> bytes:
 
 def find_hash_errors(view: dict, events: list[dict], receipt_messages: list[bytes]) -> Iterator[str]:
     terms_hash, log_hash, decided_hash = compute_terms_hash(view), bytes(32), b""
-    stated_hashes: dict[str, bytes | None] = {}
     for index, event in enumerate(events):
         if not event.keys().isdisjoint(LINKED_KINDS) and event.get("previous_hash") != log_hash:
             yield f"event {index} has another previous_hash"
         log_hash = compute_hash(12, log_hash, event["time_millis"].to_bytes(8), event["bytes"])
         if "decided" in event:
             decided_hash = log_hash
-        if "offer_answered" in event:
-            sender = event["cause"]["sender"]
-            offer = decode_protobuf(event["cause"]["message"])
-            stated_hashes[sender] = offer.get(TERMS_HASH_FIELD, stated_hashes.get(sender))
-            if stated_hashes[sender] != terms_hash:
-                yield f"the offer of event {index} has another terms_hash"
+        if "offer_answered" in event and decode_protobuf(event["cause"]["message"]).get(TERMS_HASH_FIELD) != terms_hash:
+            yield f"the offer of event {index} has another terms_hash"
         if "applied" in event and event["applied"].get("outcome_hash") != compute_outcome_hash(view, decided_hash):
             yield f"the Applied of event {index} has another outcome_hash"
     for fields in map(decode_protobuf, receipt_messages):
@@ -74,8 +69,6 @@ def check_round_hashes(history: History) -> Iterator[str]:
     """The home and each participant certified the terms that the API reports, and the log up to the decision."""
     receipts = group_by(history.get_certified_messages(), lambda each: each[0]["round"])
     for round_id, events in history.valid_bundles.items():
-        if history.is_version_1(round_id):
-            continue
         messages = [certified.message for _, certified in receipts[round_id]]
         for error in find_hash_errors(history.outcomes[round_id], events, messages):
             yield f"{round_id}: {error}"

@@ -2,7 +2,6 @@
 
 import functools
 import json
-import math
 from base64 import b64decode
 from collections import defaultdict
 
@@ -15,7 +14,6 @@ from views import is_decided
 PLEDGE_OPERATIONS = ("submit_pledge", "withdraw_pledge", "read_pledge")
 RESPONSE_OPERATIONS = ("decline_effect", "acknowledge_effect")
 ROUND_OPERATIONS = ("open_round", "cancel_round", "read_round")
-RETIREMENT_PREFIX = "retirement/"
 PROOF_ERRORS = (InvalidReceipt, LookupError, ValueError)
 
 
@@ -74,37 +72,6 @@ class History:
             each["pledge"]: each["response"] for each in self.get_successes("read_pledge") if each.get("final")
         }
         self.declines = group_by(self.get_entries("decline_effect"), lambda entry: entry["pledge"])
-
-        # When each replica's last process of release 0.1.0 had exited, by (organization, replica).
-        self.upgrade_times = {tuple(each["replica"].split(":")): each["time"] for each in self.get_entries("upgrade")}
-
-    def is_version_1(self, round_id: str) -> bool:
-        return self.outcomes[round_id].get("rules_version", 1) == 1
-
-    def is_from_old_release(self, entry: dict) -> bool:
-        return entry["sent_at"] < self.upgrade_times.get((entry["organization"], entry["replica"]), 0)
-
-    def is_effect_issued(self, entry: dict) -> bool:
-        view = entry["response"]
-        if self.is_from_old_release(entry):
-            return view.get("disposition") == "COMMITTED" and not view.get("deferred")
-        return view.get("effect_issued", False)
-
-    @functools.cached_property
-    def version_2_times(self) -> dict[str, float]:
-        """When a response first showed that each organization had activated rules version 2."""
-        times = dict.fromkeys(self.organization_ids, math.inf if self.upgrade_times else 0)
-        for entry in self.get_successes("open_round"):
-            if entry["response"].get("rules_version") == 2:
-                times |= {each: min(times[each], entry["received_at"]) for each in self.get_audience(entry["round"])}
-        return times
-
-    @functools.cached_property
-    def retirement(self) -> "History":
-        """The entries of record_retirement.py, without their prefix."""
-        entries = self.get_entries(*[each for each in self._entries if each.startswith(RETIREMENT_PREFIX)])
-        renamed = [{**each, "operation": each["operation"].removeprefix(RETIREMENT_PREFIX)} for each in entries]
-        return History(renamed, self.receipt_verifier)
 
     def get_effect_response(self, pledge_id: str) -> str | None:
         return self.final_pledges.get(pledge_id, {}).get("effect_response")

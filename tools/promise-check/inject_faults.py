@@ -24,7 +24,6 @@ from launcher import run_replica_command, start_replica
 FAULT_KINDS = ["kill", "pause", "empty_disk", "old_disk", "corrupt_disk", "full_disk", "clock_step"]
 DISK_FAILURE_EXIT_STATUS = 70
 MAX_CLOCK_SKEW_MILLIS = 1000
-UPGRADE_SCHEDULE_FRACTIONS = (0.1, 0.55)
 
 
 class FaultInjector:
@@ -47,9 +46,6 @@ class FaultInjector:
         if not origin_file.exists():
             origin_file.write_text(json.dumps({"clock_offset": time.time() - time.monotonic(), "start": time.time()}))
         self.origin = json.loads(origin_file.read_text())
-        fraction = random.Random(f"{options.seed}:{options.replica}:upgrade").uniform(*UPGRADE_SCHEDULE_FRACTIONS)
-        self.upgrade_at = self.origin["start"] + options.delay + fraction * options.seconds
-        self.upgrade_marker = options.output / "upgraded"
 
     def get_true_time(self):
         return time.monotonic() + self.origin["clock_offset"]
@@ -70,8 +66,7 @@ class FaultInjector:
             if due_at < self.get_true_time():
                 continue
             self.supervise_until(due_at)
-            # After an upgrade or a restart that overran `due_at`, the fault could overlap the next one.
-            if self.get_true_time() > due_at + 1 or not self.is_target(target):
+            if not self.is_target(target):
                 continue
             if (kind, target) == ("clock_step", "leader") and not self.is_only_clock_target():
                 kind = "pause"
@@ -117,20 +112,8 @@ class FaultInjector:
             {"operation": operation, "replica": self.options.replica, "time": self.get_true_time(), **details}
         )
 
-    def has_old_release(self) -> bool:
-        return bool(self.options.old_troth) and not self.upgrade_marker.exists()
-
     def start_replica(self):
-        troth = self.options.old_troth if self.has_old_release() else self.options.troth
-        self.process = start_replica(troth, self.replica_directory, self.log_file)
-
-    def upgrade_replica(self) -> None:
-        """Waits for no other replica, so an upgrade can overlap their faults."""
-        self.process.terminate()
-        self.process.wait()
-        self.record_event("upgrade")
-        self.upgrade_marker.touch()
-        self.start_replica()
+        self.process = start_replica(self.options, self.replica_directory, self.log_file)
 
     def kill_replica(self):
         self.process.kill()
@@ -138,9 +121,6 @@ class FaultInjector:
 
     def supervise_until(self, end_time):
         while (remaining_seconds := end_time - self.get_true_time()) > 0:
-            if self.has_old_release() and self.get_true_time() > self.upgrade_at and self.process.poll() is None:
-                self.upgrade_replica()
-                continue
             with contextlib.suppress(subprocess.TimeoutExpired):
                 exit_status = self.process.wait(min(remaining_seconds, 1))
                 # SIGKILL comes from outside, such as a simulated power loss.
@@ -199,9 +179,6 @@ class FaultInjector:
             self.take_snapshot()
             self.process.send_signal(signal.SIGCONT)
             time.sleep(duration_seconds)
-            # The copy's pause replaces a leader, so its successor can be the same fault's target too.
-            if not self.is_group_ready():
-                return self.record_event("fault", kind="pause")
         self.record_event("fault", kind="old_disk")
         self.kill_replica()
         self.delete_directory(self.data_directory)
@@ -254,7 +231,6 @@ def parse_options():
     parser.add_argument("--dir", type=Path, required=True, help="this host's copy of the cluster directory")
     parser.add_argument("--replica", required=True, help="ORGANIZATION:REPLICA")
     parser.add_argument("--troth", required=True, help="the troth launcher")
-    parser.add_argument("--old-troth", help="the launcher of release 0.1.0, from which the replica is upgraded")
     parser.add_argument("--output", type=Path, required=True, help="a directory for logs, on another disk than --dir")
     parser.add_argument("--kinds", nargs="+", choices=FAULT_KINDS, required=True)
     parser.add_argument("--seed", type=int, default=1)

@@ -17,13 +17,6 @@ UNDELIVERED_RESPONSES = ("DECLINED", "EXPIRED")
 
 def is_refusal_justified(history: History, entry: dict) -> bool:
     """The workload declines only accepted pledges, and only after their last change."""
-    if history.is_version_1(entry["round"]) and get_error_code(entry) in ("NOT_FOUND", "INVALID_STATE"):
-        # Version 1 takes a decline only for an effect that it has issued.
-        return not any(
-            page["received_at"] < entry["sent_at"] and effect["id"] == entry["pledge"]
-            for page in history.get_successes("follow_feed")
-            for effect in page["response"]["effects"]
-        )
     if get_error_code(entry) == "NOT_FOUND":
         return history.listed_pledges[entry["pledge"]].get("disposition") not in ("COMMITTED", "DECLINED")
     is_early = entry["sent_at"] < history.get_deadline(entry["round"]) + CLOCK_TOLERANCE_SECONDS
@@ -44,7 +37,7 @@ def check_declines(history: History) -> Iterator[str]:
             yield f"{pledge_id} was declined at {entry['received_at']:.3f}, before its deadline"
         if history.get_effect_response(pledge_id) != "DECLINED":
             yield f"the decline of {pledge_id} is lost"
-        if pledge_id in issued_ids and not history.is_effect_issued(entry):
+        if pledge_id in issued_ids and not entry["response"].get("effect_issued"):
             yield f"the effect of {pledge_id} was issued after its decline"
     for pledge_id, listed in history.listed_pledges.items():
         response = history.get_effect_response(pledge_id)
@@ -106,16 +99,6 @@ def find_notice_errors(history: History, outcome: dict, notices_by_id: dict, iss
                 yield f"{notice} contradicts {expected}, or remaining_kw={remaining_kw} at the end"
 
 
-def find_version_1_notice_errors(history: History, outcome: dict, notices_by_id: dict) -> Iterator[str]:
-    """The home announces no decline. The owner logs a notice of its own, if its block has version 2."""
-    for pledge_id in get_called_members(history, outcome):
-        allowed = ["DECLINED"] if history.get_effect_response(pledge_id) == "DECLINED" else []
-        activated_at = history.version_2_times[get_organization_id(pledge_id)]
-        required = allowed if all(each["sent_at"] > activated_at for each in history.declines[pledge_id]) else []
-        if (reasons := [each["reason"] for each in notices_by_id[pledge_id]]) not in (allowed, required):
-            yield f"{pledge_id} has the notices {reasons}, expected {required} or {allowed}"
-
-
 def check_notices(history: History) -> Iterator[str]:
     """Each feed has exactly the notices that follow from the declined and expired pledges, after their effects."""
     notices_by_id = group_by(history.notices, lambda notice: notice["effect_id"])
@@ -124,10 +107,7 @@ def check_notices(history: History) -> Iterator[str]:
         if history.listed_pledges.get(pledge_id, {}).get("disposition") != "COMMITTED":
             yield f"{pledge_id} has a notice, but is not committed"
     for outcome in history.outcomes.values():
-        if history.is_version_1(outcome["id"]):
-            yield from find_version_1_notice_errors(history, outcome, notices_by_id)
-        else:
-            yield from find_notice_errors(history, outcome, notices_by_id, issued_ids)
+        yield from find_notice_errors(history, outcome, notices_by_id, issued_ids)
     for (organization_id, replica_id), notices in history.notice_feeds.items():
         if notices != history.organization_notices[organization_id]:
             yield f"the notices of {organization_id}:{replica_id} differ from another replica's"
@@ -139,8 +119,7 @@ def check_notices(history: History) -> Iterator[str]:
         history.get_successes("follow_feed"), lambda each: each["organization"]
     ).items():
         followed, followed_ids = [], set()
-        # Release 0.1.0 omits `notices`.
-        for page in ({"notices": [], **each["response"]} for each in pages):
+        for page in (each["response"] for each in pages):
             followed += page["notices"]
             followed_ids.update(effect["id"] for effect in page["effects"])
             for notice in (
@@ -203,15 +182,11 @@ def check_settlement(history: History) -> Iterator[str]:
         if pledge_id in history.listed_pledges and any(
             each["received_at"] < entry["sent_at"] for each in settlements[entry["round"]]
         ):
-            if view.get("deferred") and history.is_version_1(entry["round"]):
-                continue  # Version 1 settles when it sends Activate.
-            if "disposition" not in view or history.is_effect_issued(entry) != (pledge_id in issued_ids):
+            if "disposition" not in view or view.get("effect_issued", False) != (pledge_id in issued_ids):
                 yield f"{pledge_id} had {select_fields(view, ('disposition', 'effect_issued'))} after its round settled"
     for round_id, events in history.valid_bundles.items():
         earlier = bundles.select_events_before(events, "settled")
         numbers = set(bundles.get_deferred_numbers(events)) - bundles.get_undelivered_numbers(earlier)
         numbers -= {*bundles.list_numbers(earlier, "activation_applied"), *bundles.list_numbers(earlier, "notice_sent")}
-        if history.is_version_1(round_id):
-            numbers -= set(bundles.list_numbers(earlier, "activated"))
         if numbers:
             yield f"{round_id} settled before the effects with the numbers {sorted(numbers)} were issued or cancelled"

@@ -70,15 +70,11 @@ def solve_conditions(members):
     return members if len(remaining) == len(members) else solve_conditions(remaining)
 
 
-def select_by_merit(members, bids, target_kw, cap_kw, unconfirmed_ids):
+def select_by_merit(members, bids, target_kw, cap_kw):
     """Runs the first pass over `bids`, which are in order of acceptance, and returns the called kW by pledge id.
 
     Returns None if that pass ends above `cap_kw`, or if lowering a pledge makes a condition false.
     """
-
-    def get_confirmed_kw(selection: dict[str, Member]) -> int:
-        return get_total_kw(solve_conditions({key: selection[key] for key in selection.keys() - unconfirmed_ids}))
-
     # The sort is stable, so among equal prices the later pledge is visited first.
     for bid in sorted(bids, key=lambda each: each.price)[::-1]:
         excess_kw = get_total_kw(members) - cap_kw
@@ -86,11 +82,9 @@ def select_by_merit(members, bids, target_kw, cap_kw, unconfirmed_ids):
             continue
         if bid.kw - bid.min_kw < excess_kw:
             remaining = solve_conditions({key: each for key, each in members.items() if key != bid.id})
-            if get_confirmed_kw(remaining) >= target_kw:
+            if get_total_kw(remaining) >= target_kw:
                 members = remaining
                 continue
-        if bid.id not in unconfirmed_ids:
-            excess_kw = min(excess_kw, get_confirmed_kw(members) - target_kw)
         members = {**members, bid.id: replace(members[bid.id], kw=max(bid.min_kw, bid.kw - excess_kw))}
         if solve_conditions(members) != members:
             return None

@@ -3,14 +3,13 @@
 import copy
 import gc
 import multiprocessing
-import os
 from concurrent.futures import ProcessPoolExecutor
 
 from client import get_error_code
 from history import History
 
 PLANTED_ERRORS = []
-WORKER_COUNT = max(1, len(os.sched_getaffinity(0)) // 2)
+WORKER_COUNT = 4
 # The workers inherit the history through fork, because it is too large to pickle.
 WORKER_INPUTS: list = []
 
@@ -63,13 +62,12 @@ def is_error_caught(error_index: int) -> bool:
     return any(each not in known_violations for each in expected_check(altered_history))
 
 
-def run_planted_errors(history, entries, known_violations, checks):
-    """Yields the name of each planted error of `checks`, its check, and whether that check reports a violation that is new."""
+def run_planted_errors(history, entries, known_violations):
+    """Yields each planted error's name, its check, and whether that check reports a violation that is new."""
     WORKER_INPUTS[:] = history, entries, known_violations
     # A garbage collection in a worker would otherwise copy every page of the history.
     gc.freeze()
-    indexes = [index for index, (_, check, *_) in enumerate(PLANTED_ERRORS) if check in checks]
     with ProcessPoolExecutor(WORKER_COUNT, multiprocessing.get_context("fork")) as executor:
-        for index, is_caught in zip(indexes, executor.map(is_error_caught, indexes), strict=True):
-            alter_entry, expected_check, *_ = PLANTED_ERRORS[index]
+        results = executor.map(is_error_caught, range(len(PLANTED_ERRORS)))
+        for (alter_entry, expected_check, *_), is_caught in zip(PLANTED_ERRORS, results, strict=True):
             yield alter_entry.__name__, expected_check.__name__, is_caught

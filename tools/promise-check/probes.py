@@ -1,4 +1,4 @@
-"""Requests that run beside the rounds: old and unknown names, writes of a resource, and revoked and expired tokens."""
+"""Requests that run beside the rounds: old and unknown names, writes of a resource, and revoked tokens."""
 
 import itertools
 import random
@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from threading import Event
 
-from client import RecordingClient, format_time
+from client import RecordingClient
 from identifiers import get_organization_id, get_pledge_path
 from round_feed_reads import follow_round_feed
 
@@ -17,7 +17,6 @@ ABANDON_TIMEOUTS_SECONDS = [0.005, 0.3, 0.3]
 # For how long after a revocation a replica that is cut off may still answer stale reads.
 STALE_TOKEN_SECONDS = 5
 LIVE_TOKEN_COUNT = 10
-TOKEN_LIFETIME_SECONDS = 3
 
 
 def create_probes(workload):
@@ -29,7 +28,6 @@ def create_probes(workload):
         for probe in (
             repeat_names,
             revoke_tokens,
-            expire_tokens,
             read_stale_after_revocation,
             exceed_ceiling,
             name_unknown_ids,
@@ -113,8 +111,6 @@ def exceed_ceiling(workload, organization_id: str, is_finished: Event) -> None:
         {"energy_budgets": other_budgets},
     ]
     while not is_finished.wait(1):
-        if not workload.has_version_2():
-            continue
         terms = {**ceiling, **random.choice(changes), "if_version": 1}
         workload.put_resource(workload.client.call_once, "exceed_ceiling", resource_id, terms, as_agent=True)
 
@@ -127,7 +123,7 @@ def name_unknown_ids(workload, organization_id: str, is_finished: Event) -> None
         round_id = f"{random.choice(workload.organization_ids)}:{workload.prefix}-unknown"
         path = f"/v1/rounds/{round_id}/pledges/{workload.prefix}-unknown"
         call("name_unknown_round", organization_id, "PUT", path, pledge, round=round_id)
-        if workload.has_version_2() and (bound_entries := workload.bound_entries[organization_id]):
+        if bound_entries := workload.bound_entries[organization_id]:
             round_id = bound_entries[-1]["round"]
             path = f"/v1/rounds/{round_id}/pledges/{workload.prefix}-reference-{secrets.token_hex(8)}"
             body = {**pledge, "condition": {random.choice(["requires_pledge", "requires_resource"]): "unknown:name"}}
@@ -161,21 +157,6 @@ def revoke_tokens(workload, organization_id, is_finished):
         revoke_token(client, organization_id, name)
         use_token(name)
         use_token(random.choice(list(token_secrets)))
-
-
-def expire_tokens(workload, organization_id: str, is_finished: Event) -> None:
-    """Creates tokens that expire soon, and reads with recent ones."""
-    call, tokens = workload.client.call_once, deque(maxlen=LIVE_TOKEN_COUNT)
-    for index in itertools.takewhile(lambda _: not is_finished.wait(0.5), itertools.count()):
-        if not workload.has_version_2():
-            continue
-        name, expires_at = f"{workload.prefix}-expiring-token-{index}", time.time() + TOKEN_LIFETIME_SECONDS
-        body = {"role": "AUDITOR", "secret": secrets.token_hex(24), "expires_at": format_time(expires_at)}
-        if call("create_token", organization_id, "PUT", f"/v1/tokens/{name}", body)["status"] == 200:
-            tokens.append((body["secret"], expires_at))
-        for secret, expires_at in random.sample(tokens, min(2, len(tokens))):
-            path = f"/v1/resources/{workload.prefix}-written-replica-1"
-            call("use_expiring_token", organization_id, "GET", path, None, secret, expires_at=expires_at)
 
 
 def read_stale_after_revocation(workload, organization_id: str, is_finished: Event) -> None:

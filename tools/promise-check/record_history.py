@@ -7,8 +7,6 @@ from pathlib import Path
 
 from client import Cluster, Recorder, RecordingClient
 from final_state import read_final_state, run_audits
-from grpc_transport import GrpcTransport
-from health import record_health
 from workload import Workload
 
 
@@ -16,7 +14,6 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--dir", type=Path, required=True, help="the cluster directory")
     parser.add_argument("--troth", required=True, help="the troth launcher")
-    parser.add_argument("--descriptors", type=Path, required=True, help="the descriptor set of api.proto, with imports")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     parser.add_argument("--seed", type=int, default=1, help="also part of every name: use each once per cluster")
     parser.add_argument("--seconds", type=float, default=300, help="how long new rounds are opened")
@@ -31,11 +28,9 @@ def main():
     options.output.mkdir(parents=True)
     cluster = Cluster(options.dir)
     recorder = Recorder(options.output / "history.jsonl")
-    grpc_transport = GrpcTransport(cluster, options.dir / "ca.pem", options.descriptors)
-    client = RecordingClient(cluster, recorder, options.retry_timeout, grpc_transport)
+    client = RecordingClient(cluster, recorder, options.retry_timeout)
     workload = Workload(client, options.seed, int(options.seconds * options.rate), options.rate)
-    with record_health(cluster, recorder):
-        workload.run()
+    workload.run()
     print("The workload has ended", flush=True)
     round_ids = read_final_state(workload)
     print(f"Read the final state: {len(round_ids)} settled rounds", flush=True)

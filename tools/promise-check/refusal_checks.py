@@ -52,10 +52,7 @@ def check_references(history: History) -> Iterator[str]:
     for pledge_id in history.listed_pledges:
         first = min(history.submissions[pledge_id], key=lambda entry: entry["sent_at"])
         for required_id in list_own_references(first):
-            if (
-                max(find_refusal_time(history, required_id), history.version_2_times[first["organization"]])
-                < first["sent_at"]
-            ):
+            if find_refusal_time(history, required_id) < first["sent_at"]:
                 yield f"{pledge_id} was accepted after the refusal of {required_id}, which it requires"
 
 
@@ -64,8 +61,6 @@ def check_retryable_errors(history: History) -> Iterator[str]:
     for entry in history.get_entries(*PLEDGE_OPERATIONS, *ROUND_OPERATIONS, *RESPONSE_OPERATIONS, "name_unknown_round"):
         code, error = get_error_code(entry), entry["response"].get("refusal", entry["response"])
         may_be_announced = code == "UNKNOWN_ROUND" and entry["organization"] != get_organization_id(entry["round"])
-        if may_be_announced and history.is_from_old_release(entry):
-            continue
         if code and error.get("retryable", False) != (may_be_announced or entry["status"] in UNKNOWN_RESULT_STATUSES):
             yield f"{entry['operation']} of {entry['round']} at {entry['organization']} returned {error}"
     for entry in history.get_entries("name_unknown_round"):

@@ -1,13 +1,11 @@
 """Checks the round feed against the rounds' terms and outcomes."""
 
-import itertools
 from collections.abc import Iterator
 
 from history import History, group_by
-from views import SUMMARY_FIELDS, parse_millis, select_fields
+from views import SUMMARY_FIELDS, select_fields
 
 ROUND_TERMS_FIELDS = ("target_kw", "deadline", "window", "product", "audience", "grace", "decide_by", "cap_kw")
-TOTAL_INTERVAL_MILLIS = 1000
 
 
 def list_updates(pages: list[dict]) -> list[dict]:
@@ -18,17 +16,12 @@ def find_update_errors(history: History, organization_id: str, updates: list[dic
     updates_by_round = group_by(updates, lambda update: update["id"])
     round_ids = {each for each in history.outcomes if organization_id in history.get_audience(each)}
     for round_id in round_ids | updates_by_round.keys():
-        outcome, found = history.outcomes.get(round_id, {}), remove_totals(updates_by_round[round_id])
+        outcome, found = history.outcomes.get(round_id, {}), updates_by_round[round_id]
         expected = (
             [{**outcome, **dict.fromkeys(SUMMARY_FIELDS), "status": "OPEN"}, outcome] if round_id in round_ids else []
         )
         if list(map(describe_update, found)) != list(map(describe_update, expected)):
             yield f"the round feed of {organization_id} has {found} for {round_id}, which is {outcome.get('status')}"
-
-
-def remove_totals(updates: list[dict]) -> list[dict]:
-    """A total is valid only between a round's first update and its last."""
-    return [each for index, each in enumerate(updates) if each["kind"] != "TOTAL" or index in (0, len(updates) - 1)]
 
 
 def describe_update(view: dict) -> dict:
@@ -50,25 +43,3 @@ def check_round_feed(history: History) -> Iterator[str]:
         yield from find_update_errors(history, organization_id, feed)
         if followed != feed[: len(followed)]:
             yield f"the updates that {organization_id} delivered during the run are not a prefix of its final feed"
-
-
-def check_round_totals(history: History) -> Iterator[str]:
-    """The whole audience gets the same totals. Each crosses a threshold, at least 1 s before the next or the deadline."""
-    totals_by_round: dict[str, dict[tuple[str, str], list[tuple[int, int]]]] = {}
-    for page in history.get_successes("read_round_feed"):
-        for update in page["response"]["updates"]:
-            totals = totals_by_round.setdefault(update["id"], {}).setdefault(
-                (page["organization"], page["replica"]), []
-            )
-            if update["kind"] == "TOTAL":
-                totals.append((parse_millis(update["reported_at"]), update["reported_kw"]))
-    for round_id, totals_by_replica in totals_by_round.items():
-        terms, (totals, *others) = history.round_terms[round_id], totals_by_replica.values()
-        if any(each != totals for each in others):
-            yield f"{round_id} has different totals: {totals_by_replica}"
-        times = [millis for millis, _ in totals] + [parse_millis(terms["deadline"])]
-        if any(later - earlier < TOTAL_INTERVAL_MILLIS for earlier, later in itertools.pairwise(times)):
-            yield f"{round_id} has totals and its deadline at {times}"
-        levels = [0] + [sum(4 * kw >= quarters * terms["target_kw"] for quarters in (2, 3, 4)) for _, kw in totals]
-        if any(earlier == later for earlier, later in itertools.pairwise(levels)):
-            yield f"one of the totals {totals} of {round_id} crosses no threshold of target_kw={terms['target_kw']}"

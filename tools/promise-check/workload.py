@@ -1,7 +1,6 @@
 """Opens rounds and sends their pledges, as operators and agents would. It judges no response."""
 
 import itertools
-import json
 import random
 import secrets
 import time
@@ -56,10 +55,6 @@ class Workload:
         # As the admin put them, by resource id.
         self.resource_terms = {}
         self.audiences = {}
-        self.rules_versions: dict[str, int] = {}
-        # The homes that open every round with rules version 2.
-        starts_at_version_2 = json.loads(client.cluster.federation_file.read_text()).get("rules_version") == 2
-        self.version_2_home_ids = set(self.organization_ids if starts_at_version_2 else ())
         self.pledge_rounds = {}
         # The entries that bound the name of a round or a pledge, by organization.
         self.bound_entries = {organization_id: [] for organization_id in self.organization_ids}
@@ -83,7 +78,7 @@ class Workload:
             self.spawn_task(self.run_round, round_index)
             if round_index % ROUNDS_PER_DEPENDENT_ROUND == 0:
                 self.spawn_task(self.run_dependent_round, round_index)
-            if round_index % ROUNDS_PER_NOTICE_ROUND == 0 and self.has_version_2():
+            if round_index % ROUNDS_PER_NOTICE_ROUND == 0:
                 self.spawn_task(self.notice_rounds.run_round, round_index)
             if round_index % ROUNDS_PER_CONTENDED_PERIOD == 0:
                 period_index = self.first_contended_period + round_index // ROUNDS_PER_CONTENDED_PERIOD
@@ -98,10 +93,6 @@ class Workload:
         for follower in followers:
             follower.result()
         self.notice_rounds.flush_streams()
-
-    def has_version_2(self) -> bool:
-        """During an upgrade, the requests that need rules version 2 wait for this."""
-        return len(self.version_2_home_ids) == len(self.organization_ids)
 
     def spawn_task(self, function, *arguments):
         self._futures.append(self._executor.submit(function, *arguments))
@@ -168,10 +159,10 @@ class Workload:
             terms["cap_kw"] = terms["target_kw"] + generator.randrange(30)
         return terms
 
-    def create_condition(self, generator, target_kw, pledge_ids, resource_ids, rules_version, depth=0):
+    def create_condition(self, generator, target_kw, pledge_ids, resource_ids, depth=0):
         kind = generator.randrange(8 if depth < 2 else 5)
         if kind < 5:
-            amount = generator.choice([{}, {"min_kw": generator.randrange(1, 50)} if rules_version == 2 else {}])
+            amount = generator.choice([{}, {"min_kw": generator.randrange(1, 50)}])
             return [
                 {"total_at_least_kw": generator.randrange(1, 2 * target_kw)},
                 {"zone_total_at_least": {"zone": generator.choice(ZONES), "kw": generator.randrange(1, target_kw)}},
@@ -179,10 +170,7 @@ class Workload:
                 {"requires_pledge": generator.choice(pledge_ids), **amount},
                 {"requires_resource": generator.choice(resource_ids), **amount},
             ][kind]
-        children = [
-            self.create_condition(generator, target_kw, pledge_ids, resource_ids, rules_version, depth + 1)
-            for _ in range(3)
-        ]
+        children = [self.create_condition(generator, target_kw, pledge_ids, resource_ids, depth + 1) for _ in range(3)]
         return [
             {"all_of": {"conditions": children[:2]}},
             {"any_of": {"conditions": children}},
@@ -195,9 +183,6 @@ class Workload:
         opened = self.client.call("open_round", home_id, "PUT", f"/v1/rounds/{name}", terms, round=round_id)
         # After an attempt with an unknown result, the round may exist although the last attempt failed.
         self.audiences[round_id] = terms.get("audience", self.organization_ids)
-        self.rules_versions[round_id] = opened["response"].get("rules_version", 1)
-        if self.rules_versions[round_id] == 2 and "audience" not in terms:
-            self.version_2_home_ids.add(home_id)
         self.remember_name(opened)
         return opened["status"] == 200
 
@@ -270,8 +255,6 @@ class Workload:
         In every second organization the agent makes the changes, below the admin's ceiling.
         """
         as_agent = self.organization_ids.index(organization_id) % 2 == 1
-        while as_agent and not self.has_version_2() and time.time() < end_time:
-            time.sleep(1)
         generator = random.Random(f"{self.seed}:variable:{organization_id}")
         resource_id = f"{organization_id}:{self.prefix}-variable"
         for period_index in itertools.takewhile(lambda _: time.time() < end_time, itertools.count()):
@@ -334,9 +317,7 @@ class Workload:
             pledge = {"resource": resource_id, "escrow": "SHARED" if is_shared else "FIRM"}
             pledge["kw"] = generator.randrange(30, 80) if is_shared else generator.randrange(10, 45)
             if generator.random() < 0.4:
-                pledge["condition"] = self.create_condition(
-                    generator, terms["target_kw"], pledge_ids, resource_ids, self.rules_versions[round_id]
-                )
+                pledge["condition"] = self.create_condition(generator, terms["target_kw"], pledge_ids, resource_ids)
             if "cap_kw" in terms:
                 pledge.update(min_kw=generator.choice([1, pledge["kw"]]), price_per_mwh=generator.randrange(1, 90))
             self.spawn_task(self.run_pledge, round_id, deadline, pledge_id, pledge)

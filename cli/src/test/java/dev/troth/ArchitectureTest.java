@@ -78,10 +78,8 @@ class ArchitectureTest {
                         "dev.troth.node.api",
                         "dev.troth.node.clock",
                         "dev.troth.node.group",
-                        "dev.troth.node.health",
                         "dev.troth.node.peer",
                         "dev.troth.node.replica",
-                        "dev.troth.node.transfer",
                         "dev.troth.node.replication")
                 .check(CLASSES);
     }

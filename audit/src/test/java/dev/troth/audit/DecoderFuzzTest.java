@@ -6,10 +6,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleVerifier;
 import dev.troth.audit.bundle.VerifiedRound;
-import dev.troth.audit.explain.ParticipationExplainer;
 import dev.troth.audit.explain.RoundExplainer;
-import dev.troth.audit.participant.ParticipantVerifier;
-import dev.troth.audit.participant.VerifiedParticipation;
 import dev.troth.audit.receipt.ReceiptFiles;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
@@ -60,12 +57,6 @@ class DecoderFuzzTest {
                 .map(id -> HISTORY.exportRound(id).toByteArray());
     }
 
-    static Stream<byte[]> listParticipantBundles() throws IOException {
-        return Stream.of(HISTORY.b
-                .exportAsParticipant(ScriptedFederation.FINALIZED_ROUND)
-                .toByteArray());
-    }
-
     static Stream<byte[]> listReceipts() {
         Pledge pledge = ScriptedFederation.getPledgeResponse(HISTORY.b, "second");
         return Stream.of(pledge, pledge.getReceipt()).map(Json::printUtf8);
@@ -89,19 +80,6 @@ class DecoderFuzzTest {
             VerifiedRound round = BundleVerifier.verify(FEDERATION, ByteString.copyFrom(input));
             assertThat(round.events()).allMatch(certified -> EVENTS.contains(certified.event()));
             assertThat(RoundExplainer.explain(round).getTimelineList()).hasSameSizeAs(round.events());
-        } catch (VerificationException e) {
-            assertThat(e).message().isNotEmpty();
-        }
-    }
-
-    @MethodSource("listParticipantBundles")
-    @FuzzTest(maxDuration = "1m")
-    void verifyParticipantBundle(byte[] input) {
-        try {
-            VerifiedParticipation part = ParticipantVerifier.verify(FEDERATION, ByteString.copyFrom(input));
-            assertThat(Stream.concat(part.received().stream(), part.sent().stream()))
-                    .allMatch(verified -> MESSAGES.contains(verified.message().toByteString()))
-                    .hasSameSizeAs(ParticipationExplainer.explain(part).getTimelineList());
         } catch (VerificationException e) {
             assertThat(e).message().isNotEmpty();
         }

@@ -212,7 +212,6 @@ public final class DeliveryHistory extends ScriptedHistory {
         return Command.newBuilder()
                 .setRespondToEffect(RespondToEffectRequest.newBuilder()
                         .setEffectId(pledgeId)
-                        .setReason("tripped")
                         .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED));
     }
 }

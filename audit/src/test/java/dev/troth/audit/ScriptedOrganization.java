@@ -1,8 +1,6 @@
 package dev.troth.audit;
 
 import com.google.protobuf.ByteString;
-import dev.troth.audit.export.BlockSearch;
-import dev.troth.audit.export.ParticipantExporter;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.block.SealedBlock;
@@ -31,14 +29,12 @@ import dev.troth.proto.Receipt;
 import dev.troth.proto.RegisterToken;
 import dev.troth.proto.Role;
 import dev.troth.proto.Slice;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 
 /** One organization as a single block executor that holds all of its keys, with no replication or network. */
 public final class ScriptedOrganization {
@@ -105,16 +101,6 @@ public final class ScriptedOrganization {
     public Receipt getReceipt(MessageLocation location) {
         return BlockProofs.fromArchive(readBlock(location.getHeight()), this::getKeyHistory)
                 .getReceipt(location);
-    }
-
-    /** Exports as a replica does, with small pages of pledges. */
-    ByteString exportAsParticipant(String roundId) throws IOException {
-        ByteString.Output output = ByteString.newOutput();
-        BlockSearch search =
-                (first, last, _) -> LongStream.rangeClosed(first, last).boxed().toList();
-        new ParticipantExporter(this::readBlock, search, this::getKeyHistory)
-                .export(after -> getQueries().getRound(roundId, after, 2), blocks::size, output);
-        return output.toByteString();
     }
 
     public KeySet generateKeySet(long epoch, int memberCount) {

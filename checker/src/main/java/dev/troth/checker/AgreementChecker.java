@@ -48,13 +48,6 @@ final class AgreementChecker {
                 || (round.outcome != null && round.outcome.getDecidedAtMillis() <= settledByMillis);
     }
 
-    /** Version 1 has no notice, and so cannot cancel an effect that rests on a retired participant. */
-    private static boolean mayDeferForever(RoundModel round) {
-        return !round.version.includesVersion2()
-                && round.pledges.stream().anyMatch(pledge -> pledge.abandoned && pledge.isCommitted())
-                && round.pledges.stream().anyMatch(round::awaitsActivation);
-    }
-
     private void checkRound(RoundModel round) {
         for (HomePledge pledge : round.pledges) {
             checkHomePledge(round, pledge);
@@ -63,16 +56,13 @@ final class AgreementChecker {
         if (!isDue(round)) {
             return;
         }
-        if (!round.settled && !mayDeferForever(round)) {
+        if (!round.settled) {
             violations.add(LIVENESS, "round %s is not %s", round.id, round.outcome == null ? "decided" : "settled");
             return;
         }
         for (String organizationId : round.audience) {
             Participation participation = federation.findParticipation(organizationId, round.id);
-            if (!faultyIds.contains(organizationId)
-                    && (participation == null
-                            ? !federation.areDisconnected(round.homeId, organizationId)
-                            : participation.outcome == null)) {
+            if (!faultyIds.contains(organizationId) && (participation == null || participation.outcome == null)) {
                 violations.add(LIVENESS, "%s has not applied the outcome of %s", organizationId, round.id);
             }
         }
@@ -87,9 +77,7 @@ final class AgreementChecker {
         }
         for (String organizationId : round.audience) {
             Participation participation = federation.findParticipation(organizationId, round.id);
-            if (participation != null
-                    && !federation.areDisconnected(round.homeId, organizationId)
-                    && !participation.remainingAmountsKw.equals(settlement.remainingAmountsKw)) {
+            if (participation != null && !participation.remainingAmountsKw.equals(settlement.remainingAmountsKw)) {
                 violations.add(NOTICES, "%s has not received every notice of %s", organizationId, round.id);
             }
         }
@@ -98,7 +86,7 @@ final class AgreementChecker {
     private void checkHomePledge(RoundModel round, HomePledge pledge) {
         LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
         if (local == null
-                || (local.status == PledgeStatus.PLEDGE_STATUS_REFUSED && !local.abandoned)
+                || local.status == PledgeStatus.PLEDGE_STATUS_REFUSED
                 || local.fingerprint != pledge.fingerprint
                 || !local.roundId.equals(round.id)) {
             violations.add(Check.NO_DOUBLE_COUNT, "round %s counts %s, which has no escrow", round.id, pledge.getId());
@@ -111,21 +99,7 @@ final class AgreementChecker {
                 && local.getFinalDisposition() == Disposition.DISPOSITION_UNSPECIFIED) {
             violations.add(NO_LEAKED_HOLD, "%s is unresolved, but its organization sent Applied", pledge.getId());
         }
-        // A replacement that was never answered holds only its increase.
-        if (local.abandoned
-                && pledge.committedKw
-                        > local.claimedKw + (local.predecessor == null ? 0 : local.predecessor.claimedKw)) {
-            violations.add(Check.RETIREMENT, "%s was committed by its home, and released by its owner", pledge.getId());
-        }
-        if (federation.areDisconnected(round.homeId, pledge.organizationId)) {
-            return;
-        }
-        if (pledge.deferred
-                && isDue(round)
-                && !local.effectIssued
-                && !local.isCancelled()
-                && !pledge.lost
-                && !mayDeferForever(round)) {
+        if (pledge.deferred && isDue(round) && !local.effectIssued && !local.isCancelled() && !pledge.lost) {
             violations.add(DEFERRED_EFFECTS, "the deferred effect of %s was never issued", pledge.getId());
         }
         if (pledge.activationApplied && !local.effectIssued && !local.isCancelled()) {
@@ -148,9 +122,7 @@ final class AgreementChecker {
         } else if (!participation.version.equals(round.version)) {
             violations.add(
                     RULES_VERSION, "%s executes %s with another version than its home", organizationId, round.id);
-        } else if (participation.outcome != null
-                && !participation.isAbandoned()
-                && !participation.outcome.equals(round.outcome)) {
+        } else if (participation.outcome != null && !participation.outcome.equals(round.outcome)) {
             violations.add(
                     ONE_OUTCOME,
                     "%s applied %s for %s, but its home logged %s",
@@ -186,7 +158,6 @@ final class AgreementChecker {
         Participation participation = federation.findParticipation(organizationId, local.roundId);
         if (participation != null
                 && participation.outcome != null
-                && !local.abandoned
                 && local.getFinalDisposition() == Disposition.DISPOSITION_UNSPECIFIED) {
             violations.add(NO_LEAKED_HOLD, "%s is unresolved after the outcome of %s", pledge.getId(), local.roundId);
         }

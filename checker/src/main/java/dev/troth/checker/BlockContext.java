@@ -35,13 +35,12 @@ final class BlockContext {
     private @Nullable Set<Instruction> instructions;
 
     /** Advances {@code receivedCounts}, the cursor of each sender's stream, past the messages that the block delivers. */
-    BlockContext(BlockHeader header, ArchivedBlock block, Map<String, Long> receivedCounts, Set<String> retiredIds)
+    BlockContext(BlockHeader header, ArchivedBlock block, Map<String, Long> receivedCounts)
             throws InvalidProtocolBufferException {
         this.header = header;
         List<Slice> slices = Block.parseFrom(block.getBlock()).getSlicesList();
         for (int index = 0; index < slices.size(); index++) {
-            if (!block.getRejectedSliceIndexesList().contains(index)
-                    && !retiredIds.contains(slices.get(index).getSender())) {
+            if (!block.getRejectedSliceIndexesList().contains(index)) {
                 addSlice(slices.get(index), receivedCounts);
             }
         }

@@ -40,8 +40,6 @@ public enum Check {
     FRESH_CONFIRMATION,
     /** Before its deadline, a round only asks each organization once, asks idle shared pledges, and releases locks. */
     EARLY_REQUESTS,
-    /** Each total is true, crosses a threshold within the rate limit, and reaches the audience unchanged. */
-    ROUND_TOTALS,
     /** A round is settled only when every effect is known to be issued or cancelled. */
     SETTLEMENT,
     /** Nothing is decided or issued for a window that has ended, and nothing expires earlier. */
@@ -54,8 +52,6 @@ public enum Check {
     CERTIFIED_TERMS,
     /** A round has one rules version, which each block that executes it includes. */
     RULES_VERSION,
-    /** Only a retirement abandons a round or a pledge, it releases nothing that the home may have committed, and it ends both streams. */
-    RETIREMENT,
     /** No agent is told to act while something that it depends on is known to be silent or declined, without a notice. */
     MISSION
 }

@@ -2,9 +2,7 @@ package dev.troth.checker;
 
 import static dev.troth.checker.Check.FRESH_CONFIRMATION;
 
-import dev.troth.proto.EarlyRequest;
 import dev.troth.proto.RoundEvent;
-import dev.troth.proto.SharedAnswers;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -30,7 +28,7 @@ final class ConfirmationModel {
     /** The time of the Prepare messages that each organization has not echoed yet, oldest first. */
     private final Map<String, Deque<Long>> prepareMillis = new HashMap<>();
 
-    /** For each awaited or silent organization, the earliest Confirm whose answer ends that. */
+    /** The time of the unanswered Confirm of each awaited or silent organization. */
     private final Map<String, Long> confirmMillis = new HashMap<>();
 
     private final Set<String> silentIds = new HashSet<>();
@@ -48,7 +46,7 @@ final class ConfirmationModel {
             case ASKED_EARLY -> {
                 recordPrepare(event.getAskedEarly().getNumbersList(), timeMillis);
                 if (Terms.confirmsFirmPledges(round.terms)) {
-                    applyEarlyRequest(event.getAskedEarly());
+                    recordConfirms(event.getAskedEarly().getOrganizationIdsList(), timeMillis);
                 }
             }
             case VOTES_REQUESTED -> recordPrepare(event.getVotesRequested().getNumbersList(), timeMillis);
@@ -60,7 +58,14 @@ final class ConfirmationModel {
             }
             case CONFIRMATION_REQUESTED ->
                 applyRequest(event.getConfirmationRequested().getOrganizationIdsList(), timeMillis);
-            case CONFIRMED -> applyAnswers(event.getConfirmed(), timeMillis);
+            case CONFIRMED -> {
+                long echoedMillis = event.getConfirmed().getRequestTimeMillis();
+                if (!confirmMillis.remove(sender, echoedMillis)) {
+                    report("took an answer of " + sender + " to no outstanding Confirm");
+                }
+                silentIds.remove(sender);
+                recordAnswer(sender, echoedMillis, timeMillis);
+            }
             case CONFIRMATION_TIMED_OUT -> applyTimeout(timeMillis);
             case PARKED -> {
                 if (isAwaiting()) {
@@ -144,9 +149,7 @@ final class ConfirmationModel {
         if (!Terms.confirmsFirmPledges(round.terms) || (round.precommitted && round.outcome == null)) {
             report("sent a Confirm that no step needs");
         }
-        for (String id : organizationIds) {
-            recordConfirm(id, timeMillis, Math.max(getAnsweredMillis(id) + 1, requestCount == 0 ? 0 : timeMillis));
-        }
+        recordConfirms(organizationIds, timeMillis);
         requestCount++;
     }
 
@@ -163,40 +166,13 @@ final class ConfirmationModel {
                         && solver.conditions.getTotalKw(answering) >= round.terms.getTargetKw());
     }
 
-    private void applyEarlyRequest(EarlyRequest request) {
-        for (int index = 0; index < request.getLeadMillisCount(); index++) {
-            long plannedMillis = round.terms.getDeadlineMillis() - request.getLeadMillis(index);
-            if (!request.getOrganizationIds(index).equals(round.homeId)) {
-                recordConfirm(request.getOrganizationIds(index), plannedMillis, plannedMillis);
+    private void recordConfirms(List<String> organizationIds, long timeMillis) {
+        for (String id : organizationIds) {
+            lastConfirmMillis = timeMillis;
+            if (id.equals(round.homeId) || confirmMillis.put(id, timeMillis) != null) {
+                report("sent Confirm to " + id + ", which is the home or owes an answer");
             }
         }
-    }
-
-    private void recordConfirm(String id, long sendMillis, long earliestMillis) {
-        lastConfirmMillis = Math.max(lastConfirmMillis, sendMillis);
-        if (id.equals(round.homeId) || confirmMillis.put(id, earliestMillis) != null) {
-            report("sent Confirm to " + id + ", which is the home or owes an answer");
-        }
-    }
-
-    private void applyAnswers(SharedAnswers logged, long timeMillis) {
-        for (int index = 0; index < logged.getOrganizationIdsCount(); index++) {
-            String id = logged.getOrganizationIds(index);
-            long requestMillis = timeMillis - logged.getAgeMillis(index);
-            Long earliestMillis = confirmMillis.remove(id);
-            if (earliestMillis != null
-                    ? requestMillis < earliestMillis
-                    : !answers.containsKey(id) || requestMillis <= getAnsweredMillis(id)) {
-                report("took an answer of " + id + " that is older than its request or its previous answer");
-            }
-            silentIds.remove(id);
-            recordAnswer(id, requestMillis, requestMillis + logged.getRoundTripMillis(index));
-        }
-    }
-
-    private long getAnsweredMillis(String id) {
-        Answer answer = answers.get(id);
-        return answer == null ? 0 : answer.requestMillis();
     }
 
     private void applyTimeout(long timeMillis) {

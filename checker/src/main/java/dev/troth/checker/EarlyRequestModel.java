@@ -56,12 +56,9 @@ final class EarlyRequestModel {
         if (round.pledgedKw < round.terms.getTargetKw()) {
             report("asked early with pledged_kw=" + round.pledgedKw + ", below its target");
         }
-        if (request.getLeadMillisList().stream().anyMatch(millis -> millis <= 0 || millis > leadMillis)) {
-            report("awaits a Confirm from before its request, or from its deadline on");
-        }
         for (String id : request.getOrganizationIdsList()) {
-            if (!askedIds.add(id)) {
-                report("asked " + id + " early, which was asked already");
+            if (id.equals(round.homeId) || !askedIds.add(id)) {
+                report("asked " + id + " early, which is the home or was asked already");
             }
         }
         for (int number : request.getNumbersList()) {

@@ -57,12 +57,6 @@ final class EffectModel {
         }
     }
 
-    void applyAbandoned(LocalPledge pledge) {
-        if (pledge.isCommitted() && !pledge.effectIssued && !pledge.isCancelled() && pledge.lostHeight == 0) {
-            requireNotice(pledge, NoticeReason.NOTICE_REASON_ABANDONED);
-        }
-    }
-
     void applyIssued(String pledgeId, LocalPledge pledge, EffectIssued effect, BlockContext block)
             throws InvalidProtocolBufferException {
         if (pledge.effectIssued) {

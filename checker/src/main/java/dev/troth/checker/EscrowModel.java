@@ -8,14 +8,12 @@ import static dev.troth.checker.Check.ENERGY;
 import static dev.troth.checker.Check.EXACTLY_ONCE;
 import static dev.troth.checker.Check.NO_AVOIDABLE_ABORT;
 import static dev.troth.checker.Check.NO_DOUBLE_COUNT;
-import static dev.troth.checker.Check.RETIREMENT;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockState;
 import dev.troth.proto.PledgeAnswered;
@@ -36,7 +34,6 @@ final class EscrowModel {
     private final String organizationId;
     private final Map<String, Participation> participations;
     private final EffectModel effects;
-    private final RetirementModel retirements;
     private final Violations violations;
     private final Map<String, ResourceModel> resources = new HashMap<>();
 
@@ -44,10 +41,8 @@ final class EscrowModel {
             String organizationId,
             Map<String, Participation> participations,
             EffectModel effects,
-            RetirementModel retirements,
             Violations violations) {
         this.effects = effects;
-        this.retirements = retirements;
         this.organizationId = organizationId;
         this.participations = participations;
         this.violations = violations;
@@ -120,7 +115,6 @@ final class EscrowModel {
             case LOCK_CHANGED ->
                 applyLockChanged(name, pledge, event.getLockChanged().getState(), block);
             case RESOLVED -> applyResolved(name, pledge, event.getResolved());
-            case ABANDONED -> applyAbandoned(name, pledge, event.getAbandoned().getConsumedKw());
             case EFFECT_ISSUED -> effects.applyIssued(getId(name), pledge, event.getEffectIssued(), block);
             case EFFECT_RESPONDED -> {
                 effects.applyResponse(
@@ -280,27 +274,6 @@ final class EscrowModel {
             claim(name, pledge, pledge.committedKw);
         }
         effects.applyResolved(pledge);
-    }
-
-    /** The claim of an undecided round stays. After an outcome, the home has refused each pledge that is still pending. */
-    private void applyAbandoned(String name, LocalPledge pledge, long consumedKw) {
-        retirements.requireRetired(Identifiers.getOrganizationId(pledge.roundId), getId(name));
-        Participation round = participations.get(pledge.roundId);
-        boolean isUndecided = round != null && round.isAbandoned();
-        long expectedKw = isUndecided && !pledge.isCancelled() ? pledge.claimedKw : 0;
-        if (consumedKw != expectedKw || pledge.abandoned) {
-            violations.add(
-                    RETIREMENT, "abandoning %s consumed %d kW, expected %d once", getId(name), consumedKw, expectedKw);
-        }
-        pledge.abandoned = true;
-        pledge.setLocked(false);
-        if (pledge.status == PLEDGE_STATUS_PENDING) {
-            pledge.resource.pendingReplacements.remove(pledge);
-            pledge.status = PLEDGE_STATUS_REFUSED;
-            pledge.refusalCode = ErrorCode.ERROR_CODE_INVALID_STATE;
-            pledge.setClaimedKw(expectedKw);
-        }
-        effects.applyAbandoned(pledge);
     }
 
     /** A decline before the outcome turns a hold or a lock into a commitment, which nothing releases. */

@@ -13,16 +13,6 @@ record FederationModel(Map<String, OrganizationModel> organizations) {
                 .toList();
     }
 
-    /** Returns whether either organization has closed its stream to the other, so that messages can be lost. */
-    boolean areDisconnected(String firstId, String secondId) {
-        return hasClosed(firstId, secondId) || hasClosed(secondId, firstId);
-    }
-
-    private boolean hasClosed(String senderId, String receiverId) {
-        OrganizationModel sender = organizations.get(senderId);
-        return sender != null && sender.retirements.closedIds.contains(receiverId);
-    }
-
     @Nullable
     RoundModel findRound(String roundId) {
         OrganizationModel home =

@@ -26,8 +26,6 @@ final class HomePledge {
     boolean cancelled;
     /** The decline came in time to exclude the pledge from the outcome. */
     boolean leftOut;
-    /** The home cancelled the pledge when it retired its organization. */
-    boolean abandoned;
     /** A notice has named the pledge. */
     boolean lost;
 
@@ -40,10 +38,6 @@ final class HomePledge {
         this.countedKw = Terms.getProduct(offer.getProduct()).equals(Terms.getProduct(product))
                 ? offer.getTerms().getKw()
                 : 0;
-    }
-
-    Disposition getDispositionIfLeftOut() {
-        return abandoned ? Disposition.DISPOSITION_ABANDONED : Disposition.DISPOSITION_DECLINED;
     }
 
     boolean isCommitted() {

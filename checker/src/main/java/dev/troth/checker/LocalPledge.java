@@ -38,9 +38,6 @@ final class LocalPledge {
     boolean locked;
     boolean precommitted;
     boolean votedTaken;
-    /** Its home was retired while the pledge awaited a message. */
-    boolean abandoned;
-
     Disposition disposition = Disposition.DISPOSITION_UNSPECIFIED;
     long committedKw;
     boolean deferred;

@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.checker.BlockContext.Message;
 import dev.troth.proto.Activated;
+import dev.troth.proto.Confirm;
 import dev.troth.proto.Confirmed;
 import dev.troth.proto.Event;
 import dev.troth.proto.Notice;
@@ -79,14 +80,6 @@ final class MessageChecker {
         if (round == null) {
             return;
         }
-        if (event.getRound().hasTotalSent()) {
-            for (String memberId : round.audience) {
-                expect(
-                        memberId,
-                        round.id,
-                        StreamMessage.newBuilder().setTotal(event.getRound().getTotalSent()));
-            }
-        }
         if (event.getRound().hasNoticeSent()) {
             Notice notice = event.getRound().getNoticeSent();
             for (String memberId : round.audience) {
@@ -100,16 +93,18 @@ final class MessageChecker {
                 expect(memberId, round.id, StreamMessage.newBuilder().setNotice(own));
             }
         }
+        List<String> confirmingIds = event.getRound().hasAskedEarly() && Terms.confirmsFirmPledges(round.terms)
+                ? event.getRound().getAskedEarly().getOrganizationIdsList()
+                : event.getRound().getConfirmationRequested().getOrganizationIdsList();
+        for (String memberId : confirmingIds) {
+            Confirm.Builder confirm = Confirm.newBuilder().setTimeMillis(block.getTimeMillis());
+            expect(memberId, round.id, StreamMessage.newBuilder().setConfirm(confirm));
+        }
     }
 
     private void expectReply(Message message) {
         StreamMessage body = message.body();
-        if (body.hasConfirm() && body.getRoundName().isEmpty()) {
-            Confirmed.Builder reply = Confirmed.newBuilder()
-                    .setRequestTimeMillis(body.getConfirm().getTimeMillis());
-            expect(message.peerId(), "", StreamMessage.newBuilder().setConfirmed(reply));
-        }
-        if (!body.hasPrepare() && !body.hasActivate()) {
+        if (!body.hasPrepare() && !body.hasConfirm() && !body.hasActivate()) {
             return;
         }
         Participation participation =
@@ -121,6 +116,13 @@ final class MessageChecker {
             prepareMillisByRound
                     .computeIfAbsent(participation.roundId, _ -> new TreeSet<>())
                     .add(body.getPrepare().getTimeMillis());
+        } else if (body.hasConfirm()) {
+            Confirmed.Builder reply = Confirmed.newBuilder()
+                    .setRequestTimeMillis(body.getConfirm().getTimeMillis());
+            expect(
+                    message.peerId(),
+                    participation.roundId,
+                    StreamMessage.newBuilder().setConfirmed(reply));
         } else {
             Activated.Builder reply =
                     Activated.newBuilder().addAllNumbers(body.getActivate().getNumbersList());
@@ -132,14 +134,9 @@ final class MessageChecker {
     }
 
     private void expect(String peerId, String roundId, StreamMessage.Builder body) {
-        if (organization.retirements.closedIds.contains(peerId)) {
-            return;
-        }
         expectedCounts.merge(
                 new Expected(
-                        peerId,
-                        body.setRoundName(roundId.isEmpty() ? "" : Identifiers.getName(roundId))
-                                .build()),
+                        peerId, body.setRoundName(Identifiers.getName(roundId)).build()),
                 1,
                 Integer::sum);
     }
@@ -147,7 +144,7 @@ final class MessageChecker {
     private void checkSent(String roundId, Message message) {
         StreamMessage body = message.body();
         switch (body.getKindCase()) {
-            case CONFIRMED, ACTIVATED, NOTICE, TOTAL -> takeExpected(message.peerId(), body);
+            case CONFIRM, CONFIRMED, ACTIVATED, NOTICE -> takeExpected(message.peerId(), body);
             case VOTES -> {
                 NavigableSet<Long> unanswered = prepareMillisByRound.get(roundId);
                 if (unanswered != null) {
@@ -156,7 +153,14 @@ final class MessageChecker {
                             .clear();
                 }
             }
-            case OFFER -> checkOffer(roundId, body.getTermsHash());
+            case OFFER -> {
+                Participation participation = organization.participations.get(roundId);
+                checkHash(
+                        roundId,
+                        "an Offer",
+                        body.getTermsHash(),
+                        participation == null ? ByteString.EMPTY : participation.termsHash);
+            }
             case PREPARE -> {
                 RoundModel round = organization.homeRounds.get(roundId);
                 if (round != null
@@ -166,17 +170,6 @@ final class MessageChecker {
             }
             case PLEDGE_ANSWER, OUTCOME -> checkHashOfHome(roundId, body);
             default -> {}
-        }
-    }
-
-    /** An offer may omit the hash that an earlier offer to its round has stated. */
-    private void checkOffer(String roundId, ByteString termsHash) {
-        Participation participation = organization.participations.get(roundId);
-        if (participation == null) {
-            checkHash(roundId, "an Offer", termsHash, ByteString.EMPTY);
-        } else if (!termsHash.isEmpty() || !participation.offered) {
-            checkHash(roundId, "an Offer", termsHash, participation.termsHash);
-            participation.offered = true;
         }
     }
 
@@ -217,7 +210,6 @@ final class MessageChecker {
     private void report(String problem, Expected message) {
         Check check = switch (message.body().getKindCase()) {
             case NOTICE -> NOTICES;
-            case TOTAL -> Check.ROUND_TOTALS;
             case ACTIVATED -> SETTLEMENT;
             default -> FRESH_CONFIRMATION;
         };

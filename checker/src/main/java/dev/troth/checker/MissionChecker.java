@@ -6,7 +6,6 @@ import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.proto.NoticeReason;
-import dev.troth.protocol.Identifiers;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -80,10 +79,6 @@ final class MissionChecker {
             if (local == null || !local.effectIssued || local.isCancelled()) {
                 continue;
             }
-            if (federation.areDisconnected(round.homeId, pledge.organizationId)) {
-                // No notice can reach this agent.
-                continue;
-            }
             Set<NoticeReason> notices = feeds.findNotices(pledge.organizationId, local);
             if (notices == null || notices.contains(NOTICE_REASON_CONDITION_LOST)) {
                 continue;
@@ -103,13 +98,6 @@ final class MissionChecker {
     /** The notice for a decline after {@code settledByMillis} may still be in flight. */
     private boolean willAct(HomePledge pledge) {
         LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
-        if (local != null
-                && local.effectIssued
-                && !pledge.cancelled
-                && federation.areDisconnected(Identifiers.getOrganizationId(local.roundId), pledge.organizationId)) {
-            // The home cannot learn of a later decline.
-            return true;
-        }
         return local != null && (local.isCancelled() ? local.cancelledAtMillis > settledByMillis : local.effectIssued);
     }
 }

@@ -5,7 +5,6 @@ import static dev.troth.checker.Check.CORRECT_ANSWERS;
 import static dev.troth.checker.Check.DURABILITY;
 import static dev.troth.checker.Check.NOTICES;
 import static dev.troth.checker.Check.ONE_OUTCOME;
-import static dev.troth.checker.Check.RETIREMENT;
 import static dev.troth.checker.Check.RULES_VERSION;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
@@ -21,7 +20,6 @@ import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
-import dev.troth.proto.Total;
 import dev.troth.protocol.Identifiers;
 
 /** Compares what clients were told with the logs. Thread-safe. */
@@ -111,10 +109,6 @@ final class ObservationChecker {
             violations.add(CORRECT_ANSWERS, "a read returned pledge %s, which is not logged", pledge.getId());
             return;
         }
-        if (local.abandoned) {
-            checkAbandonedPledge(pledge, local);
-            return;
-        }
         // The home can list a pledge before the pledge's own organization has its answer.
         RoundModel round = federation.findRound(local.roundId);
         HomePledge home = round == null || local.number == 0 ? null : round.findPledge(local.number);
@@ -131,9 +125,7 @@ final class ObservationChecker {
                 || (pledge.getDisposition() == Disposition.DISPOSITION_WITHDRAWN && home.withdrawn)
                 || (pledge.getDisposition() == home.disposition && pledge.getCommittedKw() == home.committedKw);
         boolean responseAgrees = pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED
-                || (pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_ABANDONED
-                        ? home != null && home.abandoned
-                        : local.effectResponse != EffectResponse.EFFECT_RESPONSE_UNSPECIFIED);
+                || local.effectResponse != EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
         if (!statusAgrees || !dispositionAgrees || !responseAgrees) {
             violations.add(
                     CORRECT_ANSWERS,
@@ -160,41 +152,12 @@ final class ObservationChecker {
         }
     }
 
-    /** The read may be from either side of a retirement, and only the home's side can know the outcome. */
-    private void checkAbandonedPledge(Pledge pledge, LocalPledge local) {
-        RoundModel round = federation.findRound(local.roundId);
-        boolean dispositionAgrees = switch (pledge.getDisposition()) {
-            case DISPOSITION_UNSPECIFIED, DISPOSITION_ABANDONED -> pledge.getCommittedKw() == 0;
-            case DISPOSITION_WITHDRAWN -> local.status == PLEDGE_STATUS_WITHDRAWN || local.changePending;
-            default ->
-                round != null
-                        && round.pledges.stream()
-                                .anyMatch(home -> home.getId().equals(pledge.getId())
-                                        && home.disposition == pledge.getDisposition()
-                                        && home.committedKw == pledge.getCommittedKw());
-        };
-        if (!dispositionAgrees
-                || pledge.getConsumedKw() > local.claimedKw
-                || (pledge.getEffectIssued() && !local.effectIssued)) {
-            violations.add(
-                    RETIREMENT, "a read returned a state of abandoned pledge %s that is not logged", pledge.getId());
-        }
-    }
-
     private void checkRound(String organizationId, Round round) {
         check(new Observation.RoundOpened(round.getId(), round.getTerms()));
         round.getPledgesList().forEach(this::checkPledge);
         RoundModel logged = federation.findRound(round.getId());
         if (logged != null && !RulesVersion.decode(round.getRulesVersion()).equals(logged.version)) {
             violations.add(RULES_VERSION, "%s reported another version for %s", organizationId, round.getId());
-        }
-        Total total = Total.newBuilder()
-                .setPledgedKw(round.getReportedKw())
-                .setTimeMillis(round.getReportedAtMillis())
-                .build();
-        if (round.hasReportedKw() && (logged == null || !logged.totals.sent.contains(total))) {
-            violations.add(
-                    Check.ROUND_TOTALS, "%s reported a total that %s did not send", organizationId, round.getId());
         }
         SettlementModel settlement = logged == null ? null : logged.settlement;
         if (round.hasRemainingKw()
@@ -203,8 +166,7 @@ final class ObservationChecker {
                     NOTICES, "%s reported a remaining_kw that no notice of %s has", organizationId, round.getId());
         }
         if (round.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED
-                || round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED
-                || round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED) {
+                || round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED) {
             OutcomeSummary summary = OutcomeSummary.newBuilder()
                     .setStatus(round.getStatus())
                     .setCommittedKw(round.getCommittedKw())
@@ -222,11 +184,7 @@ final class ObservationChecker {
     private void checkOutcome(String organizationId, String roundId, OutcomeSummary reported) {
         RoundModel round = federation.findRound(roundId);
         Participation participation = federation.findParticipation(organizationId, roundId);
-        if (participation != null && participation.isAbandoned()) {
-            if (!reported.equals(participation.outcome)) {
-                violations.add(RETIREMENT, "%s reported an outcome for abandoned round %s", organizationId, roundId);
-            }
-        } else if (round == null || round.outcome == null || participation == null || participation.outcome == null) {
+        if (round == null || round.outcome == null || participation == null || participation.outcome == null) {
             violations.add(DURABILITY, "the outcome of %s that %s reported is not logged", roundId, organizationId);
         } else if (!reported.equals(round.outcome)) {
             violations.add(

@@ -32,11 +32,9 @@ final class OrganizationModel {
     final Map<String, Participation> participations = new HashMap<>();
     final EscrowModel escrow;
     final EffectModel effects;
-    final RetirementModel retirements;
 
     private final Set<String> faultyIds;
     private final Violations violations;
-    private final SharedAnswerChecker sharedAnswers;
     private final Map<Event.KindCase, Map<String, Long>> eventCountsByActor = new EnumMap<>(Event.KindCase.class);
     private final Map<String, Long> sentCountsByReceiver = new HashMap<>();
     private final Map<String, InboundStream> inboundStreams = new HashMap<>();
@@ -48,14 +46,12 @@ final class OrganizationModel {
         this.id = id;
         this.faultyIds = faultyIds;
         this.violations = violations;
-        this.sharedAnswers = new SharedAnswerChecker(id, violations);
         this.effects = new EffectModel(participations, violations);
-        this.retirements = new RetirementModel(id, violations);
-        this.escrow = new EscrowModel(id, participations, effects, retirements, violations);
+        this.escrow = new EscrowModel(id, participations, effects, violations);
     }
 
     void apply(BlockHeader header, ArchivedBlock block) throws InvalidProtocolBufferException {
-        BlockContext context = new BlockContext(header, block, receivedCountsBySender, retirements.retiredIds);
+        BlockContext context = new BlockContext(header, block, receivedCountsBySender);
         context.listSenderIds().forEach(senderId -> lastHeardMillis.put(senderId, header.getTimeMillis()));
         List<Event> events = BlockEvents.fromArchive(block).list();
         for (Event event : events) {
@@ -77,10 +73,8 @@ final class OrganizationModel {
         changedRounds.clear();
         if (context.getVersion().includesVersion2()) {
             effects.endBlock(context);
-            sharedAnswers.checkBlock(context, events);
             new MessageChecker(this, context, violations).check(events);
         }
-        retirements.endBlock(events, context);
     }
 
     private void checkEventSequence(Event event) {
@@ -146,8 +140,13 @@ final class OrganizationModel {
     /** A message can cause several events, but only one of these kinds. */
     private static boolean recordsMessage(RoundEvent event) {
         return switch (event.getKindCase()) {
-            case OFFER_ANSWERED, WITHDRAW_ANSWERED, VOTES_RECEIVED, APPLIED, EFFECT_REPORTED, ACTIVATION_APPLIED ->
-                true;
+            case OFFER_ANSWERED,
+                    WITHDRAW_ANSWERED,
+                    VOTES_RECEIVED,
+                    APPLIED,
+                    EFFECT_REPORTED,
+                    CONFIRMED,
+                    ACTIVATION_APPLIED -> true;
             default -> false;
         };
     }

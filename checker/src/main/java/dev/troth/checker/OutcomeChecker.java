@@ -80,7 +80,7 @@ final class OutcomeChecker {
                 case DISPOSITION_WITHDRAWN -> pledge.withdrawn;
                 case DISPOSITION_CAPACITY_TAKEN -> isTaken(pledge);
                 case DISPOSITION_ROUND_ABORTED, DISPOSITION_CONDITION_UNMET -> !pledge.withdrawn;
-                case DISPOSITION_DECLINED, DISPOSITION_ABANDONED -> pledge.leftOut;
+                case DISPOSITION_DECLINED -> pledge.leftOut;
                 default -> false;
             };
             checkDisposition(pledge, valid);
@@ -101,7 +101,7 @@ final class OutcomeChecker {
                 case DISPOSITION_UNCONFIRMED ->
                     graceElapsed && pledge.shared && !pledge.withdrawn && pledge.vote != Vote.VOTE_READY;
                 case DISPOSITION_WITHDRAWN -> pledge.withdrawn;
-                case DISPOSITION_DECLINED, DISPOSITION_ABANDONED -> pledge.leftOut;
+                case DISPOSITION_DECLINED -> pledge.leftOut;
                 default -> false;
             };
             checkDisposition(pledge, valid);
@@ -178,7 +178,7 @@ final class OutcomeChecker {
     }
 
     private void checkDisposition(HomePledge pledge, boolean valid) {
-        if (!valid || (pledge.leftOut && pledge.disposition != pledge.getDispositionIfLeftOut())) {
+        if (!valid || (pledge.leftOut && pledge.disposition != Disposition.DISPOSITION_DECLINED)) {
             violations.add(
                     DISPOSITIONS,
                     "round %s gave %s the wrong disposition %s (shared=%b, withdrawn=%b, declined=%b, vote=%s)",

@@ -3,7 +3,6 @@ package dev.troth.checker;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.OutcomeSummary;
-import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundTerms;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +26,6 @@ final class Participation {
     /** The home has shown that the deadline has passed. */
     boolean closed;
 
-    /** The organization has sent an offer. */
-    boolean offered;
-
     @Nullable
     OutcomeSummary outcome;
 
@@ -38,10 +34,6 @@ final class Participation {
         this.terms = terms;
         this.version = version;
         this.termsHash = version.includesVersion2() ? RoundHashes.hashTerms(roundId, terms) : ByteString.EMPTY;
-    }
-
-    boolean isAbandoned() {
-        return outcome != null && outcome.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED;
     }
 
     boolean missesTarget() {

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Follows one round's log at its home, and checks each event against those before it. */
 final class RoundModel {
     private static final Set<RoundEvent.KindCase> VERSION_2_KINDS =
-            EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.TOTAL_SENT);
+            EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY);
 
     final String id;
     final String homeId;
@@ -48,8 +48,6 @@ final class RoundModel {
     final List<HomePledge> pledges = new ArrayList<>();
     /** The organizations that have answered Applied. */
     final Set<String> appliedBy = new HashSet<>();
-    /** The participants that the round no longer waits for. */
-    final List<String> retiredIds = new ArrayList<>(0);
 
     @Nullable
     OutcomeSummary outcome;
@@ -62,7 +60,6 @@ final class RoundModel {
     long pledgedKw;
 
     final EarlyRequestModel earlyRequests;
-    final TotalModel totals;
 
     // The next three fields are null in version 1.
     final @Nullable ConfirmationModel confirmations;
@@ -91,7 +88,6 @@ final class RoundModel {
         this.lastHeardMillis = lastHeardMillis;
         this.violations = violations;
         this.earlyRequests = new EarlyRequestModel(this, violations);
-        this.totals = new TotalModel(this, violations);
         boolean version2 = version.includesVersion2();
         this.confirmations = version2 ? new ConfirmationModel(this, violations) : null;
         this.settlement = version2 ? new SettlementModel(this, violations) : null;
@@ -101,7 +97,6 @@ final class RoundModel {
     /** Takes every event, {@code opened} included. {@code sender} is the organization whose message caused it, if any. */
     void apply(RoundEvent event, String sender, long timeMillis) {
         earlyRequests.apply(event, timeMillis);
-        totals.apply(event, timeMillis);
         if (!version.includesVersion2() && VERSION_2_KINDS.contains(event.getKindCase())) {
             violations.add(RULES_VERSION, "version 1 round %s logged %s", id, event.getKindCase());
         }
@@ -132,7 +127,6 @@ final class RoundModel {
                 }
             }
             case ACTIVATED -> applyActivation(event.getActivated().getNumbersList(), timeMillis);
-            case PARTICIPANT_RETIRED -> applyRetirement(event.getParticipantRetired());
             case SETTLED -> settled = true;
             default -> {}
         }
@@ -176,35 +170,6 @@ final class RoundModel {
     @Nullable
     HomePledge findPledge(int number) {
         return number >= 1 && number <= pledges.size() ? pledges.get(number - 1) : null;
-    }
-
-    void cancelPledge(HomePledge pledge) {
-        pledge.cancelled = true;
-        if (outcome == null) {
-            pledge.leftOut = !precommitted || (pledge.shared && pledge.vote != Vote.VOTE_READY);
-        } else if (settlement != null && pledge.isCommitted()) {
-            settlement.expectNotice();
-        }
-    }
-
-    private void applyRetirement(String retiredId) {
-        retiredIds.add(retiredId);
-        for (HomePledge pledge : pledges) {
-            boolean lacksEffect = outcome == null
-                    ? !pledge.withdrawn
-                    : pledge.isCommitted() && (!appliedBy.contains(retiredId) || awaitsActivation(pledge));
-            if (pledge.organizationId.equals(retiredId) && !pledge.cancelled && lacksEffect) {
-                pledge.abandoned = true;
-                cancelPledge(pledge);
-                pledgedKw -= pledge.leftOut ? pledge.countedKw : 0;
-            }
-        }
-    }
-
-    boolean awaitsActivation(HomePledge pledge) {
-        return pledge.activated
-                ? version.includesVersion2() && !pledge.activationApplied
-                : pledge.deferred && !pledge.cancelled && !pledge.lost;
     }
 
     private boolean isOpen(long timeMillis) {

@@ -8,6 +8,7 @@ import static dev.troth.checker.Check.SETTLEMENT;
 import dev.troth.proto.EffectReport;
 import dev.troth.proto.Notice;
 import dev.troth.proto.RoundEvent;
+import dev.troth.proto.Vote;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -43,10 +44,6 @@ final class SettlementModel {
         }
     }
 
-    void expectNotice() {
-        noticeDue = true;
-    }
-
     void checkNoticeIsSent(String step) {
         if (noticeDue) {
             noticeDue = false;
@@ -66,7 +63,12 @@ final class SettlementModel {
         if (pledge.cancelled) {
             violations.add(EXACTLY_ONCE, "round %s logged two declines of %s", round.id, pledge.getId());
         }
-        round.cancelPledge(pledge);
+        pledge.cancelled = true;
+        if (round.outcome != null) {
+            noticeDue |= pledge.isCommitted();
+        } else {
+            pledge.leftOut = !round.precommitted || (pledge.shared && pledge.vote != Vote.VOTE_READY);
+        }
     }
 
     private void applyNotice(Notice notice, long timeMillis) {
@@ -112,8 +114,10 @@ final class SettlementModel {
     private void checkSettled() {
         checkNoticeIsSent("settled");
         round.pledges.stream()
-                .filter(pledge -> !round.retiredIds.contains(pledge.organizationId))
-                .filter(pledge -> !round.appliedBy.contains(pledge.organizationId) || round.awaitsActivation(pledge))
+                .filter(pledge -> !round.appliedBy.contains(pledge.organizationId)
+                        || (pledge.activated
+                                ? !pledge.activationApplied
+                                : pledge.deferred && !pledge.cancelled && !pledge.lost))
                 .findFirst()
                 .ifPresent(pledge -> violations.add(
                         SETTLEMENT,

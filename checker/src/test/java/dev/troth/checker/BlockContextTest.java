@@ -19,7 +19,6 @@ import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Window;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class BlockContextTest {
@@ -42,8 +41,7 @@ class BlockContextTest {
                 ArchivedBlock.newBuilder()
                         .setBlock(block.build().toByteString())
                         .build(),
-                new HashMap<>(),
-                Set.of());
+                new HashMap<>());
 
         assertThat(context.delivers(StreamMessage.KindCase.RELEASE_LOCKS, createPledge(1)))
                 .isTrue();
@@ -55,7 +53,7 @@ class BlockContextTest {
     void rejectsAMalformedMessageOfTheOrganizationToItself() throws Exception {
         var outgoing = OutgoingBatch.newBuilder().setReceiver("own").setBatch(MALFORMED);
         var context = new BlockContext(
-                HEADER, ArchivedBlock.newBuilder().addOutgoing(outgoing).build(), new HashMap<>(), Set.of());
+                HEADER, ArchivedBlock.newBuilder().addOutgoing(outgoing).build(), new HashMap<>());
 
         assertThatThrownBy(() -> context.delivers(StreamMessage.KindCase.RELEASE_LOCKS, createPledge(1)))
                 .isInstanceOf(InvalidProtocolBufferException.class);

@@ -6,7 +6,6 @@ import dev.troth.cli.admin.OrganizationCommand;
 import dev.troth.cli.admin.ReplicaCommand;
 import dev.troth.cli.admin.TokenCommand;
 import dev.troth.cli.audit.AuditCommand;
-import dev.troth.cli.audit.HistoryCommand;
 import dev.troth.cli.bench.BenchCommand;
 import dev.troth.cli.cluster.ClusterCommand;
 import dev.troth.cli.cluster.NodeCommand;
@@ -78,7 +77,6 @@ public final class Main {
             OpenAdrCommand.class,
             TokenCommand.class,
             AuditCommand.class,
-            HistoryCommand.class,
             BenchCommand.class,
             SimulateCommand.class,
             OrganizationCommand.class,

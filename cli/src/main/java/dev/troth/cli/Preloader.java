@@ -28,9 +28,7 @@ final class Preloader {
         startThread(Certificates::initializeProvider);
         if (arguments.indexOf("export") == 1) {
             startThread(Preloader::initializeTls);
-            // These use only the JDK, and nothing needs them before the TLS handshake, so the command does not wait.
-            createThread(Preloader::initializeCurve).start();
-            createThread(Preloader::initializeTrustAnchors).start();
+            startThread(Preloader::initializeCurve);
         }
     }
 
@@ -40,13 +38,7 @@ final class Preloader {
     }
 
     private void startThread(Runnable task) {
-        Thread thread = createThread(task);
-        threads.add(thread);
-        thread.start();
-    }
-
-    private static Thread createThread(Runnable task) {
-        return Thread.ofPlatform().name("troth-preload").daemon().unstarted(task);
+        threads.add(Thread.ofPlatform().name("troth-preload").daemon().start(task));
     }
 
     private static void initializeJson() {
@@ -55,15 +47,6 @@ final class Preloader {
 
     private static void initializeTls() {
         var _ = GrpcSslContexts.forClient();
-    }
-
-    /** The JDK parses its own CA store to check a host name, although the client trusts none of those CAs. */
-    private static void initializeTrustAnchors() {
-        try {
-            Class.forName("sun.security.util.AnchorCertificates");
-        } catch (ClassNotFoundException _) {
-            // A JDK without this class has nothing to preload.
-        }
     }
 
     /** The first use of P-256 computes a table, which the TLS handshake would otherwise wait for. */

@@ -9,7 +9,6 @@ import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
-import dev.troth.node.warmup.Warmup;
 import dev.troth.proto.LaunchSettings;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.Round;
@@ -43,7 +42,7 @@ final class TrainingRun {
             ClusterReplica recordedReplica = cluster.getReplicas().getFirst();
             setJvmOptions(cluster, createRecordingOption(arguments[1]));
             cluster.launch(List.of(recordedReplica));
-            setJvmOptions(cluster, "-XX:TieredStopAtLevel=1", Warmup.DISABLING_OPTION);
+            setJvmOptions(cluster, "-XX:TieredStopAtLevel=1");
             cluster.start();
             runBenchmark(cluster, "--grid", "--rate=200", "--seconds=1");
             runBenchmark(cluster, "--interface=http", "--rate=200", "--seconds=1");
@@ -72,11 +71,11 @@ final class TrainingRun {
         return "-XX:AOTCacheOutput=" + cacheFile;
     }
 
-    private static void setJvmOptions(Cluster cluster, String... options) {
+    private static void setJvmOptions(Cluster cluster, String option) {
         cluster.setLaunchSettings(LaunchSettings.newBuilder()
                 .setHeap("512m")
                 .addJvmOptions("-XX:-AlwaysPreTouch")
-                .addAllJvmOptions(List.of(options))
+                .addJvmOptions(option)
                 .build());
     }
 

@@ -69,17 +69,6 @@ class CommandTest {
     }
 
     @Test
-    void listsTokensWithTheirExpiry() {
-        String secret = succeed("token create org-02:contractor --role auditor --expires 2999-01-01T00:00Z")
-                .strip();
-
-        assertThat(succeed("token list --organization org-02"))
-                .containsPattern("admin +ADMIN +admin +never +valid")
-                .containsPattern("contractor +AUDITOR +contractor +2999-01-01T00:00:00Z +valid")
-                .doesNotContain(secret);
-    }
-
-    @Test
     void showsAndEnforcesTheRemainingEnergy() {
         succeed("resource put org-02:storage --capacity 40MW --energy-budget +0s/1d=50MWh");
         succeed("open org-01:energy --target 40MW --deadline +10m --window +1h/2h");

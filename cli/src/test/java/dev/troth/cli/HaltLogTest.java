@@ -34,7 +34,7 @@ class HaltLogTest {
     static final class HaltingProgram {
         static void main(String[] arguments) {
             var identity = CertificateAuthority.create("north").issue("replica-1", List.of("localhost"));
-            new ProcessEnvironment(Path.of(arguments[0]), Path.of(arguments[0], "host"), () -> identity, "127.0.0.1:0")
+            new ProcessEnvironment(Path.of(arguments[0]), Path.of(arguments[0], "host"), identity, "127.0.0.1:0")
                     .createExecutor("test")
                     .execute(() -> {
                         throw new IllegalStateException("broken invariant");

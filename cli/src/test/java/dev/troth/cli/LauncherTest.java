@@ -39,13 +39,13 @@ class LauncherTest {
         Files.createFile(Files.createDirectory(installation.resolve("lib")).resolve("troth-cli-0.1.0.jar"));
 
         installRelease("0.3.0", "netty-1.jar");
-        assertThat(listClassPath()).isEqualTo(listJars("0.3.0", "netty-1.jar"));
+        assertThat(listClassPath()).containsExactly("netty-1.jar", "troth-cli-0.3.0.jar");
 
         installRelease("0.3.0", "netty-2.jar");
-        assertThat(listClassPath()).isEqualTo(listJars("0.3.0", "netty-2.jar"));
+        assertThat(listClassPath()).containsExactly("netty-2.jar", "troth-cli-0.3.0.jar");
 
         installRelease("0.2.0", "netty-1.jar");
-        assertThat(listClassPath()).isEqualTo(listJars("0.2.0", "netty-1.jar"));
+        assertThat(listClassPath()).containsExactly("netty-1.jar", "troth-cli-0.2.0.jar");
     }
 
     @ParameterizedTest
@@ -61,29 +61,11 @@ class LauncherTest {
         assertThat(runLauncher(withoutCollector, "bench", "growth")).contains("-XX:+UseParallelGC");
     }
 
-    @Test
-    void includesEveryFileAndHeadingThatItsPagesLinkTo() throws Exception {
-        installRelease("0.2.0", "netty-1.jar");
-        assertThat(MarkdownLinks.findBrokenLinks(installation)).isEmpty();
-
-        Files.writeString(installation.resolve("docs/planted.md"), "[file](../absent.md) [heading](formats.md#absent)");
-        assertThat(MarkdownLinks.findBrokenLinks(installation))
-                .containsExactly("docs/planted.md: ../absent.md", "docs/planted.md: formats.md#absent");
-    }
-
-    private static List<String> listJars(String version, String dependencyName) {
-        Stream<String> modules = Stream.of("cli", "client", "ledger", "protocol");
-        return Stream.concat(
-                        Stream.of(dependencyName), modules.map(module -> "troth-" + module + "-" + version + ".jar"))
-                .toList();
-    }
-
     private void installRelease(String version, String dependencyName) throws Exception {
         Path libraries = Files.createTempDirectory(directory, "lib");
-        for (String name : listJars(version, dependencyName)) {
+        for (String name : List.of("troth-cli-" + version + ".jar", dependencyName, "libnative.so")) {
             Files.createFile(libraries.resolve(name));
         }
-        Files.createFile(libraries.resolve("libnative.so"));
         String script = ManualRunner.REPOSITORY.resolve("deploy/write-archive").toString();
         String archive = runCommand(Map.of(), List.of(script, version, libraries.toString(), directory.toString()))
                 .getFirst();

@@ -7,12 +7,9 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Runs the manual's longer examples, which take minutes. */
 @EnabledIfSystemProperty(named = "troth.slow", matches = "true")
-@Execution(ExecutionMode.CONCURRENT)
 class ManualTest {
     @TempDir
     Path directory;
@@ -41,22 +38,10 @@ class ManualTest {
             assertThat(runner.runScript(setUp + rotation + """
                     unset TROTH_ORGANIZATION
                     troth resource put org-02:plant --capacity 1MW
-                    troth open org-01:rotated --target 1MW --deadline +30s --window +1h/1h
+                    troth open org-01:rotated --target 1MW --deadline +15s --window +1h/1h
                     troth pledge org-01:rotated p1 --resource org-02:plant --power 1MW
                     troth watch org-01:rotated --organization org-02
                     """)).contains("FINALIZED");
-        }
-    }
-
-    @Test
-    void retiresOneOrganizationThatLeavesAndOneThatIsLost() throws Exception {
-        String setUp = ManualRunner.readBlocks("docs/operations.md", "set-up").getFirst();
-        String admission =
-                ManualRunner.readBlocks("docs/operations.md", "procedure").getLast();
-        String retirements = String.join("", ManualRunner.readBlocks("docs/operations.md", "retirement"));
-        try (var runner = new ManualRunner(directory)) {
-            assertThat(runner.runScript(setUp + admission + retirements))
-                    .contains("org-03 has left", "org-01 retired org-02");
         }
     }
 
@@ -78,9 +63,9 @@ class ManualTest {
 
             assertThat(runner.runScript(exports + """
                     unset TROTH_ORGANIZATION
-                    troth resource put org-03:battery --capacity 1MW
-                    troth open org-01:welcome --target 1MW --deadline +30s --window +1h/1h
-                    troth pledge org-01:welcome p1 --resource org-03:battery --power 1MW
+                    troth resource put org-03:newcomer --capacity 1MW
+                    troth open org-01:welcome --target 1MW --deadline +15s --window +1h/1h
+                    troth pledge org-01:welcome p1 --resource org-03:newcomer --power 1MW
                     troth watch org-01:welcome --organization org-03
                     """)).contains("FINALIZED");
         }

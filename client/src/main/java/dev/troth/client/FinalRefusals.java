@@ -27,7 +27,6 @@ enum FinalRefusals {
             ERROR_CODE_INVALID_STATE),
     ROUND_CHANGE(ERROR_CODE_DEADLINE_PASSED, ERROR_CODE_ROUND_DECIDED),
     CREATION(ERROR_CODE_ID_CONFLICT),
-    IMPORT(ErrorCode.ERROR_CODE_INVALID_ARGUMENT),
     NONE;
 
     @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
@@ -39,15 +38,13 @@ enum FinalRefusals {
 
     /** Returns whether {@code error}, the last of a write's attempts, proves that none of them has an effect. */
     boolean isDefinite(ApiError error, boolean earlierCopyMayExecute) {
-        return isRefusal(error) && (!earlierCopyMayExecute || codes.contains(error.getCode()));
-    }
-
-    /** Returns whether {@code error} proves that the attempt which got it has no effect. */
-    static boolean isRefusal(ApiError error) {
         ErrorCode code = error.getCode();
-        return !error.getRetryable()
-                && code != ERROR_CODE_INTERNAL
-                && code != ERROR_CODE_UNSPECIFIED
-                && code != ErrorCode.UNRECOGNIZED;
+        if (error.getRetryable()
+                || code == ERROR_CODE_INTERNAL
+                || code == ERROR_CODE_UNSPECIFIED
+                || code == ErrorCode.UNRECOGNIZED) {
+            return false;
+        }
+        return !earlierCopyMayExecute || codes.contains(code);
     }
 }

@@ -18,7 +18,7 @@ public final class OutcomeSubscription implements AutoCloseable {
     public interface Listener {
         void onOutcome(RoundOutcome outcome);
 
-        /** Called after a failover that left a gap. Outcomes may have been missed or may repeat: read the rounds that matter. */
+        /** Called after each failover. Outcomes may have been missed or may repeat: read the rounds that matter. */
         default void onResubscribed() {}
 
         /** Called once if the subscription is refused, for example because its token was revoked. */
@@ -27,24 +27,21 @@ public final class OutcomeSubscription implements AutoCloseable {
 
     private final ReplicaPool pool;
     private final String token;
-    private final WatchOutcomesRequest request;
     private final Listener listener;
     private final CompletableFuture<OutcomeSubscription> confirmation = new CompletableFuture<>();
     private ReplicaChannel.@Nullable Call<WatchOutcomesRequest, OutcomeBatch> call;
     private int failureCount;
-    private volatile long deliveredHeight;
     private boolean closed;
 
-    private OutcomeSubscription(ReplicaPool pool, String token, WatchOutcomesRequest request, Listener listener) {
+    private OutcomeSubscription(ReplicaPool pool, String token, Listener listener) {
         this.pool = pool;
         this.token = token;
-        this.request = request;
         this.listener = listener;
     }
 
     static CompletableFuture<OutcomeSubscription> start(
-            ReplicaPool pool, String token, Duration timeout, WatchOutcomesRequest request, Listener listener) {
-        var subscription = new OutcomeSubscription(pool, token, request, listener);
+            ReplicaPool pool, String token, Duration timeout, Listener listener) {
+        var subscription = new OutcomeSubscription(pool, token, listener);
         ReplicaPool.runLater(
                 () -> {
                     var error = new ApiException(CallErrors.createTimeoutError(timeout, null));
@@ -61,7 +58,7 @@ public final class OutcomeSubscription implements AutoCloseable {
         if (!closed && !pool.isClosed()) {
             ReplicaChannel channel = pool.getCurrent();
             call = channel.startCall(TrothGrpc.getWatchOutcomesMethod(), token, new Session(channel));
-            call.sendLast(request.toBuilder().setAfterHeight(deliveredHeight).build());
+            call.sendLast(WatchOutcomesRequest.getDefaultInstance());
         }
     }
 
@@ -73,12 +70,13 @@ public final class OutcomeSubscription implements AutoCloseable {
         }
     }
 
+    private synchronized boolean isClosed() {
+        return closed;
+    }
+
     private final class Session implements ReplicaChannel.Listener<OutcomeBatch> {
         private final ReplicaChannel channel;
         private boolean confirmed;
-        // Guarded by the subscription.
-        private boolean moving;
-        private boolean ended;
 
         Session(ReplicaChannel channel) {
             this.channel = channel;
@@ -86,43 +84,21 @@ public final class OutcomeSubscription implements AutoCloseable {
 
         @Override
         public void onMessage(OutcomeBatch batch) {
+            channel.recordProgress();
             if (!confirmed) {
                 confirmed = true;
                 failureCount = 0;
-                deliveredHeight = batch.getHeight();
-                if (!confirmation.complete(OutcomeSubscription.this) && !batch.getResumed()) {
+                if (!confirmation.complete(OutcomeSubscription.this)) {
                     listener.onResubscribed();
                 }
-            } else if (batch.getHeight() == 0 || batch.getHeight() > deliveredHeight) {
-                deliveredHeight = 0; // If the listener throws, the next stream reports a gap.
-                batch.getOutcomesList().forEach(listener::onOutcome);
-                deliveredHeight = batch.getHeight();
             }
-        }
-
-        @Override
-        public boolean isWaitingForEvents() {
-            return true;
-        }
-
-        @Override
-        public void onSlowReplica(ReplicaChannel target, boolean mayHedge) {
-            synchronized (OutcomeSubscription.this) {
-                if (!ended && call != null) {
-                    moving = true;
-                    call.cancel("the replica is slow");
-                }
-            }
+            batch.getOutcomesList().forEach(listener::onOutcome);
         }
 
         @Override
         public void onClose(Status status, Metadata trailers) {
-            synchronized (OutcomeSubscription.this) {
-                ended = true;
-                if (closed || moving) {
-                    subscribe();
-                    return;
-                }
+            if (isClosed()) {
+                return;
             }
             ApiError error = CallErrors.toApiError(channel.getUrl(), status, trailers);
             if (error.getRetryable()) {

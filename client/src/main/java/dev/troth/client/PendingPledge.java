@@ -15,16 +15,6 @@ final class PendingPledge {
     private final long expiresAtNanos;
     int sendCount;
     long resendAtNanos;
-    /** The copies that a replica may still answer. */
-    int openCopyCount;
-    /** Whether a copy has ended with an unknown result. */
-    boolean earlierCopyMayExecute;
-    /** Whether the response is decided. The pledge may remain in a queue or a session, which then skips it. */
-    boolean decided;
-
-    /** A refusal of the newest copy that says nothing about the open ones. */
-    @Nullable
-    ApiError heldRefusal;
 
     @Nullable
     ApiError lastError;

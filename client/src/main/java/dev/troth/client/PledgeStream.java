@@ -2,13 +2,21 @@ package dev.troth.client;
 
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.PledgeBatch;
+import dev.troth.proto.PledgeResult;
+import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.Receipt;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.TrothGrpc;
 import dev.troth.protocol.ApiErrors;
+import io.grpc.Metadata;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -20,14 +28,16 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Submits pledges in batches over one streaming call, and resends the unanswered ones if its replica fails or is slow. Thread-safe.
+ * Submits pledges in batches over one streaming call, and resends the unanswered ones after a failover. Thread-safe.
  *
  * <p>Pledges execute in no guaranteed order, so wait for a pledge's response before sending its replacement. The
  * stream's own thread owns all retry state and completes the futures: a callback must not block it.
  */
 public final class PledgeStream implements AutoCloseable {
+    private static final int MAX_BATCH_PLEDGES = 1000;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+
     private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long CLOSE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_PENDING_BYTES = 512L << 20;
 
     private final ReplicaPool pool;
@@ -47,11 +57,7 @@ public final class PledgeStream implements AutoCloseable {
     private final Queue<PendingPledge> backingOff =
             new PriorityQueue<>(Comparator.comparingLong(pledge -> pledge.resendAtNanos));
     private final BatchPacer pacer = new BatchPacer(System.nanoTime());
-    private final SessionEvents sessionEvents = new SessionEvents();
-    /** The current session, and earlier ones that still await results. */
-    private final List<PledgeSession> openSessions = new ArrayList<>();
-
-    private @Nullable PledgeSession session;
+    private @Nullable Session session;
     private int sessionFailureCount;
     private long reconnectAtNanos = System.nanoTime();
 
@@ -113,13 +119,15 @@ public final class PledgeStream implements AutoCloseable {
                 long nowNanos = System.nanoTime();
                 collectUnsent(nowNanos);
                 expirePledges(nowNanos);
-                retireSessions();
                 sendBatches(nowNanos);
                 awaitWork();
             }
         } finally {
             closed = true;
-            openSessions.forEach(open -> open.cancel(unsent::add));
+            if (session != null) {
+                session.call.cancel("the stream was closed");
+                unsent.addAll(session.inFlight.values());
+            }
             failAll(unsent);
             failAll(backingOff);
             failAll(submitted);
@@ -135,7 +143,7 @@ public final class PledgeStream implements AutoCloseable {
         // While pledges wait for flow control, a new one is no reason to wake up.
         idle = unsent.isEmpty();
         if (!idle || submitted.isEmpty()) {
-            LockSupport.parkNanos(pendingBytes.get() == 0 ? CLOSE_CHECK_INTERVAL_NANOS : IDLE_INTERVAL_NANOS);
+            LockSupport.parkNanos(IDLE_INTERVAL_NANOS);
         }
         idle = false;
     }
@@ -154,48 +162,27 @@ public final class PledgeStream implements AutoCloseable {
         while (!unsent.isEmpty() && unsent.getFirst().isExpired(nowNanos)) {
             expire(unsent.removeFirst());
         }
-        openSessions.forEach(open -> open.removeExpiredPledges(nowNanos, this::expire));
-    }
-
-    /** New pledges follow the pool's choice of replica. An earlier session ends when it has nothing left to answer. */
-    private void retireSessions() {
-        if (session != null && !session.channel.equals(pool.getCurrent())) {
-            session = null;
-        }
-        for (var iterator = openSessions.iterator(); iterator.hasNext(); ) {
-            PledgeSession open = iterator.next();
-            if (!open.equals(session) && open.isDrained()) {
-                open.cancel(unsent::add);
-                iterator.remove();
+        if (session != null) {
+            var inFlight = session.inFlight.sequencedValues();
+            while (!inFlight.isEmpty() && inFlight.getFirst().isExpired(nowNanos)) {
+                expire(inFlight.removeFirst());
             }
         }
     }
 
     private void sendBatches(long nowNanos) {
         boolean partialBatchAllowed = pacer.getRemainingNanos(nowNanos) == 0;
-        while (hasSendablePledges(nowNanos)
-                && (partialBatchAllowed || unsent.size() >= PledgeSession.MAX_BATCH_PLEDGES)) {
+        while (hasSendablePledges(nowNanos) && (partialBatchAllowed || unsent.size() >= MAX_BATCH_PLEDGES)) {
             if (session == null) {
-                session = findOrOpenSession();
+                session = new Session(pool.getCurrent());
             } else {
-                pacer.addBatch(nowNanos, session.sendBatch(unsent));
+                pacer.addBatch(nowNanos, session.sendBatch());
             }
         }
-    }
-
-    /** A second call to one replica would bypass its limit on a stream's unanswered pledges. */
-    private PledgeSession findOrOpenSession() {
-        for (PledgeSession open : openSessions) {
-            if (open.channel.equals(pool.getCurrent())) {
-                return open;
-            }
-        }
-        openSessions.add(new PledgeSession(pool, token, sessionEvents));
-        return openSessions.getLast();
     }
 
     private boolean hasSendablePledges(long nowNanos) {
-        return !unsent.isEmpty() && nowNanos - reconnectAtNanos >= 0 && (session == null || session.isReady());
+        return !unsent.isEmpty() && nowNanos - reconnectAtNanos >= 0 && (session == null || session.call.isReady());
     }
 
     private void expire(PendingPledge pledge) {
@@ -207,8 +194,7 @@ public final class PledgeStream implements AutoCloseable {
         }
     }
 
-    private void resendLater(PendingPledge pledge) {
-        long nowNanos = System.nanoTime();
+    private void resendLater(PendingPledge pledge, long nowNanos) {
         if (pledge.isExpired(nowNanos)) {
             expire(pledge);
             return;
@@ -224,16 +210,10 @@ public final class PledgeStream implements AutoCloseable {
         }
     }
 
-    /** Completes or resends {@code pledge}, or holds {@code error} until its other copies have results. */
-    private void handleError(PendingPledge pledge, ApiError error) {
-        pledge.lastError = error;
-        pledge.heldRefusal = null;
-        if (CallErrors.shouldRetry(error, pledge.earlierCopyMayExecute)) {
-            resendLater(pledge);
-        } else if (FinalRefusals.PLEDGE.isDefinite(error, pledge.earlierCopyMayExecute || pledge.openCopyCount > 0)) {
+    /** {@code unansweredSendCount} counts the copies of the pledge that {@code error} is not about. */
+    private void fail(PendingPledge pledge, ApiError error, int unansweredSendCount) {
+        if (FinalRefusals.PLEDGE.isDefinite(error, unansweredSendCount > 0)) {
             complete(pledge, PledgeResponse.ofError(error));
-        } else if (pledge.openCopyCount > 0) {
-            pledge.heldRefusal = error;
         } else {
             completeAsUnknown(pledge, error);
         }
@@ -244,47 +224,109 @@ public final class PledgeStream implements AutoCloseable {
     }
 
     private void complete(PendingPledge pledge, PledgeResponse response) {
-        if (!pledge.decided) {
-            pledge.decided = true;
-            deliverResponse(pledge, response);
-        }
-    }
-
-    private void completeAfterVerification(PendingPledge pledge, PledgeResponse response) {
-        pledge.decided = true;
-        var unused = client.verifyAcceptance(pledge.request, response.receipt())
-                .whenComplete((verified, failure) -> deliverResponse(
-                        pledge,
-                        failure == null
-                                ? response
-                                : PledgeResponse.ofError(
-                                        CallErrors.toUnknownResult(CallErrors.extractError(failure)))));
-    }
-
-    private void deliverResponse(PendingPledge pledge, PledgeResponse response) {
         pendingBytes.addAndGet(-pledge.getHeapBytes());
         pledge.response.complete(response);
     }
 
-    private final class SessionEvents implements PledgeSession.Owner {
+    /** One streaming call to one replica. */
+    private final class Session implements ReplicaChannel.Listener<PledgeResultBatch> {
+        final ReplicaChannel channel;
+        final ReplicaChannel.Call<PledgeBatch, PledgeResultBatch> call;
+        final LinkedHashMap<Long, PendingPledge> inFlight = new LinkedHashMap<>();
+        long nextIndex;
+        /** When the replica began to answer nothing but UNAVAILABLE. */
+        @Nullable
+        Long unavailableSinceNanos;
+
+        Session(ReplicaChannel channel) {
+            this.channel = channel;
+            this.call = channel.startDirectCall(TrothGrpc.getStreamPledgesMethod(), token, this);
+        }
+
+        /** Returns the number of pledges sent. */
+        int sendBatch() {
+            var batch = PledgeBatch.newBuilder();
+            int batchBytes = 0;
+            do {
+                PendingPledge pledge = unsent.removeFirst();
+                pledge.sendCount++;
+                inFlight.put(nextIndex++, pledge);
+                batch.addPledges(pledge.request);
+                batchBytes += pledge.request.getSerializedSize();
+            } while (!unsent.isEmpty()
+                    && batch.getPledgesCount() < MAX_BATCH_PLEDGES
+                    && batchBytes + unsent.getFirst().request.getSerializedSize() <= MAX_BATCH_BYTES);
+            call.send(batch.build());
+            return batch.getPledgesCount();
+        }
+
         @Override
-        public void execute(Runnable event) {
-            callEvents.add(event);
+        public void onMessage(PledgeResultBatch batch) {
+            channel.recordProgress();
+            post(() -> handleResults(batch));
+        }
+
+        @Override
+        public void onReady() {
             LockSupport.unpark(thread);
         }
 
         @Override
-        public void onResult(PendingPledge pledge, PledgeResponse response, boolean superseded) {
+        public void onClose(Status status, Metadata trailers) {
+            post(() -> handleClose(CallErrors.toApiError(channel.getUrl(), status, trailers)));
+        }
+
+        private void post(Runnable event) {
+            callEvents.add(event);
+            LockSupport.unpark(thread);
+        }
+
+        private void handleResults(PledgeResultBatch batch) {
+            long nowNanos = System.nanoTime();
             sessionFailureCount = 0;
-            pledge.openCopyCount--;
-            if (pledge.decided) {
-                return;
+            boolean serving = false;
+            for (PledgeResult result : batch.getResultsList()) {
+                serving |= result.getError().getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE;
+                PendingPledge pledge = inFlight.remove(result.getIndex());
+                if (pledge != null) {
+                    handleResult(pledge, toResponse(result, batch), nowNanos);
+                }
             }
+            if (serving) {
+                unavailableSinceNanos = null;
+            } else if (unavailableSinceNanos == null) {
+                unavailableSinceNanos = nowNanos;
+            } else if (nowNanos - unavailableSinceNanos
+                    > pool.getFailoverTimeout().toNanos()) {
+                call.cancel("the replica answers only UNAVAILABLE");
+            }
+        }
+
+        private PledgeResponse toResponse(PledgeResult result, PledgeResultBatch batch) {
+            Receipt receipt = null;
+            int proofIndex = result.getBatchProofIndex();
+            if (result.hasMessageProof() && proofIndex >= 0 && proofIndex < batch.getBatchProofsCount()) {
+                receipt = Receipt.newBuilder()
+                        .setMessage(result.getMessageProof())
+                        .setBatch(batch.getBatchProofs(proofIndex))
+                        .build();
+            }
+            return new PledgeResponse(
+                    result.getStatus(), result.getEscrow(), result.hasError() ? result.getError() : null, receipt);
+        }
+
+        private void handleResult(PendingPledge pledge, PledgeResponse response, long nowNanos) {
             ApiError error = response.error();
-            if (error == null ? response.status() == PledgeStatus.PLEDGE_STATUS_PENDING : !isFinal(error, response)) {
-                handleInconclusiveResult(pledge, response, superseded);
+            if (error != null && CallErrors.shouldRetry(error, pledge.sendCount > 1)) {
+                pledge.lastError = error;
+                resendLater(pledge, nowNanos);
+            } else if (error != null && response.receipt() == null) {
+                fail(pledge, error, pledge.sendCount - 1);
             } else if (error != null || response.status() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN) {
                 complete(pledge, response);
+            } else if (response.status() == PledgeStatus.PLEDGE_STATUS_PENDING) {
+                pledge.provisionalResponse = response;
+                resendLater(pledge, nowNanos);
             } else if (response.isAccepted()) {
                 completeAfterVerification(pledge, response);
             } else {
@@ -294,62 +336,36 @@ public final class PledgeStream implements AutoCloseable {
             }
         }
 
-        private static boolean isFinal(ApiError error, PledgeResponse response) {
-            return FinalRefusals.PLEDGE.isDefinite(error, true)
-                    || (!error.getRetryable() && response.receipt() != null);
+        private void completeAfterVerification(PendingPledge pledge, PledgeResponse response) {
+            var _ = client.verifyAcceptance(pledge.request, response.receipt()).whenComplete((_, failure) -> {
+                if (failure == null) {
+                    complete(pledge, response);
+                } else {
+                    completeAsUnknown(pledge, CallErrors.extractError(failure));
+                }
+            });
         }
 
-        /** Only the newest copy's result leads to a retry, so that a hedge does not double the retries. */
-        private void handleInconclusiveResult(PendingPledge pledge, PledgeResponse response, boolean superseded) {
-            ApiError error = response.error();
-            pledge.earlierCopyMayExecute |= error == null || !FinalRefusals.isRefusal(error);
-            if (error == null) {
-                pledge.provisionalResponse = response;
-            }
-            ApiError newestError = superseded ? pledge.heldRefusal : error;
-            if (newestError != null) {
-                handleError(pledge, newestError);
-            } else if (!superseded) {
-                resendLater(pledge);
-            }
-        }
-
-        @Override
-        public void onHedge(List<PendingPledge> pledges) {
-            resendFirst(pledges);
-        }
-
-        private void resendFirst(List<PendingPledge> pledges) {
-            resendCount.addAndGet(pledges.size());
-            pledges.reversed().forEach(unsent::addFirst);
-        }
-
-        @Override
-        public void onClose(PledgeSession closedSession, ApiError error, List<PendingPledge> unanswered) {
-            openSessions.remove(closedSession);
-            for (PendingPledge pledge : unanswered) {
-                pledge.openCopyCount--;
-                pledge.earlierCopyMayExecute = true;
-            }
-            if (error.getRetryable()) {
-                resendFirst(unanswered);
-            } else {
-                // The call as a whole was refused, so its unanswered pledges may or may not have executed.
-                unanswered.forEach(pledge -> completeAsUnknown(pledge, error));
-            }
-            if (closedSession.equals(session)) {
-                session = null;
-                handleCurrentSessionFailure(closedSession.channel, error);
-            }
-        }
-
-        private void handleCurrentSessionFailure(ReplicaChannel channel, ApiError error) {
+        private void handleClose(ApiError error) {
+            session = null;
+            List<PendingPledge> unanswered = new ArrayList<>(inFlight.values());
             if (error.getRetryable()) {
                 pool.reportFailure(channel);
+                resendCount.addAndGet(unanswered.size());
+                unanswered.reversed().forEach(unsent::addFirst);
                 unsent.forEach(pledge -> pledge.lastError = error);
             } else {
+                // The call as a whole was refused, so its unanswered pledges may or may not have executed.
+                for (PendingPledge pledge : unanswered) {
+                    completeAsUnknown(pledge, error);
+                }
                 while (error.getCode() != ErrorCode.ERROR_CODE_TOO_LARGE && !unsent.isEmpty()) {
-                    handleError(unsent.removeFirst(), error);
+                    PendingPledge pledge = unsent.removeFirst();
+                    if (pledge.sendCount == 0) {
+                        fail(pledge, error, 0);
+                    } else {
+                        completeAsUnknown(pledge, error);
+                    }
                 }
             }
             reconnectAtNanos =

@@ -29,20 +29,14 @@ final class ReplicaChannel {
      */
     private static final int PREFETCH_MESSAGE_COUNT = 128;
 
-    private static final int MIN_BULK_MESSAGE_BYTES = 64 << 10;
-
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
     private final String url;
     private final ManagedChannel channel;
     private final Set<Call<?, ?>> openCalls = ConcurrentHashMap.newKeySet();
-    private final CallOptions callOptions = CallOptions.DEFAULT.withStreamTracerFactory(new ProgressTracers(true));
-    private final CallOptions directCallOptions = CallOptions.DEFAULT
-            .withStreamTracerFactory(new ProgressTracers(false))
-            .withExecutor(Runnable::run);
+    private final CallOptions watchedCallOptions = CallOptions.DEFAULT.withStreamTracerFactory(new ProgressTracers());
     private volatile long lastProgressNanos = System.nanoTime();
-    private volatile long lastBulkTransferNanos = System.nanoTime();
 
     /** {@code uri} is a result of {@link #parseUrl}. */
     ReplicaChannel(URI uri, SslContext sslContext, EventLoop eventLoop) {
@@ -72,12 +66,12 @@ final class ReplicaChannel {
 
     /** Starts a call that the failure detector watches and may cancel. */
     <Q, R> Call<Q, R> startCall(MethodDescriptor<Q, R> method, String token, Listener<R> listener) {
-        return startWatchedCall(method, callOptions, token, listener);
+        return startWatchedCall(method, watchedCallOptions, token, listener);
     }
 
     /** Like {@link #startCall}, but saves a thread hand-off: {@code listener} runs on the event loop, and must not block. */
     <Q, R> Call<Q, R> startDirectCall(MethodDescriptor<Q, R> method, String token, Listener<R> listener) {
-        return startWatchedCall(method, directCallOptions, token, listener);
+        return startWatchedCall(method, watchedCallOptions.withExecutor(Runnable::run), token, listener);
     }
 
     private <Q, R> Call<Q, R> startWatchedCall(
@@ -98,7 +92,7 @@ final class ReplicaChannel {
         return call;
     }
 
-    private void recordProgress() {
+    void recordProgress() {
         lastProgressNanos = System.nanoTime();
     }
 
@@ -106,24 +100,17 @@ final class ReplicaChannel {
         return lastProgressNanos;
     }
 
-    long getLastBulkTransferNanos() {
-        return lastBulkTransferNanos;
-    }
-
     boolean hasOpenCalls() {
         return !openCalls.isEmpty();
-    }
-
-    boolean hasOnlyWaitingCalls() {
-        return openCalls.stream().allMatch(call -> call.listener.isWaitingForEvents());
     }
 
     void cancelOpenCalls(String reason) {
         openCalls.forEach(call -> call.cancel(reason));
     }
 
-    void reportSlow(ReplicaChannel target, boolean mayHedge) {
-        openCalls.forEach(call -> call.listener.onSlowReplica(target, mayHedge));
+    void connect() {
+        FrameLogFilter.install();
+        channel.getState(true);
     }
 
     /** Drops a connection that may be half-open. The next call connects again. */
@@ -144,30 +131,12 @@ final class ReplicaChannel {
      * this a slow link would fail over, and start the response again, for ever.
      */
     private final class ProgressTracers extends ClientStreamTracer.Factory {
-        /** False for a pledge stream, whose messages can all be large, and would hide a slow replica. */
-        private final boolean reportsBulkTransfers;
-
-        ProgressTracers(boolean reportsBulkTransfers) {
-            this.reportsBulkTransfers = reportsBulkTransfers;
-        }
-
         @Override
         public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
             return new ClientStreamTracer() {
-                private long messageBytes;
-
-                @Override
-                public void inboundMessage(int sequenceNumber) {
-                    messageBytes = 0;
-                }
-
                 @Override
                 public void inboundWireSize(long byteCount) {
                     recordProgress();
-                    messageBytes += byteCount;
-                    if (reportsBulkTransfers && messageBytes >= MIN_BULK_MESSAGE_BYTES) {
-                        lastBulkTransferNanos = lastProgressNanos;
-                    }
                 }
             };
         }
@@ -180,14 +149,6 @@ final class ReplicaChannel {
         void onClose(Status status, Metadata trailers);
 
         default void onReady() {}
-
-        /** True for a long poll or a subscription. */
-        default boolean isWaitingForEvents() {
-            return false;
-        }
-
-        /** Reports that {@code target} is clearly faster. It runs on the event loop, beside the other callbacks, and may repeat. */
-        default void onSlowReplica(ReplicaChannel target, boolean mayHedge) {}
     }
 
     /** A thread-safe {@link ClientCall} that ignores writes after its cancellation. */

@@ -1,8 +1,5 @@
 package dev.troth.client;
 
-import dev.troth.client.failover.FailoverPolicy;
-import dev.troth.client.failover.HedgeBudget;
-import dev.troth.proto.ApiError;
 import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.TrothGrpc;
@@ -15,49 +12,51 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 
-/** The connections to an organization's replicas. It runs a {@link FailoverPolicy} over them on their event loop. */
+/**
+ * Chooses the replica that takes new calls, and detects one that has stopped answering.
+ *
+ * <p>A slow call proves nothing: long polls and pledges to a distant home are slow by design. So when a replica with
+ * open calls is silent, the pool probes its status. It abandons the replica only if that probe fails and another
+ * replica answers ready. When all replicas are slow, calls stay where they are and add no retries to the overload.
+ */
 final class ReplicaPool implements AutoCloseable {
-    private static final GetStatusRequest PROBE_REQUEST =
-            GetStatusRequest.newBuilder().setProbe(true).build();
+    private static final long CHECK_INTERVAL_MILLIS = 50;
+    private static final Duration ALTERNATIVE_PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
-    /** Covers a TCP and a TLS handshake and the probe itself on a link with a round trip of 300 ms. */
-    private static final Duration MIN_PROBE_TIMEOUT = Duration.ofSeconds(1);
-
     private static final ScheduledThreadPoolExecutor TIMER = createTimer();
 
     /** Not gRPC's shared one, which outlives the client: a JVM delays its exit while a thread waits in native code. */
     private final EventLoop eventLoop = new SingleThreadIoEventLoop(
             null, (ThreadFactory) FrameLogFilter::createIoThread, NioIoHandler.newFactory());
 
-    private final int urlCount;
     private final List<ReplicaChannel> channels;
-    private final FailoverPolicy policy;
+    private final AtomicReference<ReplicaChannel> current;
+    private final Set<ReplicaChannel> channelsUnderCheck = ConcurrentHashMap.newKeySet();
     private final String token;
     private final Duration failoverTimeout;
-    private final Duration probeTimeout;
-    private @Nullable Future<?> nextPoll;
+    private final Future<?> periodicCheck;
     private volatile boolean closed;
 
     ReplicaPool(List<URI> urls, SslContext sslContext, String token, Duration failoverTimeout) {
-        this.urlCount = (int) urls.stream().map(URI::toString).distinct().count();
-        // A single URL may be a load balancer's, where a second connection can reach another replica.
-        List<URI> targets = urls.size() == 1 ? List.of(urls.getFirst(), urls.getFirst()) : urls;
-        this.channels = targets.stream()
+        this.channels = urls.stream()
                 .map(url -> new ReplicaChannel(url, sslContext, eventLoop))
                 .toList();
+        this.current = new AtomicReference<>(channels.getFirst());
         this.token = token;
         this.failoverTimeout = failoverTimeout;
-        this.probeTimeout = failoverTimeout.compareTo(MIN_PROBE_TIMEOUT) > 0 ? failoverTimeout : MIN_PROBE_TIMEOUT;
-        this.policy = new FailoverPolicy(new Connections(), channels.size(), failoverTimeout, System.nanoTime());
-        runOnEventLoop(this::pollPolicy);
+        this.periodicCheck = TIMER.scheduleWithFixedDelay(
+                this::checkSilentReplicas, CHECK_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private static ScheduledThreadPoolExecutor createTimer() {
@@ -77,16 +76,13 @@ final class ReplicaPool implements AutoCloseable {
         schedule(task, delayMillis);
     }
 
+    @SuppressWarnings("NullAway") // The reference never holds null.
     ReplicaChannel getCurrent() {
-        return channels.get(policy.getPreferredIndex());
+        return current.get();
     }
 
-    HedgeBudget getHedgeBudget() {
-        return policy.getHedgeBudget();
-    }
-
-    int getUrlCount() {
-        return urlCount;
+    int getReplicaCount() {
+        return channels.size();
     }
 
     Duration getFailoverTimeout() {
@@ -97,116 +93,94 @@ final class ReplicaPool implements AutoCloseable {
         return closed;
     }
 
-    /** Moves new calls to another replica, unless an earlier failure has already moved them. */
+    /** Moves new calls to the next replica, unless another failure has already moved them. */
     void reportFailure(ReplicaChannel failed) {
-        runOnEventLoop(() -> policy.onCallFailed(channels.indexOf(failed), System.nanoTime()));
+        current.compareAndSet(failed, getSuccessor(failed));
     }
 
-    private void runOnEventLoop(Runnable task) {
-        try {
-            eventLoop.execute(task);
-        } catch (RejectedExecutionException e) {
-            if (!closed) {
-                throw e;
+    private ReplicaChannel getSuccessor(ReplicaChannel channel) {
+        return channels.get((channels.indexOf(channel) + 1) % channels.size());
+    }
+
+    private void checkSilentReplicas() {
+        if (channels.size() == 1) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        for (ReplicaChannel channel : channels) {
+            boolean silent = nowNanos - channel.getLastProgressNanos() > failoverTimeout.toNanos() / 3;
+            if (silent && channel.hasOpenCalls() && channelsUnderCheck.add(channel)) {
+                var _ = checkReplica(channel).whenComplete((_, _) -> channelsUnderCheck.remove(channel));
             }
         }
     }
 
-    private void pollPolicy() {
-        if (nextPoll != null) {
-            nextPoll.cancel(false);
+    private CompletableFuture<Void> checkReplica(ReplicaChannel suspect) {
+        long lastProgressNanos = suspect.getLastProgressNanos();
+        // The TLS handshake of a possible failover overlaps the probe.
+        getSuccessor(suspect).connect();
+        return probe(suspect, failoverTimeout.multipliedBy(2).dividedBy(3)).thenCompose(ready -> {
+            if (ready) {
+                suspect.recordProgress();
+                return CompletableFuture.completedFuture(null);
+            }
+            List<CompletableFuture<Void>> probes = new ArrayList<>();
+            for (ReplicaChannel alternative : channels) {
+                if (!alternative.equals(suspect)) {
+                    probes.add(probe(alternative, ALTERNATIVE_PROBE_TIMEOUT).thenAccept(alternativeReady -> {
+                        if (alternativeReady) {
+                            failOver(suspect, lastProgressNanos, alternative);
+                        }
+                    }));
+                }
+            }
+            return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new));
+        });
+    }
+
+    private synchronized void failOver(ReplicaChannel suspect, long lastProgressNanos, ReplicaChannel alternative) {
+        if (suspect.getLastProgressNanos() == lastProgressNanos) {
+            // Recording progress makes the probes of the other alternatives do nothing.
+            suspect.recordProgress();
+            current.compareAndSet(suspect, alternative);
+            suspect.cancelOpenCalls("the replica failed a status probe");
+            suspect.dropConnection();
         }
-        if (!closed) {
-            nextPoll = eventLoop.schedule(this::pollPolicy, policy.poll(System.nanoTime()), TimeUnit.NANOSECONDS);
-        }
+    }
+
+    private CompletableFuture<Boolean> probe(ReplicaChannel channel, Duration timeout) {
+        var ready = new CompletableFuture<Boolean>();
+        var listener = new ReplicaChannel.Listener<ReplicaStatus>() {
+            @Override
+            public void onMessage(ReplicaStatus status) {
+                ready.complete(status.getReady());
+            }
+
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+                // A definite refusal, such as that of a revoked token, also shows that the replica is serving.
+                var error = trailers.get(CallErrors.ERROR_TRAILER);
+                ready.complete(error != null && !error.getRetryable());
+            }
+        };
+        channel.startProbe(
+                        TrothGrpc.getGetStatusMethod(), CallOptions.DEFAULT.withDeadlineAfter(timeout), token, listener)
+                .sendLast(GetStatusRequest.getDefaultInstance());
+        return ready;
     }
 
     @Override
     public void close() {
         closed = true;
+        periodicCheck.cancel(false);
         channels.forEach(ReplicaChannel::close);
         try {
             for (ReplicaChannel channel : channels) {
                 channel.awaitClosed(CLOSE_TIMEOUT);
             }
-        } catch (InterruptedException e) {
+        } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
         eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(CLOSE_TIMEOUT.toMillis());
-    }
-
-    private final class Connections implements FailoverPolicy.Replicas {
-        @Override
-        public boolean hasOpenCalls(int index) {
-            return channels.get(index).hasOpenCalls();
-        }
-
-        @Override
-        public boolean hasOnlyWaitingCalls(int index) {
-            return channels.get(index).hasOnlyWaitingCalls();
-        }
-
-        @Override
-        public long getLastProgressNanos(int index) {
-            return channels.get(index).getLastProgressNanos();
-        }
-
-        @Override
-        public long getLastBulkTransferNanos(int index) {
-            return channels.get(index).getLastBulkTransferNanos();
-        }
-
-        @Override
-        public void sendProbe(int index) {
-            CallOptions options =
-                    CallOptions.DEFAULT.withDeadlineAfter(probeTimeout).withExecutor(ReplicaPool.this::runOnEventLoop);
-            channels.get(index)
-                    .startProbe(TrothGrpc.getGetStatusMethod(), options, token, new Probe(index))
-                    .sendLast(PROBE_REQUEST);
-        }
-
-        @Override
-        public void leaveReplica(int index, int targetIndex, boolean mayHedge) {
-            channels.get(index).reportSlow(channels.get(targetIndex), mayHedge);
-        }
-
-        @Override
-        public void abandonReplica(int index) {
-            channels.get(index).cancelOpenCalls("the replica failed a status probe");
-            channels.get(index).dropConnection();
-        }
-    }
-
-    private final class Probe implements ReplicaChannel.Listener<ReplicaStatus> {
-        private final int index;
-        private ReplicaStatus response = ReplicaStatus.getDefaultInstance();
-
-        Probe(int index) {
-            this.index = index;
-        }
-
-        @Override
-        public void onMessage(ReplicaStatus status) {
-            response = status;
-        }
-
-        @Override
-        public void onClose(Status status, Metadata trailers) {
-            // A definite refusal, such as that of a revoked token, also shows that the replica is serving.
-            ApiError error = trailers.get(CallErrors.ERROR_TRAILER);
-            if (response.getReady() || (error != null && !error.getRetryable())) {
-                long readLatencyNanos = TimeUnit.MILLISECONDS.toNanos(response.getReadLatencyMillis());
-                policy.onProbeAnswered(index, readLatencyNanos, System.nanoTime());
-            } else {
-                policy.onProbeFailed(index);
-                ReplicaChannel channel = channels.get(index);
-                // Behind a load balancer, only a new connection can reach another replica.
-                boolean reconnects = status.getCode() == Status.Code.DEADLINE_EXCEEDED || urlCount == 1;
-                if (reconnects && !channel.hasOpenCalls()) {
-                    channel.dropConnection();
-                }
-            }
-            pollPolicy();
-        }
     }
 }

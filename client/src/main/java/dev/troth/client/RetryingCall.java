@@ -8,10 +8,8 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -19,10 +17,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sends a request until it has a definite result or its timeout elapses. A hedge is a further attempt that leaves the
- * earlier ones open, at most one for each connection. The result is completed outside the lock.
- */
+/** Sends a request, one attempt at a time, until it has a definite result or its timeout elapses. */
 final class RetryingCall<Q, R> {
     /**
      * @param finalRefusals null for a read
@@ -35,11 +30,7 @@ final class RetryingCall<Q, R> {
             Duration timeout,
             Predicate<R> isProvisional) {
         static <R> Policy<R> forRead(Duration timeout, long waitMillis) {
-            return new Policy<>(null, waitMillis > 0, timeout.plusMillis(waitMillis), response -> false);
-        }
-
-        boolean isLongPoll() {
-            return !isWrite() && awaitsAnnouncement;
+            return new Policy<>(null, waitMillis > 0, timeout.plusMillis(waitMillis), _ -> false);
         }
 
         boolean isWrite() {
@@ -54,17 +45,13 @@ final class RetryingCall<Q, R> {
     private final Policy<R> policy;
     private final CompletableFuture<List<R>> result = new CompletableFuture<>();
 
-    private final Map<ReplicaChannel, ReplicaChannel.Call<Q, R>> openAttempts = new HashMap<>();
-    private final Set<String> unusableUrls = new HashSet<>();
+    // Attempts are sequential, so only the fields that the timeout reads need to be volatile.
+    private final Set<ReplicaChannel> unusableReplicas = new HashSet<>();
     private int failureCount;
-    private boolean retryScheduled;
-    private boolean earlierCopyMayExecute;
-    private @Nullable ApiError lastError;
-    private @Nullable List<R> provisionalResponses;
-    /** A refusal of one attempt that says nothing about the open ones. */
-    private @Nullable ApiError heldRefusal;
-    /** Completes {@link #result}. Once it is set, no attempt starts. */
-    private @Nullable Runnable completion;
+    private volatile boolean earlierCopyMayExecute;
+    private volatile ReplicaChannel.@Nullable Call<Q, R> openCall;
+    private volatile @Nullable ApiError lastError;
+    private volatile @Nullable List<R> provisionalResponses;
 
     private RetryingCall(
             ReplicaPool pool,
@@ -88,132 +75,47 @@ final class RetryingCall<Q, R> {
             Policy<R> policy) {
         var call = new RetryingCall<>(pool, token, method, requestSupplier, policy);
         Future<?> timeout = ReplicaPool.schedule(call::expire, policy.timeout().toMillis());
-        pool.getHedgeBudget().recordRequests(1);
-        call.startAttemptAtCurrentReplica();
-        return call.result.whenComplete((responses, failure) -> timeout.cancel(false));
+        call.startAttempt();
+        return call.result.whenComplete((_, _) -> timeout.cancel(false));
     }
 
-    /** Runs {@code transition} under the lock unless the call is complete, and completes it if that has decided so. */
-    private void updateState(Runnable transition) {
-        Runnable decided;
-        synchronized (this) {
-            if (completion != null) {
-                return;
+    private void startAttempt() {
+        if (pool.isClosed()) {
+            fail(CallErrors.createClosedError());
+        } else if (!result.isDone()) {
+            ReplicaChannel channel = pool.getCurrent();
+            var call = channel.startCall(method, token, new Attempt(channel));
+            openCall = call;
+            call.sendLast(requestSupplier.get());
+            if (result.isDone()) {
+                call.cancel("the call is complete");
             }
-            transition.run();
-            decided = completion;
-            if (decided == null) {
-                return;
-            }
-            openAttempts.values().forEach(call -> call.cancel("the call is complete"));
         }
-        decided.run();
     }
 
-    private void startAttemptAtCurrentReplica() {
-        updateState(() -> {
-            retryScheduled = false;
-            if (pool.isClosed()) {
-                fail(CallErrors.createClosedError());
-            } else {
-                startAttempt(pool.getCurrent());
-            }
-        });
-    }
-
-    /** Returns false if no attempt is needed. */
-    private boolean startAttempt(ReplicaChannel channel) {
-        if (heldRefusal != null || openAttempts.containsKey(channel)) {
-            return false;
-        }
-        var call = channel.startCall(method, token, new Attempt(channel));
-        openAttempts.put(channel, call);
-        call.sendLast(requestSupplier.get());
-        return true;
-    }
-
-    private void scheduleRetry() {
-        if (!retryScheduled) {
-            retryScheduled = true;
-            ReplicaPool.runLater(this::startAttemptAtCurrentReplica, Backoff.drawDelayMillis(++failureCount));
-        }
+    private void retry() {
+        ReplicaPool.runLater(this::startAttempt, Backoff.drawDelayMillis(++failureCount));
     }
 
     private void expire() {
-        updateState(() -> {
-            if (provisionalResponses != null) {
-                succeed(provisionalResponses);
-            } else {
-                fail(CallErrors.createTimeoutError(policy.timeout(), lastError));
-            }
-        });
-    }
-
-    private void succeed(List<R> responses) {
-        completion = () -> result.complete(responses);
+        List<R> responses = provisionalResponses;
+        if (responses != null) {
+            result.complete(responses);
+        } else {
+            fail(CallErrors.createTimeoutError(policy.timeout(), lastError));
+        }
+        var call = openCall;
+        if (call != null) {
+            call.cancel("the timeout elapsed");
+        }
     }
 
     private void fail(ApiError error) {
-        ApiException failure = isDefinite(error) ? new ApiException(error) : new UnknownResultException(error);
-        completion = () -> result.completeExceptionally(failure);
-    }
-
-    private boolean isDefinite(ApiError error) {
         FinalRefusals finalRefusals = policy.finalRefusals();
-        return finalRefusals == null
-                || finalRefusals.isDefinite(error, earlierCopyMayExecute || !openAttempts.isEmpty());
-    }
-
-    private void handleResponses(List<R> responses) {
-        if (responses.stream().anyMatch(policy.isProvisional())) {
-            provisionalResponses = responses;
-            earlierCopyMayExecute = policy.isWrite();
-            scheduleRetry();
-        } else {
-            succeed(responses);
-        }
-    }
-
-    private void handleFailure(ReplicaChannel channel, Status status, Metadata trailers) {
-        ApiError error = CallErrors.toApiError(channel.getUrl(), status, trailers);
-        lastError = error;
-        boolean unknownRound = error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND;
-        earlierCopyMayExecute |= policy.isWrite()
-                && !unknownRound
-                && !FinalRefusals.isRefusal(error)
-                && CallErrors.mayHaveBeenSent(status);
-        if (!error.getRetryable()) {
-            heldRefusal = error;
-            return;
-        }
-        boolean untrusted = CallErrors.isUntrustedServer(status);
-        if (untrusted || status.getCode() == Status.Code.UNIMPLEMENTED) {
-            unusableUrls.add(channel.getUrl());
-        }
-        if (unknownRound && !policy.awaitsAnnouncement()) {
-            fail(error);
-        } else if (unusableUrls.size() == pool.getUrlCount()) {
-            String problem = untrusted
-                    ? "no replica's certificate matches the CA and the URL"
-                    : "no replica implements " + method.getFullMethodName();
-            fail(error.toBuilder()
-                    .setMessage(problem + ": " + error.getMessage())
-                    .build());
-        } else {
-            if (!unknownRound && error.getCode() != ErrorCode.ERROR_CODE_OVERLOADED) {
-                pool.reportFailure(channel);
-            }
-            scheduleRetry();
-        }
-    }
-
-    private void resolveRefusal(ApiError refusal) {
-        if (CallErrors.shouldRetry(refusal, earlierCopyMayExecute)) {
-            heldRefusal = null;
-            scheduleRetry();
-        } else if (openAttempts.isEmpty() || isDefinite(refusal)) {
-            fail(refusal);
-        }
+        result.completeExceptionally(
+                finalRefusals == null || finalRefusals.isDefinite(error, earlierCopyMayExecute)
+                        ? new ApiException(error)
+                        : new UnknownResultException(error));
     }
 
     private final class Attempt implements ReplicaChannel.Listener<R> {
@@ -226,41 +128,52 @@ final class RetryingCall<Q, R> {
 
         @Override
         public void onMessage(R response) {
+            channel.recordProgress();
             responses.add(response);
         }
 
         @Override
-        public boolean isWaitingForEvents() {
-            return policy.isLongPoll();
-        }
-
-        @Override
-        public void onSlowReplica(ReplicaChannel target, boolean mayHedge) {
-            updateState(() -> {
-                if (mayHedge && startAttempt(target)) {
-                    pool.getHedgeBudget().recordHedges(1);
-                }
-            });
-        }
-
-        @Override
         public void onClose(Status status, Metadata trailers) {
-            updateState(() -> {
-                openAttempts.remove(channel);
-                if (!status.isOk()) {
-                    handleFailure(channel, status, trailers);
-                } else if (responses.isEmpty()) {
-                    handleFailure(
-                            channel,
-                            Status.INTERNAL.withDescription("the call ended without a response"),
-                            new Metadata());
-                } else {
-                    handleResponses(responses);
-                }
-                if (completion == null && heldRefusal != null) {
-                    resolveRefusal(heldRefusal);
-                }
-            });
+            if (!status.isOk()) {
+                handleFailure(status, CallErrors.toApiError(channel.getUrl(), status, trailers));
+            } else if (responses.isEmpty()) {
+                onClose(Status.INTERNAL.withDescription("the call ended without a response"), new Metadata());
+            } else if (responses.stream().anyMatch(policy.isProvisional())) {
+                provisionalResponses = responses;
+                earlierCopyMayExecute = policy.isWrite();
+                retry();
+            } else {
+                result.complete(responses);
+            }
+        }
+
+        private void handleFailure(Status status, ApiError error) {
+            boolean unknownRound = error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND;
+            if (!CallErrors.shouldRetry(error, earlierCopyMayExecute)
+                    || (unknownRound && !policy.awaitsAnnouncement())) {
+                channel.recordProgress();
+                fail(error);
+                return;
+            }
+            boolean untrusted = CallErrors.isUntrustedServer(status);
+            if (untrusted || status.getCode() == Status.Code.UNIMPLEMENTED) {
+                unusableReplicas.add(channel);
+            }
+            if (unusableReplicas.size() == pool.getReplicaCount()) {
+                String problem = untrusted
+                        ? "no replica's certificate matches the CA and the URL"
+                        : "no replica implements " + method.getFullMethodName();
+                fail(error.toBuilder()
+                        .setMessage(problem + ": " + error.getMessage())
+                        .build());
+                return;
+            }
+            lastError = error;
+            earlierCopyMayExecute |= policy.isWrite() && !unknownRound && CallErrors.mayHaveBeenSent(status);
+            if (!unknownRound && error.getCode() != ErrorCode.ERROR_CODE_OVERLOADED) {
+                pool.reportFailure(channel);
+            }
+            retry();
         }
     }
 }

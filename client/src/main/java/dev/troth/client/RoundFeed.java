@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
- * A reader of an organization's durable feed of rounds' openings, totals and outcomes. An update has no receipt, so act on
+ * A reader of an organization's durable feed of rounds' openings and outcomes. An update has no receipt, so act on
  * effects and not on outcomes. Not thread-safe.
  */
 public final class RoundFeed {

@@ -15,8 +15,6 @@ import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.GetStatusRequest;
-import dev.troth.proto.ImportSliceRequest;
-import dev.troth.proto.ImportSliceResponse;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListBlocksResponse;
@@ -28,8 +26,6 @@ import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
-import dev.troth.proto.ListTokensRequest;
-import dev.troth.proto.ListTokensResponse;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.Pledge;
@@ -40,8 +36,6 @@ import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
-import dev.troth.proto.RetireOrganizationRequest;
-import dev.troth.proto.Retirement;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.Round;
@@ -49,7 +43,6 @@ import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.TrothGrpc;
-import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.TokenSecrets;
@@ -202,11 +195,9 @@ public final class TrothClient implements AutoCloseable {
                 Thread::startVirtualThread);
     }
 
-    /** Returns whether the status is final. That of an ABANDONED round is, although its outcome is unknown. */
     public static boolean isDecided(Round round) {
         return round.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED
-                || round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED
-                || round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED;
+                || round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED;
     }
 
     public CompletableFuture<ListRoundsResponse> listRounds(ListRoundsRequest request) {
@@ -223,12 +214,7 @@ public final class TrothClient implements AutoCloseable {
 
     /** Completes once a replica has confirmed the subscription. */
     public CompletableFuture<OutcomeSubscription> watchOutcomes(OutcomeSubscription.Listener listener) {
-        return watchOutcomes(WatchOutcomesRequest.getDefaultInstance(), listener);
-    }
-
-    public CompletableFuture<OutcomeSubscription> watchOutcomes(
-            WatchOutcomesRequest request, OutcomeSubscription.Listener listener) {
-        return OutcomeSubscription.start(pool, token, timeout, request, listener);
+        return OutcomeSubscription.start(pool, token, timeout, listener);
     }
 
     /** Completes with the home's answer or, if the timeout elapses while the pledge awaits it, with PENDING. */
@@ -319,23 +305,11 @@ public final class TrothClient implements AutoCloseable {
         return write(TrothGrpc.getAddOrganizationMethod(), organization, FinalRefusals.CREATION);
     }
 
-    public CompletableFuture<ListTokensResponse> listTokens(ListTokensRequest request) {
-        return read(TrothGrpc.getListTokensMethod(), request);
-    }
-
-    public CompletableFuture<ImportSliceResponse> importSlice(ImportSliceRequest request) {
-        return write(TrothGrpc.getImportSliceMethod(), request, FinalRefusals.IMPORT);
-    }
-
-    public CompletableFuture<Retirement> retireOrganization(RetireOrganizationRequest request) {
-        return write(TrothGrpc.getRetireOrganizationMethod(), request, FinalRefusals.NONE);
-    }
-
     /** Requires a client with one URL: a declaration about one disk must never fail over to another replica. */
     public CompletableFuture<ReplicaStatus> declareDiskIntact(DeclareDiskIntactRequest request) {
-        if (pool.getUrlCount() != 1) {
+        if (pool.getReplicaCount() != 1) {
             throw new IllegalStateException(
-                    "declareDiskIntact needs a client with 1 URL; this one has " + pool.getUrlCount());
+                    "declareDiskIntact needs a client with 1 URL; this one has " + pool.getReplicaCount());
         }
         return write(TrothGrpc.getDeclareDiskIntactMethod(), request, FinalRefusals.NONE);
     }
@@ -371,17 +345,15 @@ public final class TrothClient implements AutoCloseable {
     private CompletableFuture<Pledge> verifyPledge(SubmitPledgeRequest request, Pledge pledge) {
         return pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED
                 ? verifyAcceptance(request, pledge.hasReceipt() ? pledge.getReceipt() : null)
-                        .thenApply(unused -> pledge)
+                        .thenApply(_ -> pledge)
                 : CompletableFuture.completedFuture(pledge);
     }
 
     /** An agent gets no receipt that would show it other agents' terms. */
     private CompletableFuture<Round> verifyOutcome(String roundId, Round round) {
-        return isDecided(round)
-                        && round.getStatus() != RoundStatus.ROUND_STATUS_ABANDONED
-                        && (round.hasReceipt() || !round.getReceiptWithheld())
+        return isDecided(round) && (round.hasReceipt() || !round.getReceiptWithheld())
                 ? homeKeys.verify(roundId, this::getFederation, checker -> checker.checkOutcome(roundId, round))
-                        .thenApply(unused -> round)
+                        .thenApply(_ -> round)
                 : CompletableFuture.completedFuture(round);
     }
 
@@ -393,7 +365,7 @@ public final class TrothClient implements AutoCloseable {
     }
 
     private <Q, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request) {
-        return readWithWait(method, 0, unused -> request);
+        return readWithWait(method, 0, _ -> request);
     }
 
     /** A retry asks only for the remainder of {@code waitMillis}, because a second full wait could exceed the timeout. */
@@ -409,7 +381,7 @@ public final class TrothClient implements AutoCloseable {
     }
 
     private <Q, R> CompletableFuture<R> write(MethodDescriptor<Q, R> method, Q request, FinalRefusals finalRefusals) {
-        return write(method, request, finalRefusals, unused -> false);
+        return write(method, request, finalRefusals, _ -> false);
     }
 
     private <Q, R> CompletableFuture<R> write(

@@ -2,7 +2,6 @@ package dev.troth.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.troth.client.failover.FailoverPolicy;
 import dev.troth.proto.Federation;
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.handler.ssl.SslContext;
@@ -24,11 +23,11 @@ public final class TrothClientBuilder {
     private Federation federation = Federation.getDefaultInstance();
     private HomeKeys.Source keySource = HomeKeys.Source.ORGANIZATION;
     private Duration timeout = Duration.ofSeconds(30);
-    private Duration failoverTimeout = FailoverPolicy.DEFAULT_FAILOVER_TIMEOUT;
+    private Duration failoverTimeout = Duration.ofMillis(480);
 
     TrothClientBuilder() {}
 
-    /** Sets the {@code https://host:port} URLs of one organization's replicas. The first is used until it fails or is slow. */
+    /** Sets the {@code https://host:port} URLs of one organization's replicas. The first is used until it fails. */
     public TrothClientBuilder setUrls(List<String> urls) {
         this.urls = List.copyOf(urls);
         return this;
@@ -82,8 +81,8 @@ public final class TrothClientBuilder {
     }
 
     /**
-     * Sets how long a replica may be silent before its calls are cancelled. Default: 480 ms. A replica with open calls is
-     * probed every sixth of it, and its calls are hedged once a probe is late by a twelfth.
+     * Sets how long a replica may be silent before its calls move to another. Default: 480 ms. Two thirds of it must
+     * exceed the round-trip time to the replicas.
      */
     public TrothClientBuilder setFailoverTimeout(Duration failoverTimeout) {
         this.failoverTimeout = requirePositive("failoverTimeout", failoverTimeout);

@@ -16,7 +16,6 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import io.grpc.Status;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -35,12 +34,6 @@ class DefiniteResultTest extends TwoReplicaFixture {
     }
 
     private final FakeHome home = new FakeHome();
-
-    /** A hedge would consume the failures that are scripted for later attempts. HedgingTest covers its results. */
-    @Override
-    TrothClientBuilder newDefaultBuilder() {
-        return super.newDefaultBuilder().setFailoverTimeout(Duration.ofMinutes(10));
-    }
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OK")

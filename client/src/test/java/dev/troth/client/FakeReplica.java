@@ -54,7 +54,6 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     final Queue<String> receivedSecrets = new ConcurrentLinkedQueue<>();
     final Queue<Long> receivedWaitMillis = new ConcurrentLinkedQueue<>();
     volatile boolean paused;
-    volatile boolean ignoresProbes;
     /** Answers a pledge, or throws {@link ApiException}, or a {@link StatusRuntimeException} as a proxy would. */
     volatile Function<SubmitPledgeRequest, Pledge> pledgeHandler = _ -> ACCEPTED;
 
@@ -90,9 +89,7 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
 
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<ReplicaStatus> response) {
-        if (!ignoresProbes) {
-            answer(response, () -> ReplicaStatus.newBuilder().setReady(true).build());
-        }
+        answer(response, () -> ReplicaStatus.newBuilder().setReady(true).build());
     }
 
     @Override

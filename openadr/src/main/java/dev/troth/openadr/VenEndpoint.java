@@ -50,7 +50,7 @@ final class VenEndpoint {
             case "oadrQueryRegistration" -> createRegistration(message, Reply.OK, false);
             case "oadrCreatePartyRegistration" -> registerParty(message);
             case "oadrCancelPartyRegistration" ->
-                createReply("oadrCanceledPartyRegistration", message, checkRegistration(message))
+                createReply("oadrCanceledPartyRegistration", message, checkVenId(message))
                         .appendChildren(listRegistrationIds());
             case "oadrPoll" -> serveIfOwnVenId(message, () -> poll(message, now));
             case "oadrRequestEvent" -> {
@@ -186,22 +186,13 @@ final class VenEndpoint {
         return reply.isOk() ? handler.get() : createResponse(request, reply);
     }
 
-    private Reply checkRegistration(XmlElement request) {
-        Reply reply = checkVenId(request);
-        return reply.isOk() ? checkOwnId(request, "registrationID") : reply;
-    }
-
     private Reply checkVenId(XmlElement request) {
-        return checkOwnId(request, "venID");
-    }
-
-    private Reply checkOwnId(XmlElement request, String name) {
-        String id = request.getOptionalText(EI, name);
-        return id.isEmpty() || id.equals(ven.venId())
+        String venId = request.getOptionalText(EI, "venID");
+        return venId.isEmpty() || venId.equals(ven.venId())
                 ? Reply.OK
                 : new Reply(
                         ResponseCode.INVALID_ID,
-                        name + "=" + InputErrors.quote(id) + ", but this certificate has " + name + "=" + ven.venId());
+                        "venID=" + InputErrors.quote(venId) + ", but this certificate has venID=" + ven.venId());
     }
 
     private XmlElement createResponse(XmlElement request, Reply reply) {

@@ -28,10 +28,10 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.X509KeyManager;
@@ -66,15 +66,15 @@ public final class VtnServer implements AutoCloseable {
 
     private final Vertx vertx;
     private final VenCertificates certificates;
-    private final Map<String, VenQueue> queuesByVenId = new ConcurrentHashMap<>();
+    private final Map<String, VenQueue> queuesByVenId = new HashMap<>();
 
     private VtnServer(VtnSettings settings, TrothClient client) {
         certificates = new VenCertificates(settings.vens());
-        settings.vens().parallelStream().forEach(ven -> {
-            VenEndpoint endpoint = new VenEndpoint(
-                    settings, ven, VenSession.open(client, ven.resourceId(), settings.stateDirectory()));
+        for (VenProfile ven : settings.vens()) {
+            VenEndpoint endpoint =
+                    new VenEndpoint(settings, ven, new VenSession(client, ven.resourceId(), settings.stateDirectory()));
             queuesByVenId.put(ven.venId(), new VenQueue(ven.venId(), endpoint, new Semaphore(MAX_REQUESTS_PER_VEN)));
-        });
+        }
         vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));

@@ -1,30 +1,32 @@
 package dev.troth.audit.bundle;
 
-import dev.troth.core.round.RoundCauses;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.event.BlockEvents;
+import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.stream.BlockProofs;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.AuditBundle;
 import dev.troth.proto.BatchProof;
 import dev.troth.proto.Block;
+import dev.troth.proto.BlockHeader;
 import dev.troth.proto.BundleBlock;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Event;
 import dev.troth.proto.MessageLocation;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /**
  * Writes a round's bundle from its home's blocks. It follows {@code previous_height}, so it reads only the blocks that
- * hold an event of the round or delivered an answer that it logged.
+ * hold an event of the round, and holds one at a time.
  */
 public final class BundleExporter {
     private final LongFunction<ArchivedBlock> readBlock;
@@ -42,7 +44,7 @@ public final class BundleExporter {
         BundleFormat.FIRST_LINE.writeTo(output);
         AuditBundle.newBuilder().setRoundId(roundId).build().writeTo(output);
 
-        BundleKeys.Collector keys = new BundleKeys.Collector();
+        SortedMap<String, Long> lastEpochs = new TreeMap<>();
         for (long height = lastEventHeight; height > 0; ) {
             ArchivedBlock archived = readBlock.apply(height);
             BlockEvents blockEvents = BlockEvents.fromArchive(archived);
@@ -55,26 +57,25 @@ public final class BundleExporter {
                     .setCertificate(archived.getCertificate())
                     .addAllRuns(blockEvents.buildTree(inputs.getSaltSeed()).proveRuns(roundId))
                     .build();
-            keys.addCertificate(block.getCertificate());
-            block.getBatchesList().forEach(batch -> keys.addCertificate(batch.getCertificate()));
+            recordEpoch(block.getCertificate(), lastEpochs);
+            block.getBatchesList().forEach(batch -> recordEpoch(batch.getCertificate(), lastEpochs));
             AuditBundle.newBuilder().addBlocks(block).build().writeTo(output);
             height = events.getFirst().getPreviousHeight();
         }
-        AuditBundle.newBuilder()
-                .addAllKeyHistories(keys.listHistories(getKeyHistory))
-                .build()
-                .writeTo(output);
+        AuditBundle.Builder keys = AuditBundle.newBuilder();
+        lastEpochs.forEach((organizationId, epoch) -> keys.addKeyHistoriesBuilder()
+                .setOrganizationId(organizationId)
+                .addAllEpochEnds(getKeyHistory.apply(organizationId).subList(0, Math.toIntExact(epoch))));
+        keys.build().writeTo(output);
     }
 
     private BundleBlock.Builder proveCauses(ArchivedBlock archived, List<Event> events) {
-        Map<Long, BlockProofs> proofsByHeight = new HashMap<>();
-        proofsByHeight.put(events.getFirst().getHeight(), BlockProofs.fromArchive(archived, getKeyHistory));
+        BlockProofs proofs = BlockProofs.fromArchive(archived, getKeyHistory);
         BundleBlock.Builder block = BundleBlock.newBuilder();
         Map<BatchProof, Integer> batchIndexes = new LinkedHashMap<>();
         for (Event event : events) {
-            for (MessageLocation cause : RoundCauses.listCauses(event)) {
-                BlockProofs proofs = proofsByHeight.computeIfAbsent(
-                        cause.getHeight(), height -> BlockProofs.fromArchive(readBlock.apply(height), getKeyHistory));
+            if (event.getRound().hasCause()) {
+                MessageLocation cause = event.getRound().getCause();
                 block.addCausesBuilder()
                         .setMessage(proofs.getMessageProof(cause))
                         .setBatchIndex(
@@ -85,5 +86,12 @@ public final class BundleExporter {
                 .keySet()
                 .forEach(batch -> block.addBatches(batch.toBuilder().clearKeyHistory()));
         return block;
+    }
+
+    private static void recordEpoch(Certificate certificate, Map<String, Long> lastEpochs) {
+        BlockHeader header = Certificates.getTrustedHeader(certificate);
+        if (header.getKeyEpoch() > 0) {
+            lastEpochs.merge(header.getOrganizationId(), header.getKeyEpoch(), Math::max);
+        }
     }
 }

@@ -1,7 +1,6 @@
 package dev.troth.audit.bundle;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.round.RoundCauses;
 import dev.troth.core.round.RoundReplay;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
@@ -85,8 +84,8 @@ public final class BundleVerifier {
                 if (!RoundReplay.isAllowedInBlock(event.getRound(), rules)) {
                     throw createFailure(event, "needs newer rules than those of its block");
                 }
-                for (MessageLocation cause : RoundCauses.listCauses(event)) {
-                    verifyCause(remainingCauses, event, cause, certificates.batches());
+                if (event.getRound().hasCause()) {
+                    verifyCause(remainingCauses, event, certificates.batches());
                 }
             }
         }
@@ -99,8 +98,7 @@ public final class BundleVerifier {
         }
     }
 
-    /** Returns the events of {@code run}, if the verified {@code header} covers it. */
-    public static List<Event> verifyRun(RunProof run, BlockHeader header) throws VerificationException {
+    private static List<Event> verifyRun(RunProof run, BlockHeader header) throws VerificationException {
         if (!EventTree.computeRoot(run).equals(header.getEventsRoot())) {
             throw new VerificationException(
                     "an event run does not hash to the events_root at height " + header.getHeight());
@@ -130,26 +128,24 @@ public final class BundleVerifier {
         previousEvent = event;
     }
 
-    private void verifyCause(
-            Iterator<BundleCause> remainingCauses, Event event, MessageLocation cause, List<VerifiedBatch> batches)
+    private void verifyCause(Iterator<BundleCause> remainingCauses, Event event, List<VerifiedBatch> batches)
             throws VerificationException {
         BundleCause entry = remainingCauses.hasNext() ? remainingCauses.next() : null;
         if (entry == null || entry.getBatchIndex() < 0 || entry.getBatchIndex() >= batches.size()) {
             throw createFailure(event, "lacks the proof of the message that caused it");
         }
         VerifiedMessage message = batches.get(entry.getBatchIndex()).verifyMessage(entry.getMessage());
+        MessageLocation cause = event.getRound().getCause();
         if (!message.sender().equals(cause.getSender())
                 || !message.receiver().equals(Identifiers.getOrganizationId(roundId))
                 || message.sequence() != cause.getSequence()) {
             throw createFailure(event, "has the proof of another message than its cause");
         }
-        // A round logs a shared answer when it needs it, which may be after later messages of the stream.
-        Long lastSequence =
-                event.getRound().hasCause() ? lastSequenceBySender.put(message.sender(), message.sequence()) : null;
+        Long lastSequence = lastSequenceBySender.put(message.sender(), message.sequence());
         if (lastSequence != null && lastSequence >= message.sequence()) {
             throw createFailure(event, "takes a message from " + message.sender() + " twice or out of stream order");
         }
-        causes.put(cause, message.message());
+        causes.put(cause.toBuilder().setHeight(event.getHeight()).build(), message.message());
     }
 
     private static VerificationException createFailure(Event event, String reason) {

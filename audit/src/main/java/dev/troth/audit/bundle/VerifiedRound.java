@@ -32,14 +32,6 @@ public record VerifiedRound(String roundId, List<CertifiedEvent> events, int cer
         return streamRoundEvents().anyMatch(RoundEvent::hasSettled);
     }
 
-    /** Returns the participants that the home retired. A settled round may lack their effects. */
-    public List<String> listRetiredParticipants() {
-        return streamRoundEvents()
-                .filter(RoundEvent::hasParticipantRetired)
-                .map(RoundEvent::getParticipantRetired)
-                .toList();
-    }
-
     private Stream<RoundEvent> streamRoundEvents() {
         return events.stream().map(certified -> certified.event().getRound());
     }

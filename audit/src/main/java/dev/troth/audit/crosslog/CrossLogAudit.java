@@ -8,7 +8,6 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeSummary;
-import dev.troth.proto.RoundStatus;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,7 +44,7 @@ public final class CrossLogAudit {
     /** Adds an organization whose archive {@link ArchiveReplay} has replayed up to {@code end}. */
     public void addLog(OrganizationLog log, ChainState end, LongFunction<ArchivedBlock> readBlock)
             throws VerificationException {
-        if (entries.put(log.organizationId, AuditedLog.create(log, end, readBlock)) != null) {
+        if (entries.put(log.organizationId, new AuditedLog(log, end, readBlock)) != null) {
             throw new VerificationException("two archives belong to " + log.organizationId);
         }
     }
@@ -62,21 +61,15 @@ public final class CrossLogAudit {
         }
         List<String> missingIds = federation.getOrganizationsList().stream()
                 .map(Organization::getId)
-                .filter(id -> !entries.containsKey(id) && !isRetiredByAll(id))
+                .filter(id -> !entries.containsKey(id))
                 .toList();
         return new Report(decidedRoundCount, effectCount, pendingCount, missingIds, List.copyOf(violations));
-    }
-
-    private boolean isRetiredByAll(String organizationId) {
-        return !entries.isEmpty()
-                && entries.values().stream()
-                        .allMatch(entry -> entry.log().retirementHeights.containsKey(organizationId));
     }
 
     /** One header suffices: it covers the stream's hash chain, and so every message that the receiver has accepted. */
     private void checkSameLog(AuditedLog sender, AuditedLog receiver) {
         String senderId = sender.log().organizationId;
-        Certificate accepted = receiver.lastCertificates().get(senderId);
+        Certificate accepted = receiver.end().getInboxState().getLastCertificate(senderId);
         long height = receiver.getReceivedHeight(senderId);
         if (accepted != null
                 && height <= sender.end().getHeight()
@@ -111,8 +104,7 @@ public final class CrossLogAudit {
                 continue;
             }
             receivers.put(memberId, member);
-            OutcomeSummary applied = member.log().appliedOutcomes.get(roundId);
-            if (applied == null || applied.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED) {
+            if (!member.log().appliedOutcomes.containsKey(roundId)) {
                 report(
                         Promise.ONE_OUTCOME,
                         memberId + " received the outcome of round " + roundId + " and did not apply it");
@@ -148,10 +140,6 @@ public final class CrossLogAudit {
 
     /** From a member's side: what it applied is what the home decided. */
     private void checkAppliedOutcome(AuditedLog member, String roundId, OutcomeSummary applied) {
-        if (applied.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED
-                && member.log().retirementHeights.containsKey(Identifiers.getOrganizationId(roundId))) {
-            return;
-        }
         HomeRound.Decision decision = findDecision(roundId);
         if (decision == null && isAheadOfHome(member, roundId)) {
             pendingCount++;

@@ -44,7 +44,6 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
             report("only one of round " + roundId + " and its owner has logged a decline of pledge " + pledgeId);
         }
         if (round.settled
-                && !round.retiredIds.contains(ownerId)
                 && committed
                 && pledge.issuedKw == 0
                 && !reported

@@ -44,9 +44,6 @@ final class HomeRound {
     final Map<String, Long> cancellationHeights = new LinkedHashMap<>();
 
     final List<SentNotice> notices = new ArrayList<>();
-    /** The participants that were retired before the round settled. */
-    final List<String> retiredIds = new ArrayList<>(0);
-
     boolean settled;
 
     HomeRound(RoundOpened opened) {
@@ -75,8 +72,6 @@ final class HomeRound {
                     notice.getRemainingKw(),
                     notice.getLostNumbersList().stream().map(this::getPledgeId).toList(),
                     height));
-        } else if (event.hasParticipantRetired()) {
-            retiredIds.add(event.getParticipantRetired());
         } else if (event.hasSettled()) {
             settled = true;
         }

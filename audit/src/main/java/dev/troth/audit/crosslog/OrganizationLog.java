@@ -9,7 +9,6 @@ import dev.troth.proto.Event;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeResolved;
 import dev.troth.proto.PledgeTerms;
-import dev.troth.proto.RetirementState;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
@@ -62,9 +61,6 @@ public final class OrganizationLog {
     /** The {@code remaining_kw} of each Notice that was received, by round id. */
     final Map<String, List<Long>> noticeAmountsKw = new HashMap<>();
 
-    /** The height of the last block that took messages from each retired peer. */
-    final Map<String, Long> retirementHeights = new HashMap<>();
-
     final List<Violation> violations = new ArrayList<>();
     private final Map<String, Window> windowsByRound = new HashMap<>();
     private final Set<String> expiringRoundIds = new HashSet<>();
@@ -75,10 +71,6 @@ public final class OrganizationLog {
         String actorId = event.getActorId();
         if (event.getOrganization().hasGenesis()) {
             organizationId = event.getOrganization().getGenesis().getOrganizationId();
-        } else if (event.getOrganization().getRetirementChanged().getState()
-                == RetirementState.RETIREMENT_STATE_RETIRING) {
-            retirementHeights.put(
-                    event.getOrganization().getRetirementChanged().getOrganizationId(), event.getHeight());
         } else if (event.getRound().hasOpened()) {
             homeRounds.put(actorId, new HomeRound(event.getRound().getOpened()));
         } else if (event.hasRound()) {
@@ -129,7 +121,6 @@ public final class OrganizationLog {
                     cancelPledge(pledgeId, resourceId, logged.getHeight());
                 }
             }
-            case ABANDONED -> abandonPledge(pledgeId, event.getAbandoned().getConsumedKw(), resourceId);
             case CONDITION_LOST -> getPledge(pledgeId).conditionLost = true;
             default -> {}
         }
@@ -156,13 +147,6 @@ public final class OrganizationLog {
                 consumeCapacity(pledgeId, resourceId);
             }
             getResource(resourceId).markDeclined(pledge.window, pledge.claimedKw);
-        }
-    }
-
-    private void abandonPledge(String pledgeId, long consumedKw, String resourceId) {
-        if (consumedKw > 0) {
-            getPledge(pledgeId).claimedKw = consumedKw;
-            consumeCapacity(pledgeId, resourceId);
         }
     }
 

@@ -12,7 +12,6 @@ import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundEvent;
-import dev.troth.proto.SharedAnswers;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.TakenVote;
 import dev.troth.proto.Votes;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** One line of English for each event or certified message of a round. */
 public final class EventDescriptions {
@@ -91,9 +89,7 @@ public final class EventDescriptions {
                         + listPledges(event.getPrecommitted().getNumbersList());
             case GRACE_RESTARTED -> "restarted the grace period after a leader change or a jump in block time";
             case GRACE_ELAPSED -> "the grace period elapsed";
-            case PARKED ->
-                (event.getParked().getYields() ? "yielded to another round of the home, and " : "")
-                        + "parked the round until the votes show that it could finalize";
+            case PARKED -> "parked the round until the votes show that it could finalize";
             case DECIDED ->
                 describeOutcome(event.getDecided().getSummary())
                         + (event.getDecided().hasCancelledBy()
@@ -105,7 +101,7 @@ public final class EventDescriptions {
             case ACTIVATED ->
                 "activated the deferred effects of "
                         + listPledges(event.getActivated().getNumbersList());
-            case SETTLED -> "every participant has applied the outcome, or is retired";
+            case SETTLED -> "every participant has applied the outcome";
             case EFFECT_REPORTED ->
                 "reported the effect of "
                         + getPledgeId.apply(event.getEffectReported().getNumber()) + " as "
@@ -121,25 +117,18 @@ public final class EventDescriptions {
             case CONFIRMATION_REQUESTED ->
                 "asked for a fresh answer from "
                         + String.join(", ", event.getConfirmationRequested().getOrganizationIdsList());
-            case CONFIRMED -> describeAnswers(event.getConfirmed());
+            case CONFIRMED ->
+                "answered the request of "
+                        + Times.formatTime(event.getConfirmed().getRequestTimeMillis());
             case CONFIRMATION_TIMED_OUT -> "a grace period passed without a fresh answer from every organization asked";
             case ACTIVATION_APPLIED ->
                 "logged the activation of "
                         + listPledges(event.getActivationApplied().getNumbersList());
-            case TOTAL_SENT -> "announced that " + event.getTotalSent().getPledgedKw() + " kW are pledged";
             case NOTICE_SENT ->
                 "announced that " + event.getNoticeSent().getRemainingKw() + " kW remain, and that "
                         + listPledges(event.getNoticeSent().getLostNumbersList()) + " lost a condition";
-            case PARTICIPANT_RETIRED ->
-                "retired " + event.getParticipantRetired() + ", and abandoned its pledges that had no certified effect";
             case KIND_NOT_SET -> throw new InvariantViolation("a verified event has no kind");
         };
-    }
-
-    private static String describeAnswers(SharedAnswers answers) {
-        return IntStream.range(0, answers.getOrganizationIdsCount())
-                .mapToObj(index -> answers.getOrganizationIds(index) + " (" + answers.getAgeMillis(index) + " ms old)")
-                .collect(Collectors.joining(", ", "had answers from ", ""));
     }
 
     private static String describeOffer(String sender, OfferAnswered answered) {
@@ -148,7 +137,7 @@ public final class EventDescriptions {
                 + describeAnswer(answered.hasRefusal(), answered.getRefusal());
     }
 
-    static String describePledge(String id, PledgeTerms terms) {
+    private static String describePledge(String id, PledgeTerms terms) {
         return "pledge " + id + " (" + terms.getKw() + " kW of " + terms.getResource() + ", "
                 + formatEnum(terms.getEscrow()) + ")";
     }

@@ -1,32 +1,146 @@
 package dev.troth.audit.explain;
 
+import dev.troth.audit.PledgeOutcome;
 import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.audit.bundle.VerifiedRound.CertifiedEvent;
+import dev.troth.ledger.InvariantViolation;
+import dev.troth.proto.Applied;
+import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Event;
+import dev.troth.proto.OfferAnswered;
+import dev.troth.proto.PledgeExplanation;
+import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundExplanation;
+import dev.troth.proto.TimelineEntry;
 import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.json.Times;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
-/** Explains a home's bundle, with one timeline entry per event. */
+/** Folds a verified log into one explanation per pledge and one timeline entry per event. */
 public final class RoundExplainer {
+    private final RoundExplanation.Builder explanation = RoundExplanation.newBuilder();
+    private final List<PledgeExplanation.Builder> offers = new ArrayList<>();
+
+    /** A pledge's number is its index plus 1. */
+    private final List<PledgeExplanation.Builder> accepted = new ArrayList<>();
+
+    /** Why a pledge was withdrawn, by pledge id. */
+    private final Map<String, String> withdrawals = new HashMap<>();
+
     private RoundExplainer() {}
 
     public static RoundExplanation explain(VerifiedRound round) {
-        ExplanationBuilder builder = new ExplanationBuilder();
-        EventDescriptions descriptions = new EventDescriptions(builder::getPledgeId);
+        RoundExplainer explainer = new RoundExplainer();
+        EventDescriptions descriptions =
+                new EventDescriptions(number -> explainer.getPledge(number).getId());
         String homeId = Identifiers.getOrganizationId(round.roundId());
         for (CertifiedEvent certified : round.events()) {
             Event event = certified.event();
             RoundEvent roundEvent = event.getRound();
-            builder.applyEvent(roundEvent, event.getTimeMillis());
-            builder.addTimelineEntry(certified.header())
+            explainer.applyEvent(roundEvent, event.getTimeMillis());
+            explainer.explanation.addTimeline(TimelineEntry.newBuilder()
                     .setSequence(event.getSequence())
+                    .setTimeMillis(event.getTimeMillis())
+                    .setHeight(event.getHeight())
+                    .setKeyEpoch(certified.header().getKeyEpoch())
+                    .setRulesVersion(certified.header().getRulesVersion())
                     .setOrganizationId(
                             roundEvent.hasCause() ? roundEvent.getCause().getSender() : homeId)
                     .setKind(roundEvent.getKindCase().name().toLowerCase(Locale.ROOT))
-                    .setDescription(descriptions.describeEvent(roundEvent));
+                    .setDescription(descriptions.describeEvent(roundEvent)));
         }
-        return builder.finishExplanation(round.roundId(), round.isSettled()).build();
+        explainer.offers.forEach(explainer.explanation::addPledges);
+        return explainer
+                .explanation
+                .setRoundId(round.roundId())
+                .setSettled(round.isSettled())
+                .build();
+    }
+
+    private void applyEvent(RoundEvent event, long timeMillis) {
+        switch (event.getKindCase()) {
+            case OPENED -> explanation.setTerms(event.getOpened().getTerms());
+            case OFFER_ANSWERED -> addOffer(event.getCause().getSender(), event.getOfferAnswered(), timeMillis);
+            case WITHDRAW_ANSWERED -> {
+                if (!event.getWithdrawAnswered().hasRefusal()) {
+                    withdrawals.put(
+                            getPledge(event.getWithdrawAnswered().getNumber()).getId(),
+                            "withdrawn at " + Times.formatTime(timeMillis));
+                }
+            }
+            case DECIDED -> applyDecision(event.getDecided());
+            case APPLIED -> {
+                Applied applied = event.getApplied();
+                Stream.concat(applied.getCommittedList().stream(), applied.getReleasedList().stream())
+                        .forEach(number -> getPledge(number).setAppliedAtMillis(applied.getTimeMillis()));
+            }
+            case EFFECT_REPORTED ->
+                getPledge(event.getEffectReported().getNumber())
+                        .setEffectResponse(event.getEffectReported().getResponse());
+            default -> {}
+        }
+    }
+
+    private void addOffer(String sender, OfferAnswered answered, long timeMillis) {
+        PledgeExplanation.Builder pledge = PledgeExplanation.newBuilder()
+                .setId(Identifiers.join(sender, answered.getOffer().getName()))
+                .setTerms(answered.getOffer().getTerms())
+                .setAnsweredAtMillis(timeMillis);
+        offers.add(pledge);
+        if (answered.hasRefusal()) {
+            pledge.setRefusal(answered.getRefusal())
+                    .setReason("refused: " + answered.getRefusal().getMessage());
+            return;
+        }
+        accepted.add(pledge.setReason("accepted; the log ends before the round's outcome"));
+        if (!pledge.getTerms().getReplaces().isEmpty()) {
+            withdrawals.put(
+                    pledge.getTerms().getReplaces(),
+                    "replaced by " + pledge.getId() + " at " + Times.formatTime(timeMillis));
+        }
+    }
+
+    private void applyDecision(RoundDecided decision) {
+        explanation.setOutcome(decision.getSummary());
+        for (PledgeOutcome outcome : PledgeOutcome.listAll(decision.getDispositions())) {
+            PledgeExplanation.Builder pledge = getPledge(outcome.number()).setDisposition(outcome.disposition());
+            pledge.setCommittedKw(outcome.getCommittedKw(pledge.getTerms().getKw()))
+                    .setReason(describeDisposition(pledge, outcome.detail()));
+        }
+    }
+
+    private String describeDisposition(PledgeExplanation.Builder pledge, DispositionDetail detail) {
+        String falseCondition = detail.getReason().isEmpty() ? "" : ": " + detail.getReason();
+        return switch (pledge.getDisposition()) {
+            case DISPOSITION_COMMITTED ->
+                (pledge.getTerms().hasCondition() ? "its condition held" : "it had no condition")
+                        + (detail.getCommittedKw() > 0 ? "; the round's cap reduced it" : "")
+                        + (detail.getDeferred()
+                                ? "; its effect waited for the organizations that its condition rests on"
+                                : "");
+            case DISPOSITION_CONDITION_UNMET -> "its condition was false" + falseCondition;
+            case DISPOSITION_CAPACITY_TAKEN ->
+                "its shared capacity was taken by " + String.join(", ", detail.getTakenByList());
+            case DISPOSITION_UNCONFIRMED -> "its shared capacity was not locked within the grace period";
+            case DISPOSITION_WITHDRAWN -> Objects.requireNonNull(withdrawals.get(pledge.getId()));
+            case DISPOSITION_ROUND_ABORTED ->
+                "the round " + EventDescriptions.describeOutcome(explanation.getOutcome())
+                        + (falseCondition.isEmpty() ? "" : "; its condition was false" + falseCondition);
+            case DISPOSITION_SURPLUS -> "the round reached its cap with pledges earlier in the merit order";
+            case DISPOSITION_DECLINED -> "it was declined before the decision";
+            case DISPOSITION_UNSPECIFIED, UNRECOGNIZED ->
+                throw new InvariantViolation("the verified outcome gives pledge " + pledge.getId() + " no disposition");
+        };
+    }
+
+    private PledgeExplanation.Builder getPledge(int number) {
+        return accepted.get(number - 1);
     }
 }

@@ -45,15 +45,10 @@ public final class ArchiveReplay {
 
     /** A serial stage keeps one thread, and so its state stays in one core's cache (journal/recovery-time.md). */
     private record Threads(
-            ExecutorService prepare,
-            ExecutorService execute,
-            ExecutorService home,
-            ExecutorService seal,
-            ExecutorService shared)
+            ExecutorService prepare, ExecutorService execute, ExecutorService seal, ExecutorService shared)
             implements AutoCloseable {
         static Threads create() {
             return new Threads(
-                    Executors.newSingleThreadExecutor(),
                     Executors.newSingleThreadExecutor(),
                     Executors.newSingleThreadExecutor(),
                     Executors.newSingleThreadExecutor(),
@@ -62,7 +57,7 @@ public final class ArchiveReplay {
 
         @Override
         public void close() {
-            List.of(prepare, execute, home, seal, shared).forEach(ExecutorService::close);
+            List.of(prepare, execute, seal, shared).forEach(ExecutorService::close);
         }
     }
 
@@ -90,7 +85,7 @@ public final class ArchiveReplay {
         this.federation = federation;
         this.readBlock = readBlock;
         this.store = store;
-        this.executor = BlockExecutor.load(store, threads.home());
+        this.executor = BlockExecutor.load(store);
         this.threads = threads;
     }
 

@@ -40,8 +40,7 @@ class DeclineAuditTest extends AuditScenario {
         assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(12, 17, 0, List.of(), List.of()));
         assertThat(observed)
                 .containsAll(EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY))
-                .containsAll(EnumSet.complementOf(
-                        EnumSet.of(NoticeReason.NOTICE_REASON_ABANDONED, NoticeReason.UNRECOGNIZED)))
+                .containsAll(EnumSet.complementOf(EnumSet.of(NoticeReason.UNRECOGNIZED)))
                 .contains(ABORT_REASON_EXPIRED, DISPOSITION_DECLINED, EscrowEvent.KindCase.COMMITMENTS_PRUNED);
     }
 

@@ -23,12 +23,10 @@ import picocli.CommandLine.Spec;
 /** {@code troth organization}. */
 @Command(
         name = "organization",
-        description = "Generate an organization's keys, replace its CA, admit or retire another, or leave.",
+        description = "Generate an organization's keys, replace its CA, or admit another organization.",
         subcommands = {
             OrganizationCommand.InitCommand.class,
             OrganizationCommand.AdmitCommand.class,
-            RetireCommand.class,
-            LeaveCommand.class,
             OrganizationCommand.RotateCaCommand.class
         })
 public final class OrganizationCommand {

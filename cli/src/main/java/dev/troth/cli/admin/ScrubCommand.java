@@ -69,10 +69,10 @@ final class ScrubCommand extends ClientCommand {
     /** Returns numbers that change as long as a replica reads, repairs or fetches a required block. */
     private static List<Long> measureProgress(List<ReplicaStatus> statuses, long requiredHeight) {
         return statuses.stream()
-                .map(status -> status.getArchive().getScrubbedHeight()
-                        + Math.min(status.getArchive().getDurableHeight(), requiredHeight)
-                        - status.getArchive().getDamagedBlockCount()
-                        - status.getMissingBlockCount())
+                .map(ReplicaStatus::getArchive)
+                .map(archive -> archive.getScrubbedHeight()
+                        + Math.min(archive.getDurableHeight(), requiredHeight)
+                        - archive.getDamagedBlockCount())
                 .toList();
     }
 

@@ -1,36 +1,24 @@
 package dev.troth.cli.admin;
 
 import static dev.troth.client.TrothClient.await;
-import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
-import dev.troth.cli.common.Table;
-import dev.troth.cli.common.TimeOptions;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.CreateTokenRequest;
-import dev.troth.proto.ListTokensRequest;
-import dev.troth.proto.ListTokensResponse;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.Token;
-import dev.troth.protocol.json.Times;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code troth token}. */
 @Command(
         name = "token",
-        description = "Create, list and revoke bearer tokens.",
-        subcommands = {
-            TokenCommand.CreateCommand.class,
-            TokenCommand.ListCommand.class,
-            TokenCommand.RevokeCommand.class
-        })
+        description = "Create and revoke bearer tokens.",
+        subcommands = {TokenCommand.CreateCommand.class, TokenCommand.RevokeCommand.class})
 public final class TokenCommand {
     enum TokenRole {
         ADMIN,
@@ -64,55 +52,14 @@ public final class TokenCommand {
                 description = "Its holder, as resources list agents. Default: the token's name.")
         String subject = "";
 
-        @Option(
-                names = "--expires",
-                paramLabel = "TIME",
-                description = "When it is revoked, such as +90d. Default: never.")
-        @Nullable
-        String expiry;
-
-        @Mixin
-        TimeOptions times = new TimeOptions();
-
         @Override
         protected int execute(TrothClient client) {
             Token created = await(client.createToken(CreateTokenRequest.newBuilder()
                     .setName(resolveOwnName(token))
                     .setRole(Role.valueOf("ROLE_" + role))
                     .setSubject(subject)
-                    .setExpiresAtMillis(expiry == null ? 0 : times.resolveMillis("--expires", expiry))
                     .build()));
             print(created, out -> out.println(created.getSecret()));
-            return ExitStatus.SUCCESS;
-        }
-    }
-
-    @Command(name = "list", description = "List the tokens, without their secrets.")
-    static final class ListCommand extends ClientCommand {
-        @Override
-        protected int execute(TrothClient client) {
-            var table = new Table("TOKEN", "ROLE", "SUBJECT", "EXPIRES", "STATUS");
-            String cursor = "";
-            do {
-                ListTokensResponse page = await(client.listTokens(
-                        ListTokensRequest.newBuilder().setAfter(cursor).build()));
-                for (Token token : page.getTokensList()) {
-                    print(
-                            token,
-                            _ -> table.addRow(
-                                    token.getName(),
-                                    formatEnum(token.getRole()),
-                                    token.getSubject(),
-                                    token.getExpiresAtMillis() == 0
-                                            ? "never"
-                                            : Times.formatTime(token.getExpiresAtMillis()),
-                                    token.getRevoked() ? "revoked" : "valid"));
-                }
-                cursor = page.getNextCursor();
-            } while (!cursor.isEmpty());
-            if (!json) {
-                table.print(getOut());
-            }
             return ExitStatus.SUCCESS;
         }
     }

@@ -15,7 +15,6 @@ import dev.troth.proto.RoundTerms;
 import dev.troth.proto.TimelineEntry;
 import dev.troth.protocol.json.Times;
 import java.io.PrintWriter;
-import java.util.List;
 
 /** Formats a verified round for a terminal. */
 final class BundleText {
@@ -23,29 +22,20 @@ final class BundleText {
 
     static String summarize(VerifiedRound round) {
         RoundDecided decision = round.findDecision();
-        List<String> retiredIds = round.listRetiredParticipants();
         BlockHeader last = round.events().getLast().header();
         return "round " + round.roundId() + " "
                 + (decision == null ? "is undecided" : EventDescriptions.describeOutcome(decision.getSummary()))
-                + (round.isSettled() ? " and is settled" : " and is NOT settled")
-                + (retiredIds.isEmpty() ? "; " : " without retired " + String.join(", ", retiredIds) + "; ")
+                + (round.isSettled() ? " and is settled; " : " and is NOT settled; ")
                 + round.events().size() + " events and " + round.certificateCount() + " certificates through height "
                 + last.getHeight() + " (" + Times.formatTime(last.getTimeMillis()) + ")";
     }
 
-    static void printExplanation(CheckedBundle bundle, RoundExplanation explanation, PrintWriter out) {
+    static void printExplanation(VerifiedRound round, RoundExplanation explanation, PrintWriter out) {
         RoundTerms terms = explanation.getTerms();
-        out.println(bundle.summary());
-        bundle.remarks().forEach(out::println);
+        out.println(summarize(round));
         out.println("target " + Quantities.formatPower(terms.getTargetKw()) + ", " + Text.formatTerms(terms));
 
-        Table timeline = new Table(
-                explanation.getParticipantId().isEmpty() ? "EVENT" : "MESSAGE",
-                "TIME",
-                "HEIGHT",
-                "KEY EPOCH",
-                "ORGANIZATION",
-                "DESCRIPTION");
+        Table timeline = new Table("EVENT", "TIME", "HEIGHT", "KEY EPOCH", "ORGANIZATION", "DESCRIPTION");
         for (TimelineEntry entry : explanation.getTimelineList()) {
             timeline.addRow(
                     entry.getSequence(),

@@ -1,19 +1,17 @@
 package dev.troth.cli.audit;
 
 import com.google.protobuf.ByteString;
-import dev.troth.audit.bundle.BundleFormat;
-import dev.troth.audit.export.ArchiveExporter;
-import dev.troth.audit.export.IndexedHeights;
+import dev.troth.audit.bundle.ArchiveExporter;
+import dev.troth.audit.bundle.BundleVerifier;
+import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.cli.common.ConnectionOptions;
 import dev.troth.cli.common.Reference;
 import dev.troth.client.TrothClient;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.CorruptBlockException;
-import dev.troth.node.deployment.BackupIndex;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
-import dev.troth.node.deployment.DeploymentException;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
@@ -44,14 +42,9 @@ final class ExportCommand extends VerifyingCommand {
     @Option(
             names = "--archive",
             paramLabel = "DIRECTORY",
-            description = "Read this archive of a replica or a backup, and contact no replica.")
+            description = "Read this archive of the home, and contact no replica.")
     @Nullable
     Path archiveDirectory;
-
-    @Option(
-            names = "--participant",
-            description = "Export the part of --organization, or of the archive's owner, without the round's home.")
-    boolean participant;
 
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -59,82 +52,56 @@ final class ExportCommand extends VerifyingCommand {
     @Override
     void execute() throws VerificationException, IOException {
         String roundId = round.toId(connection.getOrganizationId(round.organizationId()));
-        ByteString file = readBundle(roundId);
-        CheckedBundle bundle = CheckedBundle.verify(connection.readFederation(), file);
-        if (!bundle.roundId().equals(roundId)) {
-            throw new VerificationException("the bundle is of round " + bundle.roundId() + ", not of " + roundId);
-        }
-        if (BundleFormat.isParticipantBundle(file) != participant) {
-            throw new VerificationException(
-                    "the replica sent another kind of bundle than participant=" + participant + " requests");
+        String homeId = Identifiers.getOrganizationId(roundId);
+        Path directory = archiveDirectory != null ? archiveDirectory : findArchiveOfStoppedHome(homeId);
+        ByteString bundle = directory != null ? readFromArchive(roundId, directory) : fetchFromHome(roundId, homeId);
+
+        VerifiedRound verified = BundleVerifier.verify(connection.readFederation(), bundle);
+        if (!verified.roundId().equals(roundId)) {
+            throw new VerificationException("the bundle is of round " + verified.roundId() + ", not of " + roundId);
         }
         try (OutputStream output = Files.newOutputStream(outputFile)) {
-            file.writeTo(output);
+            bundle.writeTo(output);
         }
-        getOut().println("wrote " + outputFile + " (" + file.size() + " bytes): " + bundle.summary());
-        // The file is kept, because certified messages that disagree are the evidence of a fault.
-        bundle.requireAgreement();
-        if (!bundle.isSettled()) {
+        getOut().println("wrote " + outputFile + " (" + bundle.size() + " bytes): " + BundleText.summarize(verified));
+        if (!verified.isSettled()) {
             getErr().println(
                             "troth: the round is not settled, so `troth audit verify` accepts this bundle only with --allow-unsettled");
         }
     }
 
-    private ByteString readBundle(String roundId) throws IOException {
-        if (archiveDirectory != null) {
-            return readFromArchive(roundId, archiveDirectory);
-        }
-        String sourceId = participant ? connection.getOrganizationId(null) : Identifiers.getOrganizationId(roundId);
-        Path directory = findArchiveIfStopped(sourceId);
-        if (directory != null) {
-            return readFromArchive(roundId, directory);
-        }
-        try (TrothClient client = connection.connect(sourceId)) {
-            return TrothClient.await(client.exportRound(ExportRoundRequest.newBuilder()
-                    .setRoundId(roundId)
-                    .setParticipant(participant)
-                    .build()));
-        }
-    }
-
-    private @Nullable Path findArchiveIfStopped(String organizationId) {
+    private @Nullable Path findArchiveOfStoppedHome(String homeId) {
         Cluster cluster = connection.openCluster();
         if (cluster == null) {
             return null;
         }
-        ClusterOrganization organization = cluster.getOrganization(organizationId);
-        return organization.replicas().stream().anyMatch(ClusterReplica::isRunning)
+        ClusterOrganization home = cluster.getOrganization(homeId);
+        return home.replicas().stream().anyMatch(ClusterReplica::isRunning)
                 ? null
-                : AuditFiles.findArchive(organization).orElse(null);
+                : AuditFiles.findArchive(home).orElse(null);
     }
 
-    private ByteString readFromArchive(String roundId, Path directory) throws IOException {
-        var exporter = new ArchiveExporter(AuditFiles.openArchive(directory), roundId, readIndex(roundId, directory));
+    private ByteString fetchFromHome(String roundId, String homeId) {
+        try (TrothClient client = connection.connect(homeId)) {
+            return TrothClient.await(client.exportRound(
+                    ExportRoundRequest.newBuilder().setRoundId(roundId).build()));
+        }
+    }
+
+    private static ByteString readFromArchive(String roundId, Path directory) throws IOException {
+        ArchiveExporter exporter = new ArchiveExporter(AuditFiles.openArchive(directory));
         ByteString.Output bundle = ByteString.newOutput();
         try {
-            if (participant && exporter.getOrganizationId().equals(Identifiers.getOrganizationId(roundId))) {
-                throw InputErrors.create(directory + " is the archive of the round's home; omit --participant");
-            }
-            if (!(participant ? exporter.exportAsParticipant(bundle) : exporter.exportAsHome(bundle))) {
+            long lastEventHeight = exporter.findLastEventHeight(roundId);
+            if (lastEventHeight == 0) {
                 throw InputErrors.create(
-                        directory + " has no round " + roundId
-                                + (participant
-                                        ? ""
-                                        : "; only the archive of a round's home has its log, and any other needs --participant"));
+                        directory + " has no round " + roundId + "; only the archive of a round's home has its log");
             }
+            exporter.export(roundId, lastEventHeight, bundle);
         } catch (CorruptBlockException e) {
             throw InputErrors.create(
                     directory + ": " + e.getMessage() + "; give another replica's archive with --archive");
         }
         return bundle.toByteString();
-    }
-
-    private IndexedHeights readIndex(String roundId, Path directory) {
-        try {
-            return BackupIndex.findRound(directory, roundId);
-        } catch (DeploymentException e) {
-            getErr().println("troth: searching the archive without its index: " + e.getMessage());
-            return IndexedHeights.NONE;
-        }
     }
 }

@@ -12,9 +12,7 @@ import picocli.CommandLine.Command;
             AlignedCommand.class,
             GridlockCommand.class,
             FailoverCommand.class,
-            FaultsCommand.class,
             PathsCommand.class,
-            OverloadCommand.class,
             RecoveryCommand.class,
             GrowthCommand.class
         })

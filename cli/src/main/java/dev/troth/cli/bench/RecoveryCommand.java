@@ -73,9 +73,6 @@ final class RecoveryCommand implements Callable<Integer> {
                         .put("load_average", Math.round(loadAverage));
                 spec.commandLine().getOut().println(report.encode());
             }
-            if (scenario == Scenario.EMPTY_DISK) {
-                spec.commandLine().getOut().println(benchmark.measureReadiness().encode());
-            }
         }
         return ExitStatus.SUCCESS;
     }

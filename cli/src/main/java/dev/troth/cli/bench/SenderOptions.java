@@ -45,12 +45,6 @@ final class SenderOptions {
     int openRoundCount;
 
     @Option(
-            names = "--new-rounds",
-            paramLabel = "N",
-            description = "Further rounds that open during the measured time and get one pledge at once. Default: 0.")
-    int newRoundCount;
-
-    @Option(
             names = "--delivery-delay",
             paramLabel = "DURATION",
             description =
@@ -95,7 +89,6 @@ final class SenderOptions {
                 Duration.ofMillis(requireInRange("--batch-interval-ms", batchIntervalMillis, 0, 1_000)),
                 grid,
                 requireInRange("--open-rounds", openRoundCount, 0, MAX_ROUND_COUNT),
-                requireInRange("--new-rounds", newRoundCount, 0, MAX_ROUND_COUNT),
                 deliveryDelay,
                 setupSeconds == null
                         ? null

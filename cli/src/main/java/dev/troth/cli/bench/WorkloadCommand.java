@@ -13,19 +13,15 @@ import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.TemporaryCluster;
-import dev.troth.node.warmup.Warmup;
 import dev.troth.proto.LaunchSettings;
 import dev.troth.testkit.load.BenchmarkSeries;
 import dev.troth.testkit.load.LoadOptions;
-import dev.troth.testkit.load.SharedStart;
 import dev.troth.testkit.workload.Traffic;
 import dev.troth.testkit.workload.Workload;
 import io.vertx.core.json.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -87,14 +83,6 @@ abstract class WorkloadCommand implements Callable<Integer> {
                     "Repeat with consecutive seeds and no further ramp, and check all runs at the end. Default: 1.")
     int runCount = 1;
 
-    @Option(
-            names = "--start-at",
-            paramLabel = "TIME",
-            split = ",",
-            description = "Start each run's load at these times, such as 2030-01-01T12:00:00Z, so that several drivers"
-                    + " with different seeds can load one cluster together.")
-    List<Instant> startTimes = new ArrayList<>();
-
     @Option(names = "--round-size", paramLabel = "N", description = "The mean number of pledges a round. Default: 40.")
     int meanRoundSize = 40;
 
@@ -126,26 +114,15 @@ abstract class WorkloadCommand implements Callable<Integer> {
                         size.getOrganizationCount(DEFAULT_ORGANIZATION_COUNT), size.getReplicaCounts())
                 .withRules(rulesOption.getRules());
         try (TemporaryCluster temporary = TemporaryCluster.create(shape)) {
-            // A benchmark measures the options of a lasting cluster, without the warm-up's CPU time.
-            Cluster cluster = temporary.getCluster();
-            cluster.setLaunchSettings(LaunchSettings.getDefaultInstance());
-            launchOptions.applyTo(cluster);
-            LaunchSettings requested = cluster.getLaunchSettings();
-            cluster.setLaunchSettings(requested.toBuilder()
-                    .clearJvmOptions()
-                    .addJvmOptions(Warmup.DISABLING_OPTION)
-                    .addAllJvmOptions(requested.getJvmOptionsList())
-                    .build());
-            return runOn(cluster, /* temporary= */ true);
+            // A benchmark measures the options of a lasting cluster.
+            temporary.getCluster().setLaunchSettings(LaunchSettings.getDefaultInstance());
+            launchOptions.applyTo(temporary.getCluster());
+            return runOn(temporary.getCluster(), /* temporary= */ true);
         }
     }
 
     private int runOn(Cluster cluster, boolean temporary) {
         requireInRange("--runs", runCount, 1, MAX_RUN_COUNT);
-        if (!startTimes.isEmpty() && startTimes.size() != runCount) {
-            throw new IllegalArgumentException("--start-at has " + startTimes.size() + " times, but --runs=" + runCount
-                    + " needs one for each run");
-        }
         Workload workload = createWorkload(createTraffic(cluster, 0));
         LoadOptions options =
                 senderOptions.toLoadOptions(grid, runCount * workload.pledges().size());
@@ -155,10 +132,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
         }
         List<JsonObject> reports;
         try (BenchmarkSeries series = new BenchmarkSeries(cluster, options, this::printProgress)) {
-            boolean drained = series.runWorkload(workload, findSharedStart(0));
+            boolean drained = series.runWorkload(workload);
             for (int runIndex = 1; drained && runIndex < runCount; runIndex++) {
-                drained =
-                        series.runWorkload(createWorkload(createTraffic(cluster, runIndex)), findSharedStart(runIndex));
+                drained = series.runWorkload(createWorkload(createTraffic(cluster, runIndex)));
             }
             reports = series.checkRuns();
         } finally {
@@ -168,10 +144,6 @@ abstract class WorkloadCommand implements Callable<Integer> {
         }
         reports.forEach(report -> spec.commandLine().getOut().println(report.encode()));
         return reports.getLast().getBoolean("correct") ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
-    }
-
-    private @Nullable SharedStart findSharedStart(int runIndex) {
-        return startTimes.isEmpty() ? null : new SharedStart(startTimes.get(runIndex), seed + runIndex);
     }
 
     private Traffic createTraffic(Cluster cluster, int runIndex) {

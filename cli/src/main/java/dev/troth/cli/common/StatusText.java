@@ -49,12 +49,12 @@ public final class StatusText {
                     status.getRelease().isEmpty() ? "0.1.0" : status.getRelease(),
                     Math.max(1, status.getRulesVersion()),
                     reachableCount + "/" + status.getPeersCount(),
-                    status.getWaitReason().isEmpty() ? describeProblems(status) : status.getWaitReason());
+                    status.getWaitReason().isEmpty() ? describePeers(status) : status.getWaitReason());
         }
         table.print(out);
     }
 
-    private static String describeProblems(ReplicaStatus status) {
+    private static String describePeers(ReplicaStatus status) {
         List<String> unreachableIds = new ArrayList<>();
         List<String> unknownIds = new ArrayList<>();
         List<String> proxiedIds = new ArrayList<>();
@@ -72,9 +72,6 @@ public final class StatusText {
             }
         }
         List<String> clauses = new ArrayList<>();
-        if (status.getDegraded()) {
-            clauses.add("degraded: much slower than the other replicas");
-        }
         if (!unreachableIds.isEmpty()) {
             clauses.add("cannot reach " + String.join(", ", unreachableIds));
         }
@@ -86,9 +83,6 @@ public final class StatusText {
         }
         if (!outdatedIds.isEmpty()) {
             clauses.add("older rules at " + String.join(", ", outdatedIds));
-        }
-        if (status.getRetiredPeerIdsCount() > 0) {
-            clauses.add("retired " + String.join(", ", status.getRetiredPeerIdsList()));
         }
         return String.join("; ", clauses);
     }

@@ -66,8 +66,6 @@ public final class EffectsCommand extends ClientCommand {
     private static String describe(EffectNotice notice) {
         String explanation = switch (notice.getReason()) {
             case NOTICE_REASON_DECLINED -> "it was declined, so do not deliver it";
-            case NOTICE_REASON_ABANDONED ->
-                "the round's home was retired before it activated the effect, so do not deliver it";
             case NOTICE_REASON_EXPIRED -> "its window had ended, so do not deliver it";
             case NOTICE_REASON_CONDITION_LOST -> "its condition no longer holds";
             case NOTICE_REASON_TARGET_LOST -> "its round is below the target";

@@ -8,9 +8,7 @@ import dev.troth.cli.common.Text;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
-import dev.troth.proto.RoundStatus;
 import dev.troth.protocol.Identifiers;
-import dev.troth.protocol.json.Times;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -18,8 +16,6 @@ import java.util.stream.Stream;
 
 /** Prints rounds and pledges for a terminal. */
 public final class RoundText {
-    static final String ABANDONED = "the outcome is unknown, because the home is retired";
-
     private RoundText() {}
 
     /** Returns one line that says where the round stands, as {@code organizationId} reported it. */
@@ -36,7 +32,6 @@ public final class RoundText {
                     line.append(", " + formatPower(round.getShortfallKw()) + " short of " + target);
                 }
             }
-            case ROUND_STATUS_ABANDONED -> line.append(ABANDONED);
             default -> {
                 line.append(formatPower(round.getPledgedKw()) + " pledged" + formatPledgedScope(round, organizationId)
                         + ", ");
@@ -44,22 +39,12 @@ public final class RoundText {
                     line.append(formatPower(round.getHoldingKw()) + " with conditions met, ");
                 }
                 line.append("target " + target);
-                if (round.hasReportedKw() && !round.getPledgedBy().isEmpty()) {
-                    line.append(formatTotal(round.getReportedKw(), round.getReportedAtMillis()));
-                }
             }
         }
         if (round.getWaitingForCount() > 0) {
             line.append("; waiting for " + String.join(", ", round.getWaitingForList()));
         }
-        if (round.getRetiredParticipantsCount() > 0) {
-            line.append("; retired: " + String.join(", ", round.getRetiredParticipantsList()));
-        }
         return Text.sanitize(line.toString());
-    }
-
-    static String formatTotal(long reportedKw, long reportedAtMillis) {
-        return "; " + formatPower(reportedKw) + " pledged in all at " + Times.formatTime(reportedAtMillis);
     }
 
     /** Returns what declines have left of a finalized round, or nothing if there were none. */
@@ -71,12 +56,6 @@ public final class RoundText {
         return " (" + formatPower(round.getRemainingKw()) + " remain" + (isBelowTarget ? ", BELOW TARGET)" : ")");
     }
 
-    static String formatCommittedPower(Round round) {
-        return round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED
-                ? "unknown"
-                : formatPower(round.getCommittedKw()) + formatRemainder(round);
-    }
-
     /** Away from the round's home, {@code pledged_kw} covers only the reporting organization's pledges. */
     static String formatPledgedScope(Round round, String organizationId) {
         return Identifiers.getOrganizationId(round.getId()).equals(organizationId) ? "" : " by " + organizationId;
@@ -85,10 +64,6 @@ public final class RoundText {
     static void print(Round round, String organizationId, PrintWriter out) {
         out.println(summarize(round, organizationId));
         out.println(Text.formatTerms(round.getTerms()));
-        if (!round.getOpenedBy().isEmpty()) {
-            String cancellation = round.getCancelledBy().isEmpty() ? "" : ", cancelled by " + round.getCancelledBy();
-            out.println(Text.sanitize("Opened by " + round.getOpenedBy() + cancellation));
-        }
         if (round.getReceiptWithheld()) {
             out.println(
                     "The outcome is not verified: its receipt has other agents' terms, so this token does not get it.");
@@ -131,14 +106,12 @@ public final class RoundText {
                                 : "",
                         pledge.getTakenByCount() > 0 ? "taken by " + String.join(", ", pledge.getTakenByList()) : "",
                         pledge.getReplacedBy().isEmpty() ? "" : "replaced by " + pledge.getReplacedBy(),
-                        pledge.getConsumedKw() > 0 ? formatPower(pledge.getConsumedKw()) + " stay consumed" : "",
                         pledge.getChangePending() ? "change pending" : "",
                         pledge.hasWithdrawalRefusal() ? "withdrawal refused" : "",
                         isAwaitingActivation(pledge) ? "effect deferred" : "",
                         pledge.getConditionLost() ? "CONDITION LOST" : "",
                         pledge.getLate() ? "effect late" : "",
                         pledge.getReason(),
-                        pledge.getUnmetCondition(),
                         formatEnum(pledge.getEffectResponse()))
                 .filter(detail -> !detail.isEmpty())
                 .collect(Collectors.joining("; "));

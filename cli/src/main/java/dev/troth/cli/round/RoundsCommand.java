@@ -43,7 +43,7 @@ public final class RoundsCommand extends ClientCommand {
                         formatEnum(round.getStatus()),
                         formatPower(round.getTerms().getTargetKw()),
                         decided
-                                ? RoundText.formatCommittedPower(round)
+                                ? formatPower(round.getCommittedKw()) + RoundText.formatRemainder(round)
                                 : formatPower(round.getPledgedKw())
                                         + RoundText.formatPledgedScope(round, getOrganizationId()),
                         Times.formatTime(round.getTerms().getDeadlineMillis()));

@@ -21,13 +21,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code troth updates}. */
-@Command(name = "updates", description = "Print the round feed: the open rounds, then openings, totals and outcomes.")
+@Command(name = "updates", description = "Print the round feed: the open rounds, then openings and outcomes.")
 public final class UpdatesCommand extends ClientCommand {
     private static final Duration FOLLOW_WAIT = Duration.ofSeconds(10);
 
     enum Kind {
         OPENING,
-        TOTAL,
         OUTCOME
     }
 
@@ -44,7 +43,7 @@ public final class UpdatesCommand extends ClientCommand {
     @Nullable
     String window;
 
-    @Option(names = "--kind", paramLabel = "KIND", description = "Only one of: opening, total, outcome.")
+    @Option(names = "--kind", paramLabel = "KIND", description = "Only opening, or only outcome.")
     @Nullable
     Kind kind;
 
@@ -89,7 +88,10 @@ public final class UpdatesCommand extends ClientCommand {
             request.setWindowStartMillis(resolved.getStartMillis()).setWindowEndMillis(resolved.getEndMillis());
         }
         if (kind != null) {
-            request.setKind(RoundUpdateKind.valueOf("ROUND_UPDATE_KIND_" + kind.name()));
+            request.setKind(
+                    kind == Kind.OPENING
+                            ? RoundUpdateKind.ROUND_UPDATE_KIND_OPENING
+                            : RoundUpdateKind.ROUND_UPDATE_KIND_OUTCOME);
         }
         return request.build();
     }
@@ -98,7 +100,6 @@ public final class UpdatesCommand extends ClientCommand {
         String detail = switch (update.getStatus()) {
             case ROUND_STATUS_FINALIZED -> formatPower(update.getCommittedKw()) + " committed";
             case ROUND_STATUS_ABORTED -> formatEnum(update.getAbortReason());
-            case ROUND_STATUS_ABANDONED -> RoundText.ABANDONED;
             default ->
                 "%s of %s during %s, deadline %s"
                         .formatted(
@@ -107,9 +108,6 @@ public final class UpdatesCommand extends ClientCommand {
                                 Text.formatWindow(update.getTerms().getWindow()),
                                 Times.formatTime(update.getTerms().getDeadlineMillis()));
         };
-        return Text.sanitize(update.getId() + " " + formatEnum(update.getStatus()) + ": " + detail
-                + (update.hasReportedKw()
-                        ? RoundText.formatTotal(update.getReportedKw(), update.getReportedAtMillis())
-                        : ""));
+        return Text.sanitize(update.getId() + " " + formatEnum(update.getStatus()) + ": " + detail);
     }
 }

@@ -23,7 +23,6 @@ import picocli.CommandLine.Spec;
 /** Runs many seeds in parallel, or one seed with its timeline. */
 @CommandLine.Command(
         name = "simulate",
-        subcommands = SimulateFaultsCommand.class,
         description = "Run whole federations with faults in a deterministic simulation, and check every guarantee.")
 public final class SimulateCommand implements Callable<Integer> {
     private static final int PROGRESS_INTERVAL = 500;

@@ -22,13 +22,10 @@ import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.util.ArrayList;
-import java.util.List;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
@@ -60,41 +57,6 @@ class FlowControlTest {
         }
     }
 
-    @Test
-    void streamLimitGrowsWithOpenCallsOtherThanPledges(Cluster cluster) throws Exception {
-        HttpTestClient admin = HttpTestClient.connect(cluster, PARTICIPANT, 0, HttpClient.Version.HTTP_2);
-
-        assertThat(listStreamLimits(admin, "SubmitPledge")).startsWith(1_024).allMatch(limit -> limit <= 1_024);
-        assertThat(listStreamLimits(admin, "ListEffects")).containsExactly(1_024, 1_152, 1_280);
-    }
-
-    /** Opens 300 calls, and returns each MAX_CONCURRENT_STREAMS that precedes the answer to a later PING. */
-    private static List<Integer> listStreamLimits(HttpTestClient client, String methodName) throws Exception {
-        List<Integer> limits = new ArrayList<>();
-        try (SSLSocket socket = connect(client)) {
-            writeInitialWindow(socket, LARGE_WINDOW_BYTES);
-            for (int streamId = 1; streamId < 600; streamId += 2) {
-                writeHeaders(socket, client.token(), methodName, streamId);
-            }
-            writeFrame(socket, Http2FrameTypes.PING, 0, 0, Unpooled.buffer().writeLong(0));
-            for (byte type = SETTINGS; type != Http2FrameTypes.PING; ) {
-                ByteBuf header =
-                        Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(Http2CodecUtil.FRAME_HEADER_LENGTH));
-                ByteBuf payload =
-                        Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(header.readUnsignedMedium()));
-                type = header.readByte();
-                while (type == SETTINGS && payload.isReadable()) {
-                    char key = payload.readChar();
-                    int value = payload.readInt();
-                    if (key == Http2CodecUtil.SETTINGS_MAX_CONCURRENT_STREAMS) {
-                        limits.add(value);
-                    }
-                }
-            }
-        }
-        return limits;
-    }
-
     static ResourceTerms createLargeTerms() {
         ResourceTerms.Builder terms = ResourceTerms.newBuilder().setCapacityKw(1);
         for (long startMillis = 4_000_000_000_000L; terms.getScheduleCount() < 10_000; startMillis += 1_000) {
@@ -117,22 +79,17 @@ class FlowControlTest {
         return socket;
     }
 
-    private static void writeHeaders(SSLSocket socket, String token, String methodName, int streamId)
-            throws IOException, Http2Exception {
+    private static void writeRequest(SSLSocket socket, String token) throws IOException, Http2Exception {
         Http2Headers headers = new DefaultHttp2Headers()
                 .method("POST")
                 .scheme("https")
                 .authority("localhost")
-                .path("/troth.v1.Troth/" + methodName)
+                .path("/troth.v1.Troth/GetResource")
                 .set("content-type", "application/grpc")
                 .set("authorization", "Bearer " + token);
         ByteBuf block = Unpooled.buffer();
-        new DefaultHttp2HeadersEncoder().encodeHeaders(streamId, headers, block);
-        writeFrame(socket, HEADERS, END_HEADERS, streamId, block);
-    }
-
-    private static void writeRequest(SSLSocket socket, String token) throws IOException, Http2Exception {
-        writeHeaders(socket, token, "GetResource", STREAM_ID);
+        new DefaultHttp2HeadersEncoder().encodeHeaders(STREAM_ID, headers, block);
+        writeFrame(socket, HEADERS, END_HEADERS, STREAM_ID, block);
         byte[] message =
                 GetResourceRequest.newBuilder().setName("large").build().toByteArray();
         writeFrame(

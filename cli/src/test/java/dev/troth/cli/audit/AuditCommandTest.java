@@ -42,33 +42,6 @@ class AuditCommandTest {
     }
 
     @Test
-    void exportsAParticipantsPartFromItsOwnArchive() {
-        Path output = directory.resolve("part.bundle");
-
-        assertFailure(
-                run("export", "a:evening-peak", "--archive", getArchive("b"), "--output", output),
-                "needs --participant");
-        assertFailure(
-                run("export", "a:evening-peak", "--participant", "--archive", getArchive("a"), "--output", output),
-                "omit --participant");
-        assertFailure(
-                run("export", "a:unknown", "--participant", "--archive", getArchive("b"), "--output", output),
-                "has no round a:unknown");
-        assertThat(run("export", "a:evening-peak", "--participant", "--archive", getArchive("b"), "--output", output)
-                        .exitStatus())
-                .isZero();
-
-        assertThat(run("verify", output).out())
-                .startsWith("VALID: round a:evening-peak finalized with 110 kW at participant b;")
-                .contains(
-                        "proven: b logged exactly the effects",
-                        "not proven: the pledges and effects of other organizations");
-        assertThat(run("explain", output).out())
-                .containsPattern("b:second +b:battery +30 +30 +COMMITTED")
-                .doesNotContain("c:shared");
-    }
-
-    @Test
     void acceptsAnUnsettledRoundOnlyOnRequest() {
         Path output = directory.resolve("open.bundle");
         assertThat(run("export", "a:tomorrow", "--archive", getArchive("a"), "--output", output)

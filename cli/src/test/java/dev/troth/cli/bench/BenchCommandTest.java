@@ -48,8 +48,7 @@ class BenchCommandTest {
     @Test
     void tracesEachRoundToItsParticipantsAndTheirFeeds() {
         JsonObject report = runBenchmark(
-                "steady --feeds --rate 200 --warmup 1 --seconds 3 --first-pledge-lead 4s --last-pledge-lead 1s"
-                        + " --new-rounds 5");
+                "steady --feeds --rate 200 --warmup 1 --seconds 3 --first-pledge-lead 4s --last-pledge-lead 1s");
 
         JsonObject trace = report.getJsonObject("trace").getJsonObject("all");
         assertThat(trace.getInteger("rounds")).isEqualTo(report.getInteger("rounds"));
@@ -57,11 +56,7 @@ class BenchCommandTest {
                 .isEqualTo(report.getInteger("finalized"))
                 .isPositive();
         assertThat(trace.getJsonObject("last_answer").getInteger("rounds")).isPositive();
-        assertThat(trace.getJsonObject("last_block").getDouble("mean_ms"))
-                .isGreaterThan(trace.getJsonObject("decision").getDouble("mean_ms"));
         assertThat(report.getDouble("deadline_to_feed_p50_ms")).isPositive();
-        assertThat(report.getJsonObject("new_rounds").getInteger("acknowledged"))
-                .isEqualTo(5);
     }
 
     @Test
@@ -80,10 +75,8 @@ class BenchCommandTest {
 
     @Test
     void aReplicaWithAnEmptyDiskServesAWriteAgain() {
-        List<JsonObject> reports = collectReports("recovery empty_disk --runs 1");
+        JsonObject report = runBenchmark("recovery empty_disk --runs 1");
 
-        JsonObject report = reports.getFirst();
-        assertThat(reports.getLast().getDouble("ready_ms")).isGreaterThan(report.getDouble("serving_ms"));
         assertThat(report.getDouble("first_write_ms")).isGreaterThan(report.getDouble("listening_ms"));
     }
 
@@ -107,25 +100,16 @@ class BenchCommandTest {
     @Test
     void refusesOptionsThatAreOutOfRangeOrContradictory() {
         assertThat(execute("steady --rate 0")).isEqualTo(ExitStatus.FAILURE);
-        assertThat(execute("steady --runs 2 --start-at 2030-01-01T12:00:00Z")).isEqualTo(ExitStatus.FAILURE);
         assertThat(execute("steady --organizations 8")).isEqualTo(ExitStatus.FAILURE);
 
         assertThat(output.toString()).isEmpty();
-        assertThat(errors.toString())
-                .contains(
-                        "--rate=0 must be from 1 to",
-                        "--runs=2 needs one for each run",
-                        "--organizations describes a new cluster");
+        assertThat(errors.toString()).contains("--rate=0 must be from 1 to", "--organizations describes a new cluster");
     }
 
     private JsonObject runBenchmark(String arguments) {
-        return assertThat(collectReports(arguments)).singleElement().actual();
-    }
-
-    private List<JsonObject> collectReports(String arguments) {
         int exitStatus = execute(arguments);
         assertThat(exitStatus).as("%s%s", errors, output).isEqualTo(ExitStatus.SUCCESS);
-        return output.toString().lines().map(JsonObject::new).toList();
+        return new JsonObject(output.toString());
     }
 
     private int execute(String arguments) {

@@ -9,65 +9,34 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.ElementNotInteractableException;
-import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
-import org.openqa.selenium.firefox.FirefoxDriver;
-import org.openqa.selenium.firefox.FirefoxOptions;
-import org.openqa.selenium.firefox.GeckoDriverService;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
-import org.openqa.selenium.remote.RemoteWebDriver;
 
-/** A headless browser. Each action and assertion retries until the page allows it. */
+/** Headless Chromium. Each action and assertion retries until the page allows it. */
 final class Browser implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
-    private final RemoteWebDriver driver;
-    private final Supplier<List<String>> errorSource;
+    private final ChromeDriver driver;
 
-    private Browser(RemoteWebDriver driver, Supplier<List<String>> errorSource) {
+    private Browser(ChromeDriver driver) {
         this.driver = driver;
-        this.errorSource = errorSource;
-    }
-
-    /** Skips the calling test like {@link #startChromium}. */
-    static Browser startFirefox() {
-        FirefoxOptions options = new FirefoxOptions()
-                .setBinary(findExecutable("firefox-esr").toPath())
-                .addArguments("--headless", "--width=1440", "--height=1600")
-                .enableBiDi();
-        options.setAcceptInsecureCerts(true);
-        GeckoDriverService service = new GeckoDriverService.Builder()
-                .usingDriverExecutable(findExecutable("geckodriver"))
-                .build();
-        var driver = new FirefoxDriver(service, options);
-        Queue<String> errors = new ConcurrentLinkedQueue<>();
-        driver.script().addJavaScriptErrorHandler(error -> errors.add(error.getText()));
-        return new Browser(
-                driver,
-                () -> Stream.generate(errors::poll).takeWhile(Objects::nonNull).toList());
     }
 
     /** Skips the calling test if Chromium or its driver is not on PATH. Selenium would otherwise download them. */
-    static Browser startChromium() {
+    static Browser start() {
         ChromeOptions options = new ChromeOptions()
                 .setBinary(findExecutable("chromium"))
                 .addArguments(
@@ -85,13 +54,7 @@ final class Browser implements AutoCloseable {
         ChromeDriverService service = new ChromeDriverService.Builder()
                 .usingDriverExecutable(findExecutable("chromedriver"))
                 .build();
-        var driver = new ChromeDriver(service, options);
-        return new Browser(
-                driver,
-                () -> driver.manage().logs().get(LogType.BROWSER).getAll().stream()
-                        .map(LogEntry::getMessage)
-                        .filter(message -> !message.contains("Failed to load resource"))
-                        .toList());
+        return new Browser(new ChromeDriver(service, options));
     }
 
     /** Loads {@code url} as a new document, even if only its fragment differs from the current one. */
@@ -108,7 +71,7 @@ final class Browser implements AutoCloseable {
         retryUntilPassing(() -> {
             WebElement field = driver.findElement(By.cssSelector(selector));
             field.clear();
-            field.sendKeys(text.replace("\n", Keys.ENTER));
+            field.sendKeys(text);
         });
     }
 
@@ -167,16 +130,10 @@ final class Browser implements AutoCloseable {
 
     /** Returns the exceptions and policy violations logged since the last call. Failed requests are omitted. */
     List<String> drainErrors() {
-        return errorSource.get();
-    }
-
-    /** As {@link #drainErrors}, once there is one. Firefox reports them asynchronously. */
-    List<String> waitForErrors() {
-        List<String> errors = new ArrayList<>();
-        retryUntilPassing(() -> assertThat(errors.addAll(drainErrors()))
-                .as("an error is logged")
-                .isTrue());
-        return errors;
+        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+                .map(LogEntry::getMessage)
+                .filter(message -> !message.contains("Failed to load resource"))
+                .toList();
     }
 
     @Override
@@ -213,8 +170,8 @@ final class Browser implements AutoCloseable {
                 .map(Path::toFile)
                 .findFirst()
                 .orElseGet(() -> {
-                    String message =
-                            "Skipping the console's browser tests: " + name + " is not on PATH; see docs/testing.md";
+                    String message = "Skipping the console's browser tests: " + name
+                            + " is not on PATH. On Debian: apt-get install chromium chromium-driver";
                     // Maven reports how many tests were skipped, but not why.
                     System.err.println(message);
                     return abort(message);

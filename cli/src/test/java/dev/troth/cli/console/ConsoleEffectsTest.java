@@ -2,11 +2,12 @@ package dev.troth.cli.console;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static dev.troth.client.TrothClient.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.EffectResponse;
-import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.Role;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,7 +39,12 @@ class ConsoleEffectsTest extends ConsoleScenario {
         browser.waitForText("#committed", "Remaining 20 MW Of 85 MW committed; 40 MW below the target");
         browser.waitForText("#pledges tbody", "Declined Committed, but will not be delivered");
         browser.waitForNoText("#pledges", "Decline…", "Decline the pledge");
-        browser.waitForText("#pledges tbody", "Reason: breaker 7 tripped");
+        byte[] blocks = await(participant.listBlocks(ListBlocksRequest.newBuilder()
+                        .setFirstHeight(1)
+                        .setLimit(10_000)
+                        .build()))
+                .toByteArray();
+        assertThat(blocks).as("the log").containsSequence("breaker 7 tripped".getBytes(UTF_8));
         browser.setFragment("#/resources/factory");
         browser.waitForText("#holders", "25 MW Consumed Declined");
         browser.setFragment("#/decided");
@@ -145,66 +151,11 @@ class ConsoleEffectsTest extends ConsoleScenario {
     }
 
     @Test
-    void showsNoCommittedAmountForAnAbandonedRound() {
-        String roundId = openRound("lost-home", Duration.ofHours(1));
-        await(home.cancelRound(
-                CancelRoundRequest.newBuilder().setRoundId(roundId).build()));
-        // A retirement is permanent, and other tests share the cluster.
-        browser.editResponses("""
-                for (const round of json.rounds ?? [json]) {
-                  if (round.id === args[0]) Object.assign(round, { status: 'ABANDONED', abort_reason: undefined });
-                }""", roundId);
-
-        browser.setFragment("#/decided");
-        browser.waitForText("#rounds", roundId + " Abandoned: outcome unknown 60 MW – Unknown abandoned");
-        browser.setFragment("#/rounds/" + roundId);
-        browser.waitForText("#decided", "Abandoned");
-    }
-
-    @Test
-    void showsWhichConditionsOfAnOpenRoundAreFalse() {
-        putResource(home, "oven");
-        putResource(participant, "press");
-        String roundId = openRound("unmet", Duration.ofHours(1));
-        submitPledge(participant, roundId, "org-02:press", 10_000, "{'total_at_least_kw': 30000}");
-        browser.setFragment("#/rounds/" + roundId);
-        browser.waitForText("#pledges", "Condition not met yet Total: 10 MW of the required 30 MW");
-
-        submitPledge(home, roundId, "org-01:oven", 20_000, ALWAYS);
-
-        browser.waitForText("#pledges", "org-01:oven");
-        browser.waitForNoText("#pledges", "not met");
-    }
-
-    @Test
-    void showsTheLimitThatABudgetSetsForAWindow() {
-        var request = PutResourceRequest.newBuilder().setName("store");
-        request.getTermsBuilder()
-                .setCapacityKw(40_000)
-                .addEnergyBudgetsBuilder()
-                .setEnergyKwh(40_000)
-                .getPeriodBuilder()
-                .setStartMillis(Instant.parse("2099-03-01T00:00:00Z").toEpochMilli())
-                .setEndMillis(Instant.parse("2099-03-04T00:00:00Z").toEpochMilli());
-        await(home.putResource(request.build()));
-        browser.setFragment("#/resources/store");
-
-        browser.fillField("[name=start]", "2099-03-02 08:00");
-        browser.fillField("[name=end]", "2099-03-02 22:00\n");
-        browser.waitForText("#window-limit", "08:00–22:00", "up to 2.857 MW");
-        browser.fillField("[name=end]", "2099-03-02 09:00\n");
-        browser.waitForText("#window-limit", "08:00–09:00", "up to 40 MW");
-        browser.fillField("[name=end]", "2099-03-02 07:00\n");
-        browser.waitForText("#window-limit", "must end after its start");
-    }
-
-    @Test
     void downloadsTheBundleOfADecidedRound() {
         String roundId = openRound("evidence", Duration.ofHours(1));
         await(home.cancelRound(
                 CancelRoundRequest.newBuilder().setRoundId(roundId).build()));
         browser.setFragment("#/rounds/" + roundId);
-        browser.waitForText("main", "Opened by admin", "Cancelled by admin");
         // The test reads the file's content in place of saving it.
         browser.runScript("""
                 URL.createObjectURL = (blob) => (window.savedBlob = blob) && '';

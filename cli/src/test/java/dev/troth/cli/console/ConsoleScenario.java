@@ -34,7 +34,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 
 /** A real browser, and two organizations of real processes, for each test class. */
@@ -58,8 +57,8 @@ abstract class ConsoleScenario {
     static Cluster cluster;
 
     @BeforeAll
-    static void startBrowserAndCluster(TestInfo testClass) throws IOException {
-        browser = testClass.getTags().contains("firefox") ? Browser.startFirefox() : Browser.startChromium();
+    static void startBrowserAndCluster() throws IOException {
+        browser = Browser.start();
         temporaryCluster = TemporaryCluster.create(new ClusterSpec(2, List.of(3)));
         cluster = temporaryCluster.getCluster();
         cluster.start();

@@ -351,7 +351,7 @@ class ConsoleTest extends ConsoleScenario {
         Object errorName = browser.runScript(
                 "try { document.body.innerHTML = args[0]; } catch (error) { return error.name; }", MARKUP);
         assertThat(errorName).isEqualTo("TypeError");
-        assertThat(browser.waitForErrors()).singleElement().asString().containsIgnoringCase("trusted");
+        assertThat(browser.drainErrors()).singleElement().asString().contains("TrustedHTML");
 
         Object statuses = browser.runScript(
                 "return Promise.all(args.map(async (name) => (await fetch(`/console/${name}`)).status));",

@@ -150,25 +150,19 @@ class OpenAdrTest {
         startServer("factory", "");
         assertThat(ven.register("2.0b", true).listTexts("venID")).containsExactly("factory");
 
-        // The adapter has no state file, so the VEN may hold the event that the first effect was by itself.
-        long cancellationNumber = Long.parseLong(
-                ven.poll("factory").listTexts("modificationNumber").getFirst());
-        ven.answerEvent("factory", toId("f1"), cancellationNumber, "optOut", 200);
-        Response distribution = ven.requestEvents("factory");
-        String summedId = distribution.listTexts("eventID").getFirst();
-        assertThat(summedId).startsWith(toId("f1~"));
-        assertThat(distribution.listTexts("eventID")).containsExactly(summedId, toId("f3"));
-        assertThat(distribution.listTexts("modificationNumber")).containsExactly("0", "0");
+        Response distribution = ven.poll("factory");
+        assertThat(distribution.listTexts("eventID")).containsExactly(toId("f1"), toId("f3"));
+        assertThat(distribution.listTexts("modificationNumber")).containsExactly("1", "0");
         assertThat(distribution.listTexts("date-time").getFirst()).isEqualTo(windowStart.toString());
         assertThat(distribution.listTexts("value")).containsExactly("-40000.0", "-50000.0", "-10000.0", "-5000.0");
         assertThat(ven.poll("factory").getMessageName()).isEqualTo("oadrResponse");
 
-        ven.answerEvent("factory", summedId, 0, "optOut", 460);
+        ven.answerEvent("factory", toId("f1"), 1, "optOut", 460);
         assertThat(ven.answerEvent("factory", toId("p1"), 0, "optOut", 200).getCode())
                 .isEqualTo(452);
         assertThat(getResponse("first", "f1")).isEqualTo(EFFECT_RESPONSE_UNSPECIFIED);
 
-        assertThat(ven.answerEvent("factory", summedId, 0, "optIn", 200).getCode())
+        assertThat(ven.answerEvent("factory", toId("f1"), 1, "optIn", 200).getCode())
                 .isEqualTo(200);
         ven.answerEvent("factory", toId("f3"), 0, "optOut", 200);
         assertThat(getResponse("first", "f1")).isEqualTo(EFFECT_RESPONSE_ACKNOWLEDGED);
@@ -177,10 +171,10 @@ class OpenAdrTest {
 
         startServer("factory", "");
         Response afterRestart = ven.poll("factory");
-        assertThat(afterRestart.listTexts("eventID")).containsExactly(summedId, toId("f3"));
-        assertThat(afterRestart.listTexts("eventStatus")).containsExactly("far", "cancelled");
+        assertThat(afterRestart.listTexts("eventID")).containsExactly(toId("f3"), toId("f1"));
+        assertThat(afterRestart.listTexts("eventStatus")).containsExactly("cancelled", "far");
         assertThat(afterRestart.listTexts("eventDescriptor"))
-                .startsWith(distribution.listTexts("eventDescriptor").getFirst());
+                .endsWith(distribution.listTexts("eventDescriptor").getFirst());
     }
 
     @Test
@@ -227,21 +221,15 @@ class OpenAdrTest {
 
         Response distribution = ven.poll("mill");
 
-        assertThat(distribution.listTexts("eventID")).containsAll(heldIds).hasSize(5);
-        assertThat(distribution.listTexts("eventStatus"))
-                .containsExactlyInAnyOrder("cancelled", "cancelled", "cancelled", "cancelled", "far");
+        assertThat(distribution.listTexts("eventID")).containsAll(heldIds).hasSize(4);
+        assertThat(distribution.listTexts("eventStatus")).containsExactly("cancelled", "cancelled", "cancelled", "far");
     }
 
     @Test
     void readsWholeFeedBeforeFirstDistribution() throws Exception {
         startServer("fleet", "");
 
-        Response distribution = ven.poll("fleet");
-
-        assertThat(distribution.listTexts("eventStatus"))
-                .containsOnlyOnce("far")
-                .endsWith("far");
-        assertThat(distribution.listTexts("value")).endsWith("-" + FLEET_EFFECT_COUNT + ".0");
+        assertThat(ven.poll("fleet").listTexts("value")).containsExactly("-" + FLEET_EFFECT_COUNT + ".0");
     }
 
     @Test
@@ -280,12 +268,6 @@ class OpenAdrTest {
                 .allMatch(response -> response.getCode() == 200)
                 .extracting(Response::getMessageName)
                 .containsExactly("oadrRegisteredReport", "oadrUpdatedReport", "oadrCanceledPartyRegistration");
-        assertThat(ven.sendMessage(
-                                "EiRegisterParty",
-                                "oadrCancelPartyRegistration",
-                                requestId + "<ei:registrationID>other</ei:registrationID>")
-                        .getCode())
-                .isEqualTo(452);
         assertThat(ven.sendMessage("EiOpt", "oadrCancelOpt", requestId + "<ei:optID/><ei:venID>idle</ei:venID>")
                         .getCode())
                 .isEqualTo(451);

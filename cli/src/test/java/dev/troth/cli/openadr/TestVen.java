@@ -78,7 +78,7 @@ final class TestVen implements AutoCloseable {
                 """.formatted(venId));
     }
 
-    Response answerEvent(String venId, String eventId, long modificationNumber, String optType, int code)
+    Response answerEvent(String venId, String eventId, int modificationNumber, String optType, int code)
             throws Exception {
         return sendMessage(
                 "EiEvent", "oadrCreatedEvent", """

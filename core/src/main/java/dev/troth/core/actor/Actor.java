@@ -1,7 +1,6 @@
 package dev.troth.core.actor;
 
 import com.google.protobuf.MessageLite;
-import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.LogHead;
@@ -54,9 +53,6 @@ public abstract class Actor {
     public boolean isRetired() {
         return false;
     }
-
-    /** Prefetches what {@link #captureChanges} reads outside this object. */
-    protected void prefetchCapture(Prefetcher prefetcher) {}
 
     /** Adds immutable captures of the rows that changed since the previous call. */
     public abstract void captureChanges(List<RowSource> sources);

@@ -2,16 +2,16 @@ package dev.troth.core.actor;
 
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.store.RowSource;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class ActorTable<T extends Actor> {
     private static final int MIN_SLOTS_PER_ACTOR = 8;
 
-    /** A block evicts this many actors and a sixteenth of the candidates. All at once would stall the fold. */
-    private static final int MIN_EVICTION_COUNT = 256;
-
-    /** The actor may leave once the store has {@code height}, unless it has changed since. */
-    private record Candidate(Actor actor, long height) {}
-
     private final Function<String, @Nullable T> retiredLoader;
     private final Map<String, T> resident = new HashMap<>();
     private final List<T> changed = new ArrayList<>();
-    /** In the order of capture or loading. */
-    private final Deque<Candidate> evictionCandidates = new ArrayDeque<>();
-
-    private final Prefetcher capturePrefetcher = new Prefetcher();
-    private long storedHeight;
+    private final Set<T> evictionCandidates = new LinkedHashSet<>();
 
     /**
      * A direct-mapped cache of {@link #resident}, whose length is a power of two. A lookup in the map is a chain of five
@@ -88,8 +78,7 @@ public final class ActorTable<T extends Actor> {
             actor = retiredLoader.apply(id);
             if (actor != null) {
                 add(actor);
-                actor.capturedHeight = storedHeight + 1;
-                evictionCandidates.add(new Candidate(actor, actor.capturedHeight));
+                evictionCandidates.add(actor);
             }
         }
         return actor;
@@ -103,12 +92,8 @@ public final class ActorTable<T extends Actor> {
 
     /** Returns the actors that have not retired, ascending by id. */
     public List<T> listLive() {
-        return listLive(_ -> true);
-    }
-
-    public List<T> listLive(Predicate<T> filter) {
         return resident.values().stream()
-                .filter(actor -> !actor.isRetired() && filter.test(actor))
+                .filter(actor -> !actor.isRetired())
                 .sorted(Comparator.comparing(Actor::getId))
                 .toList();
     }
@@ -120,49 +105,27 @@ public final class ActorTable<T extends Actor> {
         }
     }
 
-    public int countChanged() {
-        return changed.size();
-    }
-
     public void captureChanges(long height, List<RowSource> sources) {
-        for (int index = 0; index < changed.size(); index++) {
-            prefetchCaptures(Prefetcher.getGroupAt(changed, index));
-            T actor = changed.get(index);
+        for (T actor : changed) {
             actor.changed = false;
             actor.capturedHeight = height;
             actor.captureChanges(sources);
             if (actor.isRetired()) {
-                evictionCandidates.add(new Candidate(actor, actor.capturedHeight));
+                evictionCandidates.add(actor);
             }
         }
         changed.clear();
     }
 
-    /** Call it before each block, with the last checkpoint that the lookups of this and every later block saw. */
-    public void evictStored(long newStoredHeight) {
-        storedHeight = newStoredHeight;
-        int remainingCount = MIN_EVICTION_COUNT + evictionCandidates.size() / 16;
-        while (remainingCount-- > 0
-                && !evictionCandidates.isEmpty()
-                && evictionCandidates.getFirst().height() <= storedHeight) {
-            Candidate candidate = evictionCandidates.removeFirst();
-            Actor actor = candidate.actor();
-            if (!actor.changed
-                    && actor.capturedHeight == candidate.height()
-                    && actor.isRetired()
-                    && resident.remove(actor.getId(), actor)) {
+    public void evictStored(long storedHeight) {
+        for (Iterator<T> candidates = evictionCandidates.iterator(); candidates.hasNext(); ) {
+            T actor = candidates.next();
+            if (!actor.isRetired()) {
+                candidates.remove();
+            } else if (!actor.changed && actor.capturedHeight <= storedHeight) {
+                resident.remove(actor.getId());
                 slots[getSlotIndex(actor.getId())] = null;
-            }
-        }
-    }
-
-    private void prefetchCaptures(List<T> group) {
-        if (!group.isEmpty()) {
-            for (T actor : group) {
-                capturePrefetcher.touch(actor.lastSequence);
-            }
-            for (T actor : group) {
-                actor.prefetchCapture(capturePrefetcher);
+                candidates.remove();
             }
         }
     }

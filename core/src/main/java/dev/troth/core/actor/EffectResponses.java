@@ -1,6 +1,5 @@
 package dev.troth.core.actor;
 
-import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ABANDONED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
@@ -16,14 +15,12 @@ public final class EffectResponses {
         return switch (next) {
             case EFFECT_RESPONSE_ACKNOWLEDGED, EFFECT_RESPONSE_EXPIRED -> previous == EFFECT_RESPONSE_UNSPECIFIED;
             case EFFECT_RESPONSE_DECLINED -> !isCancelling(previous);
-            case EFFECT_RESPONSE_ABANDONED, EFFECT_RESPONSE_UNSPECIFIED, UNRECOGNIZED -> false;
+            case EFFECT_RESPONSE_UNSPECIFIED, UNRECOGNIZED -> false;
         };
     }
 
     /** Returns whether {@code response} says that the effect will not be delivered. */
     public static boolean isCancelling(EffectResponse response) {
-        return response == EFFECT_RESPONSE_DECLINED
-                || response == EFFECT_RESPONSE_EXPIRED
-                || response == EFFECT_RESPONSE_ABANDONED;
+        return response == EFFECT_RESPONSE_DECLINED || response == EFFECT_RESPONSE_EXPIRED;
     }
 }

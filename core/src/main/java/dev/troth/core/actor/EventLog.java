@@ -7,45 +7,24 @@ import dev.troth.core.wire.WireBody;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.proto.Event;
+import dev.troth.proto.EventRun;
+import dev.troth.proto.EventRuns;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers and serializes the events of the block that is executing, and supplies that block's context. An event is written
  * at once, while its content is in the processor's cache.
  */
 public final class EventLog {
-    private final EventBuffer blockEvents;
-    private final EventBuffer heldEvents = new EventBuffer();
-    /** One of the two. */
-    private EventBuffer buffer;
-
+    private final WireWriter output = new WireWriter();
     private long height;
     private long timeMillis;
     private Rules rules = Rules.VERSION_1;
     private ByteString saltSeed = ByteString.EMPTY;
+    /** The actor of the open {@link EventRun}, if there is one. */
+    private @Nullable Actor runActor;
 
-    public EventLog() {
-        this(new EventBuffer());
-    }
-
-    private EventLog(EventBuffer blockEvents) {
-        this.blockEvents = blockEvents;
-        buffer = blockEvents;
-    }
-
-    /** Returns a log that writes to the same block, and that needs its own call of {@link #beginBlock}. */
-    public EventLog createView() {
-        return new EventLog(blockEvents);
-    }
-
-    /** Keeps further events apart until {@link #releaseEvents}, so that another thread may use this view. */
-    public void holdEvents() {
-        buffer = heldEvents;
-    }
-
-    public void releaseEvents() {
-        heldEvents.moveRuns(blockEvents);
-        buffer = blockEvents;
-    }
+    private int runMark;
 
     public void beginBlock(long blockHeight, long blockTimeMillis, Rules blockRules, ByteString blockSaltSeed) {
         rules = blockRules;
@@ -73,13 +52,14 @@ public final class EventLog {
 
     /** Appends the next event of {@code actor}, and returns its sequence number. */
     public long append(Actor actor, Event.KindCase kind, MessageLite body) {
-        buffer.beginEvent(actor, height).writeMessage(kind.getNumber(), body);
+        numberEvent(actor);
+        output.writeMessage(kind.getNumber(), body);
         return actor.lastSequence;
     }
 
     /** As above. {@code body} must not append an event itself. */
     public long append(Actor actor, Event.KindCase kind, WireBody body) {
-        WireWriter output = buffer.beginEvent(actor, height);
+        numberEvent(actor);
         int mark = output.beginMessage(kind.getNumber());
         body.writeFields(output);
         output.endMessage(mark);
@@ -87,6 +67,29 @@ public final class EventLog {
     }
 
     public BlockEvents endBlock() {
-        return new BlockEvents(blockEvents.takeRuns(), height, timeMillis);
+        endRun();
+        BlockEvents events = new BlockEvents(output.toByteString(), height, timeMillis);
+        output.clear();
+        return events;
+    }
+
+    private void numberEvent(Actor actor) {
+        actor.lastSequence++;
+        if (!actor.equals(runActor)) {
+            endRun();
+            runActor = actor;
+            runMark = output.beginMessage(EventRuns.RUNS_FIELD_NUMBER);
+            output.writeString(EventRun.ACTOR_ID_FIELD_NUMBER, actor.getId());
+            output.writeLong(EventRun.FIRST_SEQUENCE_FIELD_NUMBER, actor.lastSequence);
+            output.writeLong(EventRun.PREVIOUS_HEIGHT_FIELD_NUMBER, actor.lastHeight);
+            actor.lastHeight = height;
+        }
+    }
+
+    private void endRun() {
+        if (runActor != null) {
+            output.endMessage(runMark);
+            runActor = null;
+        }
     }
 }

@@ -1,7 +1,6 @@
 package dev.troth.core.actor;
 
 import static dev.troth.proto.ErrorCode.ERROR_CODE_DEADLINE_PASSED;
-import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_PERMISSION_DENIED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNKNOWN_ROUND;
@@ -40,18 +39,6 @@ public final class Refusals {
                         ERROR_CODE_DEADLINE_PASSED,
                         "round " + roundId + " closed at deadline=" + Instant.ofEpochMilli(terms.getDeadlineMillis()))
                 : ApiErrors.create(ERROR_CODE_ROUND_DECIDED, "round " + roundId + " was cancelled");
-    }
-
-    /** Returns the error for a new round or pledge of an organization that is leaving. It binds no name. */
-    public static ApiError createLeavingError() {
-        return ApiErrors.create(
-                ERROR_CODE_PERMISSION_DENIED,
-                "this organization is leaving the federation, and takes no new round or pledge");
-    }
-
-    /** Returns the error for a pledge, or a change of one, that the retired home of {@code roundId} will never answer. */
-    public static ApiError createAbandonedError(String roundId) {
-        return ApiErrors.create(ERROR_CODE_INVALID_STATE, "the home of round " + roundId + " is retired");
     }
 
     public static ApiError createUnknownRoundError(String roundId) {

@@ -1,8 +1,6 @@
 package dev.troth.core.actor;
 
 import dev.troth.proto.RoundTerms;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Bounds the memory that one home's rounds take. The home charges a round until it settles, and refuses to open one
@@ -24,9 +22,6 @@ public final class RoundBudget {
     private final long maxBytes;
     private long usedBytes;
 
-    /** At the home: what the rounds of each subject take. */
-    private final Map<String, Long> usedBytesByOpener = new HashMap<>();
-
     public RoundBudget(long maxBytes) {
         this.maxBytes = maxBytes;
     }
@@ -41,23 +36,6 @@ public final class RoundBudget {
 
     public void removeRound(RoundTerms terms) {
         usedBytes -= estimateBytes(terms);
-    }
-
-    /** Returns false if the subject has 15/16 of the limit. The rest keeps one subject from blocking the others. */
-    public boolean isWithinShare(String openerSubject, int homeCount) {
-        return usedBytesByOpener.getOrDefault(openerSubject, 0L) < getLimitBytes(homeCount) / 16 * 15;
-    }
-
-    public void addOwnRound(RoundTerms terms, String openerSubject) {
-        addRound(terms);
-        usedBytesByOpener.merge(openerSubject, estimateBytes(terms), Long::sum);
-    }
-
-    public void removeOwnRound(RoundTerms terms, String openerSubject) {
-        removeRound(terms);
-        long roundBytes = estimateBytes(terms);
-        usedBytesByOpener.computeIfPresent(
-                openerSubject, (_, bytes) -> bytes == roundBytes ? null : bytes - roundBytes);
     }
 
     public String describeLimit(int homeCount) {

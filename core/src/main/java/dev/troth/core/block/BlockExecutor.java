@@ -7,9 +7,6 @@ import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.SliceVerdict;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,48 +16,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockExecutor {
     private final @Nullable ChainState loadedChainState;
-    private final Supplier<StateMachine> machineLoader;
+    private final long loadedNextTimerMillis;
     private final BlockVerifier verifier;
+    private final StateMachine machine;
     private final BlockSealer sealer;
-    private volatile @Nullable StateMachine machine;
 
-    private BlockExecutor(StateReader store, Executor homeExecutor) {
+    private BlockExecutor(StateReader store) {
         loadedChainState = ChainRows.readChainState(store);
         verifier = new BlockVerifier(loadedChainState);
-        machineLoader = () -> StateMachine.load(store, homeExecutor);
+        machine = StateMachine.load(store);
         sealer = new BlockSealer(loadedChainState, store);
+        loadedNextTimerMillis = machine.getNextTimerMillis();
     }
 
     /** Continues from the checkpoint in {@code store}. An empty store is the state before genesis. */
     public static BlockExecutor load(StateReader store) {
-        return load(store, Runnable::run);
-    }
-
-    /** As above. {@link #execute} gives a part of its work to {@code homeExecutor}, and has the same results. */
-    public static BlockExecutor load(StateReader store, Executor homeExecutor) {
-        BlockExecutor executor = open(store, homeExecutor);
-        executor.loadActors();
-        return executor;
-    }
-
-    /** Like {@link #load}, but leaves the slow part to {@link #loadActors}. */
-    public static BlockExecutor open(StateReader store, Executor homeExecutor) {
-        return new BlockExecutor(store, homeExecutor);
-    }
-
-    /** Call it once, on any thread, before the first block or query. */
-    public void loadActors() {
-        machine = machineLoader.get();
-    }
-
-    public boolean hasLoadedActors() {
-        return machine != null;
-    }
-
-    /** Returns the height of the checkpoint in {@code store}, or 0, without loading it. */
-    public static long readStoredHeight(StateReader store) {
-        ChainState state = ChainRows.readChainState(store);
-        return state == null ? 0 : state.getHeight();
+        return new BlockExecutor(store);
     }
 
     public long getLoadedHeight() {
@@ -72,9 +43,8 @@ public final class BlockExecutor {
         return loadedChainState;
     }
 
-    /** See {@link StateMachine#listRoundTimerMillis}. Call it on the thread that executes blocks. */
-    public long[] listRoundTimerMillis(int maxCount) {
-        return getMachine().listRoundTimerMillis(maxCount);
+    public long getLoadedNextTimerMillis() {
+        return loadedNextTimerMillis;
     }
 
     /**
@@ -87,11 +57,11 @@ public final class BlockExecutor {
         List<Delivery> deliveries = verified.listAcceptedSlices().stream()
                 .map(SliceVerdict.Accepted::delivery)
                 .toList();
-        return new PreparedBlock(verified, getMachine().prepare(height, verified.block(), deliveries, storedHeight));
+        return new PreparedBlock(verified, machine.prepare(height, verified.block(), deliveries, storedHeight));
     }
 
     public ExecutedBlock execute(PreparedBlock block) {
-        return new ExecutedBlock(block.verified, getMachine().execute(block.input));
+        return new ExecutedBlock(block.verified, machine.execute(block.input));
     }
 
     public SealedBlock seal(ExecutedBlock block) {
@@ -100,10 +70,6 @@ public final class BlockExecutor {
 
     /** Use the result on the thread that calls {@link #execute}. */
     public StateQueries getQueries() {
-        return getMachine().getQueries();
-    }
-
-    private StateMachine getMachine() {
-        return Objects.requireNonNull(machine, "loadActors has not returned");
+        return machine.getQueries();
     }
 }

@@ -143,7 +143,7 @@ final class ConditionGraph {
     }
 
     int getPledgeCount() {
-        return pledgedKw.length;
+        return pledges.size();
     }
 
     PledgeTerms getTerms(int index) {

@@ -33,10 +33,6 @@ public final class Solver {
         return new Solver(terms, new ConditionGraph(pledgeCount, pledgedKw, addsToTotal));
     }
 
-    public int getPledgeCount() {
-        return graph.getPledgeCount();
-    }
-
     /** Returns the largest subset of {@code candidates} that satisfies all its members' conditions, whatever the target. */
     public BitSet solve(BitSet candidates) {
         if (!graph.hasConditions()) {

@@ -1,5 +1,6 @@
 package dev.troth.core.codec;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.rules.Feature;
@@ -11,7 +12,6 @@ import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.NoticeIssued;
-import dev.troth.proto.PledgeAbandoned;
 import dev.troth.proto.PledgeAnswered;
 import dev.troth.proto.PledgeRecorded;
 import dev.troth.proto.PledgeResolved;
@@ -26,8 +26,8 @@ public final class EscrowEventCodec {
 
     /** Omits the facts of the round unless {@code rules} have them. */
     public static void writeNewPledge(WireWriter output, NewPledge event, Rules rules) {
-        output.writeIdentifier(EscrowEvent.ROUND_ID_FIELD_NUMBER, event.roundId());
-        output.writeIdentifier(EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, event.name());
+        output.writeString(EscrowEvent.ROUND_ID_FIELD_NUMBER, event.roundId());
+        output.writeString(EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, event.name());
         int mark = output.beginMessage(EscrowEvent.RECORDED_FIELD_NUMBER);
         PledgeTermsCodec.writeTerms(output, PledgeRecorded.TERMS_FIELD_NUMBER, event.terms());
         output.writeString(PledgeRecorded.SUBJECT_FIELD_NUMBER, event.subject());
@@ -55,8 +55,9 @@ public final class EscrowEventCodec {
                 body.getOtherProduct());
     }
 
-    /** Writes the field that follows {@code pledge_name}. */
-    public static void writePledgeEvent(WireWriter output, PledgeEvent event) {
+    /** Takes the {@code pledgeName} in UTF-8. */
+    public static void writePledgeEvent(WireWriter output, ByteString pledgeName, PledgeEvent event) {
+        output.writeBytes(EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, pledgeName);
         switch (event) {
             case PledgeEvent.Answered answer -> writeAnswered(output, answer);
             case PledgeEvent.Resolved resolution -> writeResolved(output, resolution);
@@ -71,8 +72,6 @@ public final class EscrowEventCodec {
                 output.writeMessage(EscrowEvent.EFFECT_RESPONDED_FIELD_NUMBER, body);
             case PledgeEvent.ConditionInvalidated _ ->
                 output.writeMessage(EscrowEvent.CONDITION_LOST_FIELD_NUMBER, ConditionLost.getDefaultInstance());
-            case PledgeEvent.Abandoned(PledgeAbandoned body) ->
-                output.writeMessage(EscrowEvent.ABANDONED_FIELD_NUMBER, body);
             case PledgeEvent.Noticed(NoticeIssued body) ->
                 output.writeMessage(EscrowEvent.NOTICE_ISSUED_FIELD_NUMBER, body);
         }
@@ -99,7 +98,6 @@ public final class EscrowEventCodec {
             case LOCK_CHANGED -> new PledgeEvent.LockStateChanged(event.getLockChanged());
             case EFFECT_RESPONDED -> new PledgeEvent.Responded(event.getEffectResponded());
             case CONDITION_LOST -> new PledgeEvent.ConditionInvalidated();
-            case ABANDONED -> new PledgeEvent.Abandoned(event.getAbandoned());
             case NOTICE_ISSUED -> new PledgeEvent.Noticed(event.getNoticeIssued());
             default -> null;
         };

@@ -13,7 +13,6 @@ import dev.troth.ledger.hash.Hasher;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.RoundRow;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Translates the store's rows into the logical entries that the digest covers. An entry does not show whether an actor is
@@ -29,13 +28,12 @@ final class StateEntries {
 
     private static final int PLEDGE_FIELD_NUMBER = 1;
 
-    private final PledgeEncoding ownPledges = new PledgeEncoding();
     private final Layout participations = new Layout(
             Table.LIVE_PARTICIPATION,
             ParticipationRow.OFFERED_COUNT_FIELD_NUMBER,
             ParticipationRow.LAST_PAGE_FIELD_NUMBER,
             Table.PLEDGE_PAGE,
-            ownPledges);
+            new PledgeEncoding());
     private final Layout rounds = new Layout(
             Table.LIVE_ROUND,
             RoundRow.PLEDGE_COUNT_FIELD_NUMBER,
@@ -44,12 +42,6 @@ final class StateEntries {
             new AcceptedPledgeEncoding());
     private final Hasher hasher = new Hasher();
     private final WireWriter output = new WireWriter();
-    private final @Nullable NameIndexCheck names;
-
-    /** @param names if not null, is given each of this organization's pledges that is hashed */
-    StateEntries(@Nullable NameIndexCheck names) {
-        this.names = names;
-    }
 
     /** Appends to {@code hashes} the hash of each entry in a row, or of one entry of a pack. */
     void hashEntries(byte[] key, byte[] value, EntryHashes hashes) {
@@ -63,7 +55,7 @@ final class StateEntries {
         }
     }
 
-    /** The actor's own entry has the rest of its row, and the pledges that do not fill an entry of their own. */
+    /** The actor's own entry is its row without the field that has its last pledges. */
     private void hashActor(Layout layout, byte[] key, byte[] value, EntryHashes hashes) {
         long totalCount = 0;
         int lastCount = 0;
@@ -80,49 +72,32 @@ final class StateEntries {
         }
         String roundId = Table.getId(key);
         hashPledges(layout, roundId, totalCount - lastCount, lastCount, hashes);
-        encodePledges(layout, lastCount - lastCount % PLEDGES_PER_ENTRY, lastCount);
         hashes.add(beginEntry(layout.liveTable().getKey(roundId))
-                .putInt(value.length - (omittedEnd - omittedStart))
                 .put(value, 0, omittedStart)
-                .put(value, omittedEnd, value.length - omittedEnd)
-                .put(output.getBuffer(), 0, output.getSize()));
+                .put(value, omittedEnd, value.length - omittedEnd));
     }
 
     private void hashPledgeRow(Layout layout, byte[] key, byte[] value, int rowCapacity, EntryHashes hashes) {
         long rowIndex = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
         int pledgeCount = layout.encoding().loadPledges(value, 0, value.length);
-        if (pledgeCount != rowCapacity) {
-            throw new InvariantViolation("a row of table=" + layout.pledgeTable() + " id=" + Table.getId(key) + " has "
-                    + pledgeCount + " pledges, expected " + rowCapacity);
-        }
         hashPledges(layout, Table.getId(key), rowIndex * rowCapacity, pledgeCount, hashes);
     }
 
-    /** Hashes each full group of the pledges that the layout's encoding has loaded. */
+    /** Hashes the pledges that the layout's encoding has loaded. */
     private void hashPledges(Layout layout, String roundId, long firstIndex, int pledgeCount, EntryHashes hashes) {
         if (firstIndex % PLEDGES_PER_ENTRY != 0) {
             throw new InvariantViolation("a row of table=" + layout.pledgeTable() + " id=" + roundId
                     + " starts at index=" + firstIndex + ", expected a multiple of " + PLEDGES_PER_ENTRY);
         }
-        for (int start = 0; start + PLEDGES_PER_ENTRY <= pledgeCount; start += PLEDGES_PER_ENTRY) {
-            encodePledges(layout, start, start + PLEDGES_PER_ENTRY);
+        for (int start = 0; start < pledgeCount; start += PLEDGES_PER_ENTRY) {
+            output.clear();
+            for (int position = start; position < Math.min(pledgeCount, start + PLEDGES_PER_ENTRY); position++) {
+                int mark = output.beginMessage(PLEDGE_FIELD_NUMBER);
+                layout.encoding().writePledge(position, output);
+                output.endMessage(mark);
+            }
             hashes.add(beginEntry(layout.pledgeTable().getKey(roundId, firstIndex + start))
                     .put(output.getBuffer(), 0, output.getSize()));
-        }
-        if (names != null && layout.pledgeTable() == Table.PLEDGE_PAGE) {
-            for (int position = 0; position < pledgeCount; position++) {
-                names.addPledge(ownPledges.getName(position), roundId, firstIndex + position);
-            }
-        }
-    }
-
-    /** Sets {@link #output} to the loaded pledges from {@code start} up to, and excluding, {@code end}. */
-    private void encodePledges(Layout layout, int start, int end) {
-        output.clear();
-        for (int position = start; position < end; position++) {
-            int mark = output.beginMessage(PLEDGE_FIELD_NUMBER);
-            layout.encoding().writePledge(position, output);
-            output.endMessage(mark);
         }
     }
 

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ public final class StateSumTracker {
     /** The last checkpoints, newest first. They include all that the store may still lack. */
     private final Deque<CheckpointEntries> recent = new ArrayDeque<>();
 
-    private final StateEntries entries = new StateEntries(null);
+    private final StateEntries entries = new StateEntries();
     private final EntryHashes removed = new EntryHashes(0);
     private final EntryHashes added = new EntryHashes(0);
 
@@ -36,9 +37,9 @@ public final class StateSumTracker {
         this.store = store;
         ByteBuffer row = readSumRow();
         if (loadedHeight == 0) {
-            sum = new StateSum(store.getKeyHasher());
+            sum = new StateSum();
         } else if (row != null && row.getLong() == loadedHeight) {
-            sum = StateSum.fromBytes(row, store.getKeyHasher());
+            sum = StateSum.fromBytes(row);
         } else {
             sum = StateSum.computeSum(store);
         }
@@ -66,7 +67,7 @@ public final class StateSumTracker {
         var written = new CheckpointEntries(height, rows);
         for (EncodedRow row : rows) {
             if (Packs.isPacked(row.key())) {
-                sum.addTrustedPack(row);
+                Packs.visitEntries(Objects.requireNonNull(row.value()), sum::addRow);
             } else {
                 loadPreviousHashes(row.key());
                 hashRow(row.key(), row.value(), added);

@@ -3,7 +3,6 @@ package dev.troth.core.escrow;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
-import static dev.troth.proto.NoticeReason.NOTICE_REASON_ABANDONED;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_DECLINED;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_EXPIRED;
@@ -14,7 +13,6 @@ import dev.troth.core.rules.Feature;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.NoticeIssued;
 import dev.troth.proto.NoticeReason;
-import dev.troth.proto.PledgeAbandoned;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -50,16 +48,6 @@ final class Effects {
 
     void addActivation(OwnPledge pledge, BlockContext block) {
         addDueEffect(pledge, pledge.getCommittedKw(), block);
-    }
-
-    void addAbandonment(OwnPledge pledge, long consumedKw) {
-        addEvent(
-                pledge,
-                new PledgeEvent.Abandoned(
-                        PledgeAbandoned.newBuilder().setConsumedKw(consumedKw).build()));
-        if (pledge.isDeferred()) {
-            addNotice(pledge, NOTICE_REASON_ABANDONED);
-        }
     }
 
     /** Adds the response of an agent or an operator to a committed pledge. */

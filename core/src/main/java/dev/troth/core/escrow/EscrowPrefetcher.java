@@ -13,12 +13,6 @@ import org.jspecify.annotations.Nullable;
  * references, so that the processor overlaps its cache misses.
  */
 public final class EscrowPrefetcher {
-    /** The pledges of such rounds are prefetched for a group of outcomes, and those of a larger round by themselves. */
-    private static final int MAX_SMALL_ROUND_SIZE = 24;
-
-    /** What more changes read would leave the cache before its use. */
-    private static final int MAX_CHANGE_COUNT = 1_024;
-
     private final Resources resources;
     private final PledgeIndexes indexes;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -30,6 +24,7 @@ public final class EscrowPrefetcher {
 
     /** Prefetches what deciding {@code requests} reads. Each element of {@code rounds} is probably its request's round. */
     public void prefetchSubmissions(List<SubmitPledgeRequest> requests, List<@Nullable Participation> rounds) {
+        prefetchTermsHashes(rounds);
         PledgePages.prefetchLastPages(listUndecidedPledges(rounds), prefetcher);
         String[] resourceIds = new String[requests.size()];
         for (int index = 0; index < requests.size(); index++) {
@@ -74,35 +69,10 @@ public final class EscrowPrefetcher {
         }
     }
 
-    /** Prefetches what applying the outcome of each of {@code rounds} reads, unless it has many pledges. */
-    public void prefetchOutcomes(List<@Nullable Participation> rounds) {
-        List<RoundPledges> undecided = listUndecidedPledges(rounds);
-        undecided.removeIf(round -> round.getOfferedCount() > MAX_SMALL_ROUND_SIZE);
-        PledgePages.prefetchLastPages(undecided, prefetcher);
-        List<OwnPledge> pledges = new ArrayList<>(undecided.size());
-        for (RoundPledges round : undecided) {
-            for (int index = 0; index < round.getOfferedCount(); index++) {
-                pledges.add(round.getPledge(index));
-            }
-        }
-        for (OwnPledge pledge : pledges) {
-            pledge.page.prefetchPledge(pledge.slot, prefetcher);
-        }
-        for (OwnPledge pledge : pledges) {
-            resources.getOwner(pledge).prefetchHoldings(prefetcher);
-        }
-        for (OwnPledge pledge : pledges) {
-            resources.getOwner(pledge).prefetchWindow(pledge.getWindow(), prefetcher);
-        }
-    }
-
     /** Prefetches what ending the holds of the pledges that {@code changes} resolve reads. */
     void prefetchResolutions(Participation round, List<PledgeChange> changes) {
-        if (round.getPledges().getOfferedCount() <= MAX_SMALL_ROUND_SIZE) {
-            return;
-        }
-        List<ResourceActor> owners = new ArrayList<>();
-        for (PledgeChange change : changes.subList(0, Math.min(changes.size(), MAX_CHANGE_COUNT))) {
+        List<ResourceActor> owners = new ArrayList<>(round.getPledges().getAcceptedCount());
+        for (PledgeChange change : changes) {
             if (change.event() instanceof PledgeEvent.Resolved) {
                 owners.add(resources.getOwner(change.pledge()));
             }

@@ -165,11 +165,7 @@ final class EscrowRecorder {
     private void recordEvent(Participation round, OwnPledge pledge, PledgeEvent event) {
         ResourceActor resource = resources.getOwner(pledge);
         LockState previousState = pledge.getLockState();
-        boolean wasPending = pledge.isPending();
-        appendEvent(resource, fields -> {
-            pledge.page.writeName(pledge.slot, fields, EscrowEvent.PLEDGE_NAME_FIELD_NUMBER);
-            EscrowEventCodec.writePledgeEvent(fields, event);
-        });
+        appendEvent(resource, fields -> EscrowEventCodec.writePledgeEvent(fields, pledge.getNameBytes(), event));
         if (resource.applyEvent(pledge, event, log.getHeight(), log.getRules())) {
             resources.updateIndexes(resource);
         }
@@ -177,12 +173,11 @@ final class EscrowRecorder {
         rounds.markChanged(round);
         messages.sendMessages(round, pledge, event, previousState);
         switch (event) {
-            case PledgeEvent.Answered _, PledgeEvent.WithdrawalAnswered _, PledgeEvent.Abandoned _ -> {
-                if (wasPending) {
-                    indexes.applyAnswered(round, pledge);
-                }
+            case PledgeEvent.Answered _ -> {
+                indexes.applyAnswered(round, pledge);
                 output.answeredPledges().add(pledge.toView());
             }
+            case PledgeEvent.WithdrawalAnswered _ -> output.answeredPledges().add(pledge.toView());
             case PledgeEvent.LockStateChanged(LockChanged change)
             when change.getState() == LOCK_STATE_QUEUED -> locks.addRequestAllowance();
             case PledgeEvent.Issued(long kw, boolean late) ->

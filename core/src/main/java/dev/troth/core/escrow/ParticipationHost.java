@@ -1,7 +1,5 @@
 package dev.troth.core.escrow;
 
-import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
-
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
@@ -13,12 +11,10 @@ import dev.troth.core.state.Table;
 import dev.troth.core.state.WriteOnceIndex;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
-import dev.troth.core.view.RoundChanges;
 import dev.troth.core.view.RoundUpdates;
 import dev.troth.proto.Announce;
 import dev.troth.proto.DecidedRoundRow;
 import dev.troth.proto.Event;
-import dev.troth.proto.MachineRow;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.RoundTerms;
@@ -43,7 +39,6 @@ public final class ParticipationHost {
     /** A direct-mapped cache. Rounds with equal windows share one instance, which stays in the processor's cache. */
     private final @Nullable Window[] recentWindows = new Window[RECENT_WINDOW_COUNT];
 
-    private final String organizationId;
     private final StateReader store;
     private final IntFunction<String> resourceIds;
     private final EventLog log;
@@ -56,13 +51,10 @@ public final class ParticipationHost {
     /** Of the undecided rounds, by home. */
     private final Map<String, RoundBudget> budgets = new HashMap<>();
 
-    // Of the executing block.
+    /** Of the executing block. */
     private final List<RoundUpdate> updates = new ArrayList<>();
-    private final List<RoundChanges.AppliedOutcome> outcomes = new ArrayList<>();
-    private final List<String> noticeHomeIds = new ArrayList<>();
 
     private long decidedCount;
-    private long deliveryEndMillis;
 
     /**
      * Loads the live rounds.
@@ -70,19 +62,16 @@ public final class ParticipationHost {
      * @param liveRoundVisitor is called with each round that the store holds as live
      */
     public ParticipationHost(
-            String organizationId,
             StateReader store,
             EventLog log,
             Resources resources,
-            MachineRow machineRow,
+            long decidedCount,
             long maxRoundBytes,
             Consumer<Participation> liveRoundVisitor) {
-        this.organizationId = organizationId;
         this.store = store;
         this.log = log;
         resourceIds = resources::getId;
-        decidedCount = machineRow.getDecidedRoundCount();
-        deliveryEndMillis = machineRow.getDeliveryEndMillis();
+        this.decidedCount = decidedCount;
         this.maxRoundBytes = maxRoundBytes;
         decided = new WriteOnceIndex<>(
                 Table.DECIDED_ROUND,
@@ -175,26 +164,14 @@ public final class ParticipationHost {
             undecided.remove(round);
             getBudget(round.getHomeId()).removeRound(round.getTerms());
             decided.put(Long.toString(++decidedCount), round.getId());
-            if (event.getOutcomeApplied().getStatus() == ROUND_STATUS_FINALIZED
-                    && log.getRules().has(Feature.RETIREMENT)
-                    && (round.getPledges().getAcceptedCount() > 0
-                            || round.getHomeId().equals(organizationId))) {
-                deliveryEndMillis =
-                        Math.max(deliveryEndMillis, round.getWindow().getEndMillis());
-            }
-            outcomes.add(new RoundChanges.AppliedOutcome(
-                    round.getId(), event.getOutcomeApplied(), round.getPledges().getOfferedCount() > 0));
-        } else if (event.hasNoticeReceived()) {
-            noticeHomeIds.add(round.getHomeId());
         }
     }
 
-    public RoundChanges endBlock() {
-        var changes = new RoundChanges(List.copyOf(updates), List.copyOf(outcomes), List.copyOf(noticeHomeIds));
+    /** Returns the block's entries of the round feed. */
+    public List<RoundUpdate> endBlock() {
+        List<RoundUpdate> blockUpdates = List.copyOf(updates);
         updates.clear();
-        outcomes.clear();
-        noticeHomeIds.clear();
-        return changes;
+        return blockUpdates;
     }
 
     /** Returns the undecided rounds in priority order. The caller must not change the set. */
@@ -209,11 +186,6 @@ public final class ParticipationHost {
                 .setTerms(RoundTerms.newBuilder().setDeadlineMillis(deadlineMillis))
                 .build();
         return undecided.tailSet(createRound(position, Window.getDefaultInstance()), false);
-    }
-
-    /** Returns the value that {@link MachineRow} describes. */
-    public long getDeliveryEndMillis() {
-        return deliveryEndMillis;
     }
 
     public long getDecidedCount() {

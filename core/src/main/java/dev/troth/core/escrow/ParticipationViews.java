@@ -30,10 +30,6 @@ public final class ParticipationViews {
                 .setRulesVersion(round.getRules().getVersion())
                 .setPledgedKw(round.getPledges().getPledgedKw())
                 .setPledgeCount(round.getPledges().getAcceptedCount());
-        if (round.hasTotal()) {
-            view.setReportedKw(round.getLastTotal().getPledgedKw())
-                    .setReportedAtMillis(round.getLastTotal().getTimeMillis());
-        }
         OutcomeSummary outcome = round.getOutcome();
         if (outcome == null) {
             return view.setStatus(round.isClosed() ? ROUND_STATUS_CLOSING : ROUND_STATUS_OPEN);

@@ -9,13 +9,11 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
-import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAVAILABLE;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import dev.troth.core.actor.ActorTable;
-import dev.troth.core.actor.Membership;
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.core.escrow.event.PledgeEvent;
@@ -34,6 +32,7 @@ import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.proto.WithdrawRequested;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.Identifiers;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +59,7 @@ final class PledgeCommands {
             Caller caller,
             SubmitPledgeRequest request,
             Map<String, PledgeNameRow> storedNames,
-            Membership membership,
+            List<String> memberIds,
             BlockContext block,
             WorkBudget work) {
         PledgeTerms terms = request.getTerms();
@@ -79,18 +78,12 @@ final class PledgeCommands {
         if (round == null) {
             return refuse(Refusals.createUnknownRoundError(request.getRoundId()));
         }
-        if (membership.leaving()) {
-            return refuse(Refusals.createLeavingError());
-        }
-        if (membership.retiringIds().contains(round.getHomeId())) {
-            return refuse(ERROR_CODE_UNAVAILABLE, "the rounds of " + round.getHomeId() + " are being abandoned");
-        }
         if (terms.hasCondition()) {
             String problem = ReferenceChecks.findProblem(
                     terms,
                     round,
                     block.rules(),
-                    membership.activeIds(),
+                    memberIds,
                     name -> indexes.getNames().find(name, storedNames));
             if (problem != null) {
                 return refuse(ERROR_CODE_INVALID_ARGUMENT, problem);
@@ -275,9 +268,6 @@ final class PledgeCommands {
     }
 
     private static ApiError createClosedError(Participation round, long nowMillis) {
-        if (round.isAbandoned()) {
-            return Refusals.createAbandonedError(round.getId());
-        }
         OutcomeSummary outcome = round.getOutcome();
         boolean pastDeadline =
                 outcome == null || Math.max(outcome.getDecidedAtMillis(), nowMillis) >= round.getDeadlineMillis();

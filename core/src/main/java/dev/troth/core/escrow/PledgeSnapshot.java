@@ -34,7 +34,7 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
 
     @Override
     public @Nullable MessageLocation getAnswerLocation() {
-        if (!isSet(PledgeField.ANSWER_HEIGHT)) {
+        if (isPending()) {
             return null;
         }
         return MessageLocation.newBuilder()
@@ -42,11 +42,6 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
                 .setSequence(get(PledgeField.ANSWER_SEQUENCE))
                 .setHeight(get(PledgeField.ANSWER_HEIGHT))
                 .build();
-    }
-
-    @Override
-    public long getDeclineHeight() {
-        return getDetails().getDeclineHeight();
     }
 
     @Override
@@ -67,8 +62,7 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
                 .setEffectResponse(getEffectResponse())
                 .setConditionLost(hasLostCondition())
                 .setEffectIssued(isEffectIssued())
-                .setLate(isLate())
-                .setConsumedKw(isAbandoned() ? getConsumedKw() : 0);
+                .setLate(isLate());
         if (!details.hasRefusal()) {
             return view.build();
         }

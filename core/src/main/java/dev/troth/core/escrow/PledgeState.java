@@ -3,6 +3,7 @@ package dev.troth.core.escrow;
 import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.codec.PledgeTermsCodec;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePage;
@@ -30,6 +31,10 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
 
     public final String getName() {
         return page.getName(slot);
+    }
+
+    final ByteString getNameBytes() {
+        return page.getNameBytes(slot);
     }
 
     final String getId() {
@@ -192,14 +197,7 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
 
     /** Returns what the pledge has consumed of its resource. */
     final long getConsumedKw() {
-        if (isConsumedByDecline()) {
-            return getKw();
-        }
-        return isAbandoned() ? getDetails().getAbandoned().getConsumedKw() : getCommittedKw();
-    }
-
-    final boolean isAbandoned() {
-        return get(PledgeField.DISPOSITION) == Disposition.DISPOSITION_ABANDONED_VALUE;
+        return isConsumedByDecline() ? getKw() : getCommittedKw();
     }
 
     /** Returns whether an Activate may name the pledge. It may have crossed a decline. */
@@ -208,8 +206,7 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
                 && !isEffectIssued()
                 && !isExpired()
                 && !hasLostCondition()
-                && getDetails().getDispositionDetail().getDeferred()
-                && !getDetails().hasAbandoned();
+                && getDetails().getDispositionDetail().getDeferred();
     }
 
     /** Returns whether the pledge is committed and its effect waits for Activate. */

@@ -6,18 +6,14 @@ import dev.troth.core.store.RowSource;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.RoundCommitment;
 import dev.troth.proto.Window;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Everything that is committed or held firm on one resource for exactly one window. Its pledges are the firm ones. */
 final class Reservation extends PledgeList implements WindowMap.Value {
     /** What one round has committed. */
     record NamedRound(String roundId, long kw) {}
-
-    private static final String[] NO_IDS = {};
-    private static final long[] NO_KW = {};
 
     final Window window;
     long firmKw;
@@ -27,13 +23,8 @@ final class Reservation extends PledgeList implements WindowMap.Value {
     /** Whether the next checkpoint writes this reservation's row. Maintained by {@link Holdings}. */
     boolean changed;
 
-    // The named rounds. A capture shares both arrays, and the first is append-only.
-    private String[] namedIds = NO_IDS;
-    private long[] namedKw = NO_KW;
-    private int namedCount;
-    private boolean isNamedKwCaptured;
-
-    /** A Bloom filter of {@link #namedIds}. Searching them costs a commitment about ten cache misses. */
+    private final List<NamedRound> namedRounds = new ArrayList<>(0);
+    /** A Bloom filter of the ids in {@link #namedRounds}. Searching them costs a commitment about ten cache misses. */
     private long namedFilter;
 
     Reservation(Window window, PledgeLinks links) {
@@ -55,31 +46,26 @@ final class Reservation extends PledgeList implements WindowMap.Value {
     void addCommitment(String roundId, long kw) {
         committedKw += kw;
         boolean mayBeNamed = (namedFilter & getFilterBit(roundId)) != 0;
-        for (int index = 0; mayBeNamed && index < namedCount; index++) {
-            if (namedIds[index].equals(roundId)) {
-                if (isNamedKwCaptured) {
-                    namedKw = namedKw.clone();
-                    isNamedKwCaptured = false;
-                }
-                namedKw[index] += kw;
+        for (int index = 0; mayBeNamed && index < namedRounds.size(); index++) {
+            NamedRound named = namedRounds.get(index);
+            if (named.roundId().equals(roundId)) {
+                namedRounds.set(index, new NamedRound(roundId, named.kw() + kw));
                 return;
             }
         }
-        if (namedCount < Holders.MAX_NAMED_ROUNDS) {
+        if (namedRounds.size() < Holders.MAX_NAMED_ROUNDS) {
             addNamedRound(roundId, kw);
         }
     }
 
     /** Returns the first {@link Holders#MAX_NAMED_ROUNDS} rounds that committed capacity. */
     List<NamedRound> getNamedRounds() {
-        return IntStream.range(0, namedCount)
-                .mapToObj(index -> new NamedRound(namedIds[index], namedKw[index]))
-                .toList();
+        return namedRounds;
     }
 
     /** Adds the ids of the first few rounds that have committed or firm capacity. */
     void collectRoundIds(Set<String> roundIds) {
-        roundIds.addAll(Arrays.asList(namedIds).subList(0, namedCount));
+        namedRounds.forEach(round -> roundIds.add(round.roundId()));
         if (roundIds.size() < Holders.MAX_NAMED_ROUNDS) {
             streamPledges()
                     .limit(Holders.MAX_NAMED_ROUNDS)
@@ -93,33 +79,22 @@ final class Reservation extends PledgeList implements WindowMap.Value {
         if (committedKw == 0) {
             return output -> output.accept(Table.COMMITMENT.encodeDeletion(resourceId, endMillis, startMillis));
         }
-        long capturedKw = committedKw;
-        long capturedDeclinedKw = declinedKw;
-        String[] ids = namedIds;
-        long[] kw = namedKw;
-        int count = namedCount;
-        isNamedKwCaptured = true;
+        CommitmentRow.Builder row = CommitmentRow.newBuilder()
+                .setResourceId(resourceId)
+                .setWindow(window)
+                .setCommittedKw(committedKw)
+                .setDeclinedKw(declinedKw);
+        List<NamedRound> rounds = List.copyOf(namedRounds);
         return output -> {
-            CommitmentRow.Builder row = CommitmentRow.newBuilder()
-                    .setResourceId(resourceId)
-                    .setWindow(window)
-                    .setCommittedKw(capturedKw)
-                    .setDeclinedKw(capturedDeclinedKw);
-            for (int index = 0; index < count; index++) {
-                row.addRounds(
-                        RoundCommitment.newBuilder().setRoundId(ids[index]).setKw(kw[index]));
-            }
+            row.clearRounds();
+            rounds.forEach(round -> row.addRounds(
+                    RoundCommitment.newBuilder().setRoundId(round.roundId()).setKw(round.kw())));
             output.accept(Table.COMMITMENT.encodeRow(row.build(), resourceId, endMillis, startMillis));
         };
     }
 
     private void addNamedRound(String roundId, long kw) {
-        if (namedCount == 0) {
-            namedIds = new String[Holders.MAX_NAMED_ROUNDS];
-            namedKw = new long[Holders.MAX_NAMED_ROUNDS];
-        }
-        namedIds[namedCount] = roundId;
-        namedKw[namedCount++] = kw;
+        namedRounds.add(new NamedRound(roundId, kw));
         namedFilter |= getFilterBit(roundId);
     }
 

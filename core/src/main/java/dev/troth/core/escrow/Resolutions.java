@@ -1,6 +1,5 @@
 package dev.troth.core.escrow;
 
-import static dev.troth.proto.Disposition.DISPOSITION_ABANDONED;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_DECLINED;
 import static dev.troth.proto.Disposition.DISPOSITION_UNSPECIFIED;
@@ -48,7 +47,6 @@ final class Resolutions {
             Disposition disposition = dispositions.getDispositions(position);
             if (disposition == Disposition.UNRECOGNIZED
                     || disposition == DISPOSITION_UNSPECIFIED
-                    || disposition == DISPOSITION_ABANDONED
                     || (disposition == DISPOSITION_DECLINED && !pledge.isDeclined())) {
                 throw new InvalidMessageException(
                         "pledge number=" + pledge.getNumber() + " has an unknown disposition");

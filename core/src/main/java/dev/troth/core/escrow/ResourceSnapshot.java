@@ -56,7 +56,6 @@ final class ResourceSnapshot implements ResourceView {
     private final List<Claimed> claims;
     private final List<EscrowHolder> holders;
     private final long nowMillis;
-    private final long prunedUntilMillis;
     private final int entryCount;
 
     ResourceSnapshot(ResourceActor resource, long nowMillis) {
@@ -73,7 +72,6 @@ final class ResourceSnapshot implements ResourceView {
         entryCount = holdings.getWindowCount() + holdings.getSharedPledgeCount() + limits.countEntries();
         holders = listHolders(holdings, nowMillis);
         this.nowMillis = nowMillis;
-        prunedUntilMillis = holdings.getPruning().getPrunedUntilMillis();
     }
 
     @Override
@@ -83,32 +81,9 @@ final class ResourceSnapshot implements ResourceView {
 
     @Override
     public Resource toProto() {
-        return describeResource(restoreCapacity());
-    }
-
-    @Override
-    public Resource toProto(Window window) {
-        Capacity capacity = restoreCapacity();
-        boolean isPast = window.getEndMillis() <= nowMillis || window.getStartMillis() < prunedUntilMillis;
-        long freeKw = isPast
-                ? 0
-                : describeInterval(capacity, listFitting(capacity), window, Amounts.ZERO)
-                        .getFreeKw();
-        return describeResource(capacity).toBuilder().setFreeKw(freeKw).build();
-    }
-
-    private Capacity restoreCapacity() {
         Capacity capacity = new Capacity(limits, prunedEnergy);
         reservations.forEach(reserved -> capacity.add(reserved.window, reserved.committedKw + reserved.firmKw, 0, 0));
         claims.forEach(claimed -> capacity.add(claimed.window, 0, 0, claimed.lockedKw));
-        return capacity;
-    }
-
-    private List<Fitting> listFitting(Capacity capacity) {
-        return claims.stream().map(claimed -> findFitting(capacity, claimed)).toList();
-    }
-
-    private Resource describeResource(Capacity capacity) {
         return summary.toBuilder()
                 .addAllEscrow(listIntervals(capacity))
                 .addAllHolders(holders.stream()
@@ -122,7 +97,8 @@ final class ResourceSnapshot implements ResourceView {
     private List<EscrowInterval> listIntervals(Capacity capacity) {
         int maxIntervalCount = Math.clamp(MAX_VISIT_COUNT / Math.max(1, claims.size()), 1, MAX_ENTRY_COUNT);
         NavigableMap<Long, Amounts> increments = collectIncrements();
-        List<Fitting> fittingClaims = listFitting(capacity);
+        List<Fitting> fittingClaims =
+                claims.stream().map(claimed -> findFitting(capacity, claimed)).toList();
         List<EscrowInterval> intervals = new ArrayList<>();
         Amounts amounts = new Amounts(limits.terms().getCapacityKw(), 0, 0, 0);
         for (Map.Entry<Long, Amounts> step : increments.entrySet()) {

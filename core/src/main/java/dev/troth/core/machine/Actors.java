@@ -2,7 +2,6 @@ package dev.troth.core.machine;
 
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.Streams;
-import dev.troth.core.actor.StreamsView;
 import dev.troth.core.escrow.EscrowHost;
 import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.escrow.Participation;
@@ -24,10 +23,6 @@ final class Actors {
     final String organizationId;
     final EventLog log = new EventLog();
     final Streams streams;
-    // The round actors' views of the two.
-    final EventLog roundLog = log.createView();
-    final StreamsView roundStreams;
-
     final OrganizationHost organization;
     final RoundHost rounds;
     final ParticipationHost participations;
@@ -39,40 +34,40 @@ final class Actors {
         streams = new Streams(
                 organizationId, Rules.decode(machineRow.getInitialRulesVersion()), machineRow.getStreamsList());
         organization = new OrganizationHost(organizationRow, store, log, streams);
-        roundStreams = new StreamsView(streams);
         rounds = new RoundHost(
                 organizationId,
                 store,
-                roundLog,
-                roundStreams,
+                log,
+                streams,
                 Limits.MAX_ROUND_BYTES_PER_HOME,
                 Limits.MAX_OFFER_BYTES_PER_HOME,
-                machineRow);
+                machineRow.getRoundTripsList());
         List<Participation> liveRounds = new ArrayList<>();
         resources = new Resources(store, limits);
         participations = new ParticipationHost(
-                organizationId, store, log, resources, machineRow, Limits.MAX_ROUND_BYTES_PER_HOME, liveRounds::add);
+                store,
+                log,
+                resources,
+                machineRow.getDecidedRoundCount(),
+                Limits.MAX_ROUND_BYTES_PER_HOME,
+                liveRounds::add);
         escrow = new EscrowHost(store, log, streams, resources, participations, liveRounds);
     }
 
     long getNextTimerMillis() {
-        if (!organization.getMembership().retiringIds().isEmpty()) {
-            return 0;
-        }
-        return Math.min(
-                Math.min(rounds.getNextTimerMillis(), rounds.getConfirmations().getNextTimerMillis()),
-                Math.min(organization.getNextTimerMillis(), escrow.getNextTimerMillis()));
+        return Math.min(rounds.getNextTimerMillis(), escrow.getNextTimerMillis());
     }
 
-    void captureChanges(long height, List<RowSource> sources, TaskQueue homeTasks) {
-        List<RowSource> roundSources = new ArrayList<>();
-        homeTasks.submitTask(
-                () -> rounds.getTable().captureChanges(height, roundSources),
-                rounds.getTable().countChanged());
+    void captureChanges(long height, List<RowSource> sources) {
         organization.captureChanges(sources);
+        rounds.getTable().captureChanges(height, sources);
         participations.captureChanges(height, sources);
         escrow.captureChanges(height, sources);
-        homeTasks.finishTasks();
-        sources.addAll(roundSources);
+    }
+
+    void evictStored(long storedHeight) {
+        rounds.getTable().evictStored(storedHeight);
+        participations.evictStored(storedHeight);
+        escrow.evictStored(storedHeight);
     }
 }

@@ -5,13 +5,11 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAUTHENTICATED;
-import static dev.troth.proto.StreamControl.STREAM_CONTROL_CLOSE;
 
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.organization.OrganizationHost;
-import dev.troth.core.rules.Feature;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.InvariantViolation;
@@ -40,105 +38,60 @@ final class Dispatcher {
      */
     private static final long TIMER_WORK_PER_INPUT = 4;
 
-    // More rounds at one deadline close at a limited rate, or their outcomes would queue in the streams ahead of
-    // others.
-    private static final int MAX_UNPACED_ROUND_COUNT = 10_000;
-    private static final long PACED_TIMER_WORK_PER_MILLI = 150;
-
-    // While a block applies many outcomes, due timers run beside it, in addition to the work above.
-    private static final long TIMER_WORK_PER_DISPOSITION = 5;
-    private static final long MIN_CONCURRENT_TIMER_WORK = 250;
-    private static final long MAX_CONCURRENT_TIMER_WORK = 50_000;
-
-    /** The own offers of consecutive submissions go to the round actors in groups of this size. */
-    private static final int OFFER_GROUP_SIZE = 48;
-
     private final Actors actors;
     private final PreparedInput input;
     private final InputPrefetcher prefetcher;
-    private final HomeSide home;
-    private final boolean defersOffers;
 
-    Dispatcher(Actors actors, PreparedInput input, TaskQueue homeTasks) {
-        home = new HomeSide(actors, homeTasks);
-        defersOffers = actors.log.getRules().has(Feature.PARALLEL_FOLD);
+    Dispatcher(Actors actors, PreparedInput input) {
         this.actors = actors;
         this.input = input;
         prefetcher = new InputPrefetcher(actors);
     }
 
-    void deliverMessages(long discontinuityMillis) {
-        List<PreparedInput.Message> toHome = new ArrayList<>();
-        List<PreparedInput.Message> toParticipant = new ArrayList<>();
-        List<PreparedInput.Message> remaining = new ArrayList<>();
+    void deliverMessages() {
         for (PreparedInput.Messages delivery : input.deliveries) {
             actors.streams.recordReceived(
                     delivery.delivery(),
                     delivery.needsAcknowledgement(),
                     actors.log.getTimeMillis(),
                     actors.log.getRules());
-            if (actors.organization
-                    .getMembership()
-                    .retiredIds()
-                    .contains(delivery.delivery().sender())) {
-                // The leader proposed this slice before it had executed the retirement.
-                continue;
-            }
-            toHome.addAll(delivery.toHome());
-            toParticipant.addAll(delivery.toParticipant());
-            remaining.addAll(delivery.remaining());
-        }
-        // From here until the timers, the only local messages that wait are offers.
-        deliverLocalMessages();
-        int timerWork = computeConcurrentTimerWork(toParticipant);
-        home.setBlockWork(Math.toIntExact(input.countOffersAndCommands() + timerWork));
-        home.submitMessages(toHome);
-        if (timerWork > 0) {
-            home.submitTimers(timerWork, discontinuityMillis);
-        }
-        for (int index = 0; index < toParticipant.size(); index++) {
-            prefetcher.prefetchForParticipant(Prefetcher.getGroupAt(toParticipant, index));
-            deliverToParticipant(toParticipant.get(index));
-        }
-        if (!remaining.isEmpty()) {
-            home.joinOutput();
-            deliverInOrder(remaining);
-            if (defersOffers) {
-                deliverLocalMessages();
+            for (int index = 0; index < delivery.messages().size(); index++) {
+                prefetcher.prefetchMessages(Prefetcher.getGroupAt(delivery.messages(), index));
+                PreparedInput.Message message = delivery.messages().get(index);
+                if (message.defect() == null) {
+                    deliverMessage(message.inbound());
+                } else {
+                    rejectMessage(message.inbound(), message.defect());
+                }
             }
         }
     }
 
-    /** Returns once the round actors have handled the block's messages too. */
     List<List<CommandResult>> executeCommands() {
         List<List<CommandResult>> results = new ArrayList<>(input.batches.size());
         for (PreparedInput.Commands batch : input.batches) {
-            results.add(batch.runsFirst() ? executeBatch(batch) : List.of());
-        }
-        for (int index = 0; index < results.size(); index++) {
-            if (!input.batches.get(index).runsFirst()) {
-                results.set(index, executeBatch(input.batches.get(index)));
+            List<CommandResult> batchResults = new ArrayList<>(batch.commands().size());
+            for (PreparedInput.CheckedCommand checked : batch.commands()) {
+                prefetcher.prefetchCommands(Prefetcher.getGroupAt(batch.commands(), batchResults.size()));
+                ApiError defect = checked.defect();
+                batchResults.add(
+                        defect == null
+                                ? executeCommand(batch.caller(), checked.command())
+                                : new CommandResult.Refused(defect));
             }
+            results.add(batchResults);
         }
-        finishOffers();
         return results;
     }
 
     /** Fires timers in waves, so that a resource sees all the requests of a wave before it grants any. */
-    void fireTimers(long discontinuityMillis, long elapsedMillis) {
+    void fireTimers(long discontinuityMillis) {
         exchangeLocalMessages();
-        boolean isPaced = actors.log.getRules().has(Feature.FAIR_TIMERS)
-                && actors.rounds.countRoundsAtNextTimer() > MAX_UNPACED_ROUND_COUNT;
-        long remainingWork =
-                (isPaced ? Math.clamp(PACED_TIMER_WORK_PER_MILLI * elapsedMillis, 1, BASE_TIMER_WORK) : BASE_TIMER_WORK)
-                        + TIMER_WORK_PER_INPUT * input.countOffersAndCommands()
-                        - actors.rounds.takeCancelledPledgeCount();
+        long remainingWork = BASE_TIMER_WORK
+                + TIMER_WORK_PER_INPUT * input.countOffersAndCommands()
+                - actors.rounds.takeCancelledPledgeCount();
         while (remainingWork > 0 && actors.rounds.getNextTimerMillis() <= actors.log.getTimeMillis()) {
             remainingWork -= actors.rounds.fireTimers(remainingWork, discontinuityMillis);
-            exchangeLocalMessages();
-        }
-        actors.rounds.endEvaluations(discontinuityMillis);
-        if (deliverLocalMessages()) {
             exchangeLocalMessages();
         }
         actors.escrow.pruneCommitments();
@@ -146,26 +99,13 @@ final class Dispatcher {
 
     /** Returns whether there was a message. */
     boolean deliverLocalMessages() {
-        List<InboundMessage> messages = actors.streams.takeLocalMessages();
-        boolean delivered = !messages.isEmpty();
-        while (!messages.isEmpty()) {
-            deliverInOrder(markValid(messages));
-            messages = actors.streams.takeLocalMessages();
+        boolean delivered = false;
+        InboundMessage inbound;
+        while ((inbound = actors.streams.pollLocalMessage()) != null) {
+            deliverMessage(inbound);
+            delivered = true;
         }
         return delivered;
-    }
-
-    /** Returns the timer work that takes about as long as applying the outcomes among {@code toParticipant}. */
-    private int computeConcurrentTimerWork(List<PreparedInput.Message> toParticipant) {
-        if (!defersOffers || actors.rounds.getNextTimerMillis() > actors.log.getTimeMillis()) {
-            return 0;
-        }
-        long work = 0;
-        for (PreparedInput.Message message : toParticipant) {
-            work += TIMER_WORK_PER_DISPOSITION
-                    * message.inbound().message().getOutcome().getDispositions().getNumbersCount();
-        }
-        return work < MIN_CONCURRENT_TIMER_WORK ? 0 : (int) Math.min(work, MAX_CONCURRENT_TIMER_WORK);
     }
 
     private void exchangeLocalMessages() {
@@ -175,79 +115,28 @@ final class Dispatcher {
         } while (deliverLocalMessages());
     }
 
-    private List<CommandResult> executeBatch(PreparedInput.Commands batch) {
-        List<CommandResult> results = new ArrayList<>(batch.commands().size());
-        for (PreparedInput.CheckedCommand checked : batch.commands()) {
-            prefetcher.prefetchCommands(Prefetcher.getGroupAt(batch.commands(), results.size()));
-            if (checked.defect() != null) {
-                results.add(new CommandResult.Refused(checked.defect()));
-            } else if (defersOffers && checked.command().hasSubmitPledge()) {
-                results.add(executeCommand(batch.caller(), checked.command()));
-                if (actors.streams.countLocalMessages() >= OFFER_GROUP_SIZE) {
-                    submitOffers();
-                }
-            } else {
-                finishOffers();
-                results.add(executeCommand(batch.caller(), checked.command()));
-                deliverLocalMessages();
-            }
-        }
-        return results;
-    }
-
-    /** Requires that each local message is an offer, as it is after submissions. */
-    private void submitOffers() {
-        home.submitMessages(markValid(actors.streams.takeLocalMessages()));
-    }
-
-    /** Waits for the round actors, and delivers their answers to the own offers. */
-    private void finishOffers() {
-        if (defersOffers) {
-            submitOffers();
-            home.joinOutput();
-            deliverLocalMessages();
-        }
-    }
-
-    private static List<PreparedInput.Message> markValid(List<InboundMessage> messages) {
-        List<PreparedInput.Message> valid = new ArrayList<>(messages.size());
-        messages.forEach(message -> valid.add(new PreparedInput.Message(message, null)));
-        return valid;
-    }
-
-    /** Requires that the round actors hold no output. */
-    private void deliverInOrder(List<PreparedInput.Message> messages) {
-        for (int index = 0; index < messages.size(); index++) {
-            List<PreparedInput.Message> group = Prefetcher.getGroupAt(messages, index);
-            prefetcher.prefetchForHome(group);
-            prefetcher.prefetchForParticipant(group);
-            PreparedInput.Message message = messages.get(index);
-            if (HomeSide.isReceiver(message.inbound().message())) {
-                home.deliverNow(message);
-            } else {
-                deliverToParticipant(message);
-            }
-        }
-    }
-
-    private void deliverToParticipant(PreparedInput.Message prepared) {
-        InboundMessage inbound = prepared.inbound();
+    private void deliverMessage(InboundMessage inbound) {
         StreamMessage message = inbound.message();
         try {
-            if (prepared.defect() != null) {
-                actors.organization.recordInvalidMessage(inbound, prepared.defect());
+            if (InputPreparer.isAddressedToHome(message)) {
+                actors.rounds.handleMessage(inbound);
             } else if (message.hasAnnounce()) {
                 actors.participations.handleAnnounce(
                         inbound,
                         input.retiredRoundIds,
-                        actors.organization.getMembership().countAdmitted());
+                        actors.organization.getOrganizationIds().size());
             } else if (!message.hasControl()) {
                 actors.escrow.handleMessage(inbound);
-            } else if (message.getControl() == STREAM_CONTROL_CLOSE) {
-                actors.organization.getRetirements().handleClose(inbound.sender());
             }
         } catch (InvalidMessageException e) {
-            actors.organization.recordInvalidMessage(inbound, e.getReason());
+            rejectMessage(inbound, e.getReason());
+        }
+    }
+
+    private void rejectMessage(InboundMessage inbound, String reason) {
+        actors.organization.recordInvalidMessage(inbound, reason);
+        if (inbound.message().hasOffer() || inbound.message().hasWithdraw()) {
+            actors.rounds.refuseInvalidRequest(inbound, reason);
         }
     }
 
@@ -262,6 +151,7 @@ final class Dispatcher {
         if (result instanceof CommandResult.Refused(ApiError error) && belongsInOrganizationLog(error.getCode())) {
             actors.organization.recordRefusal(caller, command, error);
         }
+        deliverLocalMessages();
         return result;
     }
 
@@ -270,7 +160,7 @@ final class Dispatcher {
         return switch (command.getKindCase()) {
             case SUBMIT_PLEDGE ->
                 actors.escrow.submitPledge(
-                        caller, command.getSubmitPledge(), input.storedNames, organization.getMembership());
+                        caller, command.getSubmitPledge(), input.storedNames, organization.getOrganizationIds());
             case WITHDRAW_PLEDGE ->
                 actors.escrow.withdrawPledge(caller, command.getWithdrawPledge(), input.storedNames);
             case RESPOND_TO_EFFECT ->
@@ -284,7 +174,10 @@ final class Dispatcher {
             case OPEN_ROUND ->
                 describeRound(
                         actors.rounds.openRound(
-                                caller, command.getOpenRound(), organization.getMembership(), input.retiredRoundIds),
+                                caller,
+                                command.getOpenRound(),
+                                organization.getOrganizationIds(),
+                                input.retiredRoundIds),
                         Identifiers.join(
                                 actors.organizationId, command.getOpenRound().getName()));
             case CANCEL_ROUND ->
@@ -297,11 +190,6 @@ final class Dispatcher {
             case CHANGE_KEY_SET -> organization.changeKeySet(caller, command.getChangeKeySet());
             case ADD_ORGANIZATION -> organization.addOrganization(caller, command.getAddOrganization());
             case RECORD_OPERATOR_ACTION -> organization.recordOperatorAction(caller, command.getRecordOperatorAction());
-            case RETIRE_ORGANIZATION ->
-                organization
-                        .getRetirements()
-                        .retireOrganization(
-                                caller, command.getRetireOrganization(), () -> RetirementSteps.findObligation(actors));
             case KIND_NOT_SET -> throw new InvariantViolation("an empty command passed validation");
         };
     }

@@ -5,7 +5,7 @@ import dev.troth.core.escrow.Participation;
 import dev.troth.core.round.RoundPrefetching;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.SubmitPledgeRequest;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * loops, because the processor overlaps more iterations of a shorter one.
  */
 final class InputPrefetcher {
-    private static final int MIN_GROUP_SIZE = 2;
-
     private final Actors actors;
     private final Prefetcher prefetcher = new Prefetcher();
 
@@ -23,59 +21,52 @@ final class InputPrefetcher {
         this.actors = actors;
     }
 
-    /** Reads only round actors. */
-    void prefetchForHome(List<PreparedInput.Message> group) {
-        if (group.size() < MIN_GROUP_SIZE) {
+    void prefetchMessages(List<PreparedInput.Message> group) {
+        if (group.isEmpty()) {
             return;
         }
-        @Nullable String[] roundIds = new String[group.size()];
+        @Nullable String[] homeRoundIds = new String[group.size()];
+        @Nullable String[] participationIds = new String[group.size()];
         String[] senders = new String[group.size()];
         String[] pledgeNames = new String[group.size()];
         for (int index = 0; index < group.size(); index++) {
             InboundMessage inbound = group.get(index).inbound();
-            roundIds[index] = HomeSide.isReceiver(inbound.message()) ? inbound.roundId() : null;
+            (InputPreparer.isAddressedToHome(inbound.message()) ? homeRoundIds : participationIds)[index] =
+                    inbound.roundId();
             senders[index] = inbound.sender();
             pledgeNames[index] = inbound.message().getOffer().getName();
         }
-        RoundPrefetching.prefetchMessages(actors.rounds.getTable(), roundIds, senders, pledgeNames, prefetcher);
-    }
-
-    /** Reads no round actor. */
-    void prefetchForParticipant(List<PreparedInput.Message> group) {
-        if (group.size() < MIN_GROUP_SIZE) {
-            return;
-        }
-        @Nullable String[] roundIds = new String[group.size()];
-        for (int index = 0; index < group.size(); index++) {
-            InboundMessage inbound = group.get(index).inbound();
-            roundIds[index] = HomeSide.isReceiver(inbound.message()) ? null : inbound.roundId();
-        }
-        List<@Nullable Participation> rounds = actors.participations.getTable().prefetchActors(roundIds, prefetcher);
-        actors.escrow.getPrefetcher().prefetchAnswers(rounds);
-        List<@Nullable Participation> decided = new ArrayList<>();
-        for (int index = 0; index < group.size(); index++) {
-            if (group.get(index).inbound().message().getOutcome().hasDispositions()) {
-                decided.add(rounds.get(index));
-            }
-        }
-        actors.escrow.getPrefetcher().prefetchOutcomes(decided);
-    }
-
-    /** Reads no round actor. */
-    void prefetchCommands(List<PreparedInput.CheckedCommand> group) {
-        if (group.size() < MIN_GROUP_SIZE) {
-            return;
-        }
-        List<SubmitPledgeRequest> requests = new ArrayList<>(group.size());
-        String[] roundIds = new String[group.size()];
-        for (int index = 0; index < group.size(); index++) {
-            // Another kind of command yields an empty request, which finds nothing.
-            SubmitPledgeRequest request = group.get(index).command().getSubmitPledge();
-            requests.add(request);
-            roundIds[index] = request.getRoundId();
-        }
+        RoundPrefetching.prefetchMessages(actors.rounds.getTable(), homeRoundIds, senders, pledgeNames, prefetcher);
         actors.escrow
                 .getPrefetcher()
-                .prefetchSubmissions(requests, actors.participations.getTable().prefetchActors(roundIds, prefetcher));
+                .prefetchAnswers(actors.participations.getTable().prefetchActors(participationIds, prefetcher));
+    }
+
+    void prefetchCommands(List<PreparedInput.CheckedCommand> group) {
+        if (group.isEmpty()) {
+            return;
+        }
+        // Another kind of command yields an empty request, which finds nothing.
+        List<SubmitPledgeRequest> requests = group.stream()
+                .map(checked -> checked.command().getSubmitPledge())
+                .toList();
+        String[] roundIds = new String[requests.size()];
+        Arrays.setAll(roundIds, index -> requests.get(index).getRoundId());
+        List<@Nullable Participation> participations =
+                actors.participations.getTable().prefetchActors(roundIds, prefetcher);
+        @Nullable String[] homeRoundIds = new String[requests.size()];
+        String[] senders = new String[requests.size()];
+        String[] pledgeNames = new String[requests.size()];
+        for (int index = 0; index < requests.size(); index++) {
+            Participation participation = participations.get(index);
+            if (participation != null) {
+
+                homeRoundIds[index] = participation.getHomeId().equals(actors.organizationId) ? roundIds[index] : null;
+            }
+            senders[index] = actors.organizationId;
+            pledgeNames[index] = requests.get(index).getName();
+        }
+        RoundPrefetching.prefetchMessages(actors.rounds.getTable(), homeRoundIds, senders, pledgeNames, prefetcher);
+        actors.escrow.getPrefetcher().prefetchSubmissions(requests, participations);
     }
 }

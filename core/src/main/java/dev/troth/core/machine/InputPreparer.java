@@ -7,7 +7,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.clearing.ConditionReferences;
-import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.rules.WireSchema;
 import dev.troth.core.state.Table;
@@ -43,11 +42,8 @@ final class InputPreparer {
     private final WireSchema schema;
     private final List<String> pledgeNames = new ArrayList<>();
     private final List<String> newRoundIds = new ArrayList<>();
-    private final boolean isParallel;
-    private int offerCount;
 
     private InputPreparer(String organizationId, Rules rules) {
-        isParallel = rules.has(Feature.PARALLEL_FOLD);
         this.schema = SCHEMAS.apply(rules);
         this.organizationId = organizationId;
     }
@@ -70,7 +66,6 @@ final class InputPreparer {
                 block,
                 storedHeight,
                 messages,
-                preparer.offerCount,
                 batches,
                 Table.PLEDGE_NAME.findRows(store, PledgeNameRow.parser(), preparer.pledgeNames),
                 // A home's participation retires no later than its round actor, so this table covers both.
@@ -81,7 +76,7 @@ final class InputPreparer {
 
     static boolean isAddressedToHome(StreamMessage message) {
         return switch (message.getKindCase()) {
-            case OFFER, WITHDRAW, VOTES, RECALL, APPLIED, EFFECT_REPORT, ACTIVATED -> true;
+            case OFFER, WITHDRAW, VOTES, RECALL, APPLIED, EFFECT_REPORT, CONFIRMED, ACTIVATED -> true;
             case ANNOUNCE,
                     PLEDGE_ANSWER,
                     WITHDRAW_ANSWER,
@@ -91,34 +86,25 @@ final class InputPreparer {
                     OUTCOME,
                     ACTIVATE,
                     CONFIRM,
-                    CONFIRMED,
                     NOTICE,
-                    TOTAL,
                     CONTROL,
                     KIND_NOT_SET -> false;
         };
     }
 
     private PreparedInput.Messages prepareDelivery(Delivery delivery) {
-        List<PreparedInput.Message> toHome = new ArrayList<>();
-        List<PreparedInput.Message> toParticipant = new ArrayList<>();
-        List<PreparedInput.Message> remaining = new ArrayList<>();
+        List<PreparedInput.Message> messages =
+                new ArrayList<>(delivery.messages().size());
         // Each accepted pledge refers to its sender, and one instance per organization makes comparing them cheap.
         String sender = delivery.sender().intern();
         boolean needsAcknowledgement = false;
         for (int index = 0; index < delivery.messages().size(); index++) {
             PreparedInput.Message message =
                     prepareMessage(sender, delivery.firstSequence() + index, delivery.messages(), index);
-            StreamMessage body = message.inbound().message();
-            needsAcknowledgement |= body.getControl() != STREAM_CONTROL_ACKNOWLEDGE;
-            offerCount += body.hasOffer() ? 1 : 0;
-            if (!isParallel || (body.hasControl() && body.getControl() != STREAM_CONTROL_ACKNOWLEDGE)) {
-                remaining.add(message);
-            } else {
-                (HomeSide.isReceiver(body) ? toHome : toParticipant).add(message);
-            }
+            needsAcknowledgement |= message.inbound().message().getControl() != STREAM_CONTROL_ACKNOWLEDGE;
+            messages.add(message);
         }
-        return new PreparedInput.Messages(delivery, toHome, toParticipant, remaining, needsAcknowledgement);
+        return new PreparedInput.Messages(delivery, messages, needsAcknowledgement);
     }
 
     private PreparedInput.Message prepareMessage(String sender, long sequence, PackedBytes batch, int index) {
@@ -151,7 +137,7 @@ final class InputPreparer {
         if (message.getSerializedSize() != byteCount) {
             return "the message has an unknown field or a non-minimal encoding";
         }
-        if (inbound.roundId().isEmpty() && !message.hasControl() && !message.hasConfirm() && !message.hasConfirmed()) {
+        if (inbound.roundId().isEmpty() && !message.hasControl()) {
             return "round_name is not a valid name";
         }
         ApiError error = switch (message.getKindCase()) {
@@ -171,10 +157,7 @@ final class InputPreparer {
             }
             commands.add(new PreparedInput.CheckedCommand(defect == null ? canonicalize(command) : command, defect));
         }
-        return new PreparedInput.Commands(
-                batch.getCaller(),
-                commands,
-                isParallel && batch.getCommandsList().stream().allMatch(Command::hasOpenRound));
+        return new PreparedInput.Commands(batch.getCaller(), commands);
     }
 
     private void collectKeys(Command command) {

@@ -17,28 +17,18 @@ public final class PreparedInput {
     /** @param defect why the message is invalid whatever the state, or null */
     record Message(InboundMessage inbound, @Nullable String defect) {}
 
-    /**
-     * @param remaining executed after the other two lists, which are independent of each other
-     * @param needsAcknowledgement false if the delivery holds only acknowledgements
-     */
-    record Messages(
-            Delivery delivery,
-            List<Message> toHome,
-            List<Message> toParticipant,
-            List<Message> remaining,
-            boolean needsAcknowledgement) {}
+    /** @param needsAcknowledgement false if the delivery holds only acknowledgements */
+    record Messages(Delivery delivery, List<Message> messages, boolean needsAcknowledgement) {}
 
     /** @param defect why the command is invalid whatever the state, or null */
     record CheckedCommand(Command command, @Nullable ApiError defect) {}
 
-    /** @param runsFirst whether the batch precedes those for which this is false */
-    record Commands(Caller caller, List<CheckedCommand> commands, boolean runsFirst) {}
+    record Commands(Caller caller, List<CheckedCommand> commands) {}
 
     final long height;
     final Block block;
     final long storedHeight;
     final List<Messages> deliveries;
-    private final int offerCount;
     final List<Commands> batches;
     /** The stored bindings of the pledge names that the commands mention. */
     final Map<String, PledgeNameRow> storedNames;
@@ -50,7 +40,6 @@ public final class PreparedInput {
             Block block,
             long storedHeight,
             List<Messages> deliveries,
-            int offerCount,
             List<Commands> batches,
             Map<String, PledgeNameRow> storedNames,
             Set<String> retiredRoundIds) {
@@ -58,7 +47,6 @@ public final class PreparedInput {
         this.block = block;
         this.storedHeight = storedHeight;
         this.deliveries = deliveries;
-        this.offerCount = offerCount;
         this.batches = batches;
         this.storedNames = storedNames;
         this.retiredRoundIds = retiredRoundIds;
@@ -66,7 +54,12 @@ public final class PreparedInput {
 
     /** Returns the number of offers and commands, which bounds the pledges and rounds that the block adds. */
     long countOffersAndCommands() {
-        long count = offerCount;
+        long count = 0;
+        for (Messages delivery : deliveries) {
+            for (Message message : delivery.messages()) {
+                count += message.inbound().message().hasOffer() ? 1 : 0;
+            }
+        }
         for (Commands batch : batches) {
             count += batch.commands().size();
         }

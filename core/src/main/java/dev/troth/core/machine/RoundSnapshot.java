@@ -57,7 +57,7 @@ final class RoundSnapshot implements RoundView {
         }
         view = summary.build();
         outcomeLocation = participation.getOutcomeLocation();
-        lastEventHeight = round == null ? participation.getLastHeight() : round.getLastHeight();
+        lastEventHeight = round == null ? 0 : round.getLastHeight();
     }
 
     /** Returns the round without its pledges, and without the totals that need the solver. */
@@ -67,19 +67,12 @@ final class RoundSnapshot implements RoundView {
 
     @Override
     public Round toProto(Predicate<String> resourceFilter, long maxTermsBytes) {
-        return addPage(completion.apply(view), pledges.listPledges(resourceFilter, maxTermsBytes));
-    }
-
-    @Override
-    public Round toFullProto(long maxTermsBytes) {
-        return completion.apply(addPage(view, pledges.listPledges(_ -> true, maxTermsBytes)));
-    }
-
-    private Round addPage(Round summary, PledgeRange.Page page) {
+        PledgeRange.Page page = pledges.listPledges(resourceFilter, maxTermsBytes);
+        Round completed = completion.apply(view);
         boolean isLast = page.endIndex() >= storedPledgeCount;
         return isLast && page.pledges().isEmpty()
-                ? summary
-                : summary.toBuilder()
+                ? completed
+                : completed.toBuilder()
                         .addAllPledges(page.pledges())
                         .setNextCursor(isLast ? "" : Integer.toString(page.endIndex()))
                         .build();

@@ -20,7 +20,6 @@ import dev.troth.proto.MachineRow;
 import dev.troth.proto.OrganizationRow;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 
 /**
  * One organization's state as a deterministic function of its blocks. No client or peer input makes it throw.
@@ -36,12 +35,8 @@ public final class StateMachine {
     /** Given the heartbeat, a longer gap between blocks means that the organization was down or its clock jumped. */
     private static final long MAX_CONTINUOUS_GAP_MILLIS = 1_000;
 
-    /** A second thread costs wake-ups and moves the rounds between caches, which a smaller block does not repay. */
-    private static final int MIN_PARALLEL_WORK = 750;
-
     private final StateReader store;
     private final EscrowLimits limits;
-    private final TaskQueue homeTasks;
 
     // The prepare stage's state.
     private String organizationId;
@@ -56,13 +51,8 @@ public final class StateMachine {
     private long evictedHeight;
 
     private StateMachine(
-            StateReader store,
-            EscrowLimits limits,
-            TaskQueue homeTasks,
-            OrganizationRow organizationRow,
-            MachineRow machineRow) {
+            StateReader store, EscrowLimits limits, OrganizationRow organizationRow, MachineRow machineRow) {
         this.limits = limits;
-        this.homeTasks = homeTasks;
         this.store = store;
         organizationId = organizationRow.getId();
         actors = new Actors(organizationRow, machineRow, store, limits);
@@ -72,26 +62,17 @@ public final class StateMachine {
         discontinuityMillis = machineRow.getDiscontinuityMillis();
     }
 
-    /**
-     * Loads the last stored checkpoint. An empty store is the state before genesis.
-     *
-     * @param homeExecutor may run the round actors beside the others. No output depends on whether or when it does
-     */
-    public static StateMachine load(StateReader store, Executor homeExecutor) {
-        return load(store, EscrowLimits.DEFAULT, new TaskQueue(homeExecutor, MIN_PARALLEL_WORK));
+    /** Loads the last stored checkpoint. An empty store is the state before genesis. */
+    public static StateMachine load(StateReader store) {
+        return load(store, EscrowLimits.DEFAULT);
     }
 
-    static StateMachine load(StateReader store, EscrowLimits limits, TaskQueue homeTasks) {
+    static StateMachine load(StateReader store, EscrowLimits limits) {
         MachineRow machineRow = Table.MACHINE.findRow(store, MachineRow.parser(), "");
         return machineRow == null
-                ? new StateMachine(
-                        store, limits, homeTasks, OrganizationRow.getDefaultInstance(), MachineRow.getDefaultInstance())
+                ? new StateMachine(store, limits, OrganizationRow.getDefaultInstance(), MachineRow.getDefaultInstance())
                 : new StateMachine(
-                        store,
-                        limits,
-                        homeTasks,
-                        Table.ORGANIZATION.getRow(store, OrganizationRow.parser(), ""),
-                        machineRow);
+                        store, limits, Table.ORGANIZATION.getRow(store, OrganizationRow.parser(), ""), machineRow);
     }
 
     /**
@@ -111,14 +92,11 @@ public final class StateMachine {
 
     /** Executes a block's messages, then its commands, then the due timers. */
     public BlockOutput execute(PreparedInput input) {
-        long previousMillis = timeMillis;
         beginBlock(input);
-        Dispatcher dispatcher = new Dispatcher(actors, input, homeTasks);
-        actors.organization.revokeExpiredTokens();
-        RetirementSteps.abandonRounds(actors);
-        dispatcher.deliverMessages(discontinuityMillis);
+        Dispatcher dispatcher = new Dispatcher(actors, input);
+        dispatcher.deliverMessages();
         List<List<CommandResult>> results = dispatcher.executeCommands();
-        dispatcher.fireTimers(discontinuityMillis, timeMillis - previousMillis);
+        dispatcher.fireTimers(discontinuityMillis);
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
         List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);
@@ -140,11 +118,6 @@ public final class StateMachine {
     /** Returns the block time at which the next block is needed even without input, or {@link Long#MAX_VALUE}. */
     public long getNextTimerMillis() {
         return Math.min(getNextProtocolTimerMillis(), actors.escrow.getNextPruningMillis(rules));
-    }
-
-    /** Returns the due times of the first {@code maxCount} timers of rounds, in ascending order. */
-    public long[] listRoundTimerMillis(int maxCount) {
-        return actors.rounds.listTimerMillis(maxCount);
     }
 
     /** Returns the first of the timers that can send a message. */
@@ -199,7 +172,6 @@ public final class StateMachine {
         Rules previousRules = rules;
         rules = Rules.decode(block.getRulesVersion());
         actors.log.beginBlock(input.height, timeMillis, rules, block.getSaltSeed());
-        actors.roundLog.beginBlock(input.height, timeMillis, rules, block.getSaltSeed());
         if (input.height == 1) {
             actors.organization.recordGenesis(block.getGenesis());
             previousRules = actors.streams.getInitialRules();
@@ -213,10 +185,8 @@ public final class StateMachine {
         // This input's lookups, and those of every later one, saw all rows up to its storedHeight.
         if (input.storedHeight > evictedHeight) {
             evictedHeight = input.storedHeight;
-            actors.escrow.evictStored(evictedHeight);
+            actors.evictStored(evictedHeight);
         }
-        actors.rounds.getTable().evictStored(evictedHeight);
-        actors.participations.evictStored(evictedHeight);
     }
 
     private List<RowSource> captureChanges(long height) {
@@ -227,13 +197,12 @@ public final class StateMachine {
                 .setInitialRulesVersion(actors.streams.getInitialRules().encode())
                 .setDiscontinuityMillis(discontinuityMillis)
                 .setDecidedRoundCount(actors.participations.getDecidedCount())
-                .setDeliveryEndMillis(actors.participations.getDeliveryEndMillis())
                 .addAllStreams(actors.streams.toRows())
-                .mergeFrom(actors.rounds.getConfirmations().toRow())
+                .addAllRoundTrips(actors.rounds.captureRoundTrips())
                 .build();
         List<RowSource> sources = new ArrayList<>();
         sources.add(output -> output.accept(Table.MACHINE.encodeRow(row, "")));
-        actors.captureChanges(height, sources, homeTasks);
+        actors.captureChanges(height, sources);
         return sources;
     }
 }

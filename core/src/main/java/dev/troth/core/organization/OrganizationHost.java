@@ -1,7 +1,6 @@
 package dev.troth.core.organization;
 
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
-import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAVAILABLE;
@@ -11,10 +10,8 @@ import static dev.troth.proto.StreamControl.STREAM_CONTROL_NEW_RULES;
 
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
-import dev.troth.core.actor.Membership;
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.actor.Streams;
-import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.CommandResult;
@@ -35,7 +32,6 @@ import dev.troth.proto.RegisterToken;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.TokenRow;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +41,8 @@ public final class OrganizationHost {
     private final EventLog log;
     private final Streams streams;
     private final OrganizationActor actor;
-    private final Retirements retirements;
     /** The members at the start of the block. The inbox also accepts a new member from the next block on. */
-    private Membership membership;
+    private List<String> organizationIds;
 
     // What the executing block has logged that its end must announce.
     private @Nullable KeySet nextKeySet;
@@ -57,16 +52,12 @@ public final class OrganizationHost {
         this.log = log;
         this.streams = streams;
         actor = new OrganizationActor(row, store);
-        retirements = new Retirements(actor, streams, this::recordEvent);
-        membership = actor.getMembership();
+        organizationIds = actor.getOrganizationIds();
     }
 
-    public Membership getMembership() {
-        return membership;
-    }
-
-    public Retirements getRetirements() {
-        return retirements;
+    /** Returns the ids of the federation's members, ascending. */
+    public List<String> getOrganizationIds() {
+        return organizationIds;
     }
 
     /** Admission authenticated the caller, but a revocation may have been logged since. */
@@ -92,12 +83,6 @@ public final class OrganizationHost {
             return Refusals.refuse(
                     ERROR_CODE_ID_CONFLICT, "secret of token name=" + name + " was already used for another token");
         }
-        if (registration.getExpiresAtMillis() != 0 && registration.getExpiresAtMillis() <= log.getTimeMillis()) {
-            return Refusals.refuse(
-                    ERROR_CODE_INVALID_ARGUMENT,
-                    "expires_at=" + Instant.ofEpochMilli(registration.getExpiresAtMillis())
-                            + " must be after the current time " + Instant.ofEpochMilli(log.getTimeMillis()));
-        }
         recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setTokenRegistered(registration));
         return describeToken(name);
     }
@@ -112,9 +97,9 @@ public final class OrganizationHost {
             return Refusals.refuse(ERROR_CODE_NOT_FOUND, "token name=" + name + " does not exist");
         }
         if (!token.getRevoked()) {
-            if (isPermanentAdmin(token.getRegistration())
+            if (isAdmin(token.getRegistration())
                     && actor.listValidTokens().stream()
-                                    .filter(OrganizationHost::isPermanentAdmin)
+                                    .filter(OrganizationHost::isAdmin)
                                     .count()
                             == 1) {
                 return Refusals.refuse(
@@ -124,22 +109,6 @@ public final class OrganizationHost {
             recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setTokenRevoked(request));
         }
         return describeToken(name);
-    }
-
-    /** Call it before the block's commands. */
-    public void revokeExpiredTokens() {
-        while (getNextTimerMillis() <= log.getTimeMillis()) {
-            String name = Objects.requireNonNull(actor.findNextExpiringToken())
-                    .getHolder()
-                    .getTokenName();
-            recordEvent(OrganizationEvent.newBuilder()
-                    .setTokenRevoked(RevokeTokenRequest.newBuilder().setName(name)));
-        }
-    }
-
-    public long getNextTimerMillis() {
-        RegisterToken next = actor.findNextExpiringToken();
-        return next == null ? TimerQueue.NEVER : next.getExpiresAtMillis();
     }
 
     public CommandResult changeKeySet(Caller caller, KeySet keySet) {
@@ -167,10 +136,6 @@ public final class OrganizationHost {
     public CommandResult addOrganization(Caller caller, Organization organization) {
         if (!actor.hasOrganizationId(organization.getId())) {
             recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setOrganizationAdded(organization));
-        } else if (actor.getMembership().retiredIds().contains(organization.getId())) {
-            return Refusals.refuse(
-                    ERROR_CODE_ID_CONFLICT,
-                    "organization id=" + organization.getId() + " is retired; a successor needs a new id");
         } else if (!actor.hasOrganization(organization)) {
             return Refusals.refuse(
                     ERROR_CODE_ID_CONFLICT,
@@ -189,7 +154,7 @@ public final class OrganizationHost {
 
     public void recordGenesis(Genesis genesis) {
         recordEvent(OrganizationEvent.newBuilder().setGenesis(genesis));
-        membership = actor.getMembership();
+        organizationIds = actor.getOrganizationIds();
     }
 
     /** Call it at the start of a block whose rules are newer than the previous block's. */
@@ -215,16 +180,13 @@ public final class OrganizationHost {
 
     /** Returns the next key set if this block ends a key epoch, after putting END_OF_EPOCH on every stream. */
     public @Nullable KeySet endBlock() {
-        if (rulesActivated || !actor.getMembership().equals(membership)) {
-            announceRules(rulesActivated ? List.of() : membership.activeIds());
-            rulesActivated = false;
-            membership = actor.getMembership();
-        }
-        retirements.endBlock();
+        announceRules(rulesActivated ? List.of() : organizationIds);
+        rulesActivated = false;
+        organizationIds = actor.getOrganizationIds();
         KeySet keySet = nextKeySet;
         nextKeySet = null;
         if (keySet != null) {
-            membership.activeIds().forEach(receiver -> streams.sendControl(receiver, STREAM_CONTROL_END_OF_EPOCH));
+            organizationIds.forEach(receiver -> streams.sendControl(receiver, STREAM_CONTROL_END_OF_EPOCH));
         }
         return keySet;
     }
@@ -238,10 +200,11 @@ public final class OrganizationHost {
      * shows its own, which a version 1 block could not record.
      */
     private void announceRules(List<String> informedIds) {
-        if (log.getRules() == streams.getInitialRules()) {
+        List<String> currentIds = actor.getOrganizationIds();
+        if (currentIds.size() == informedIds.size() || log.getRules() == streams.getInitialRules()) {
             return;
         }
-        for (String receiver : actor.getMembership().activeIds()) {
+        for (String receiver : currentIds) {
             if (!informedIds.contains(receiver) && !receiver.equals(actor.getOrganizationId())) {
                 streams.sendControl(receiver, STREAM_CONTROL_NEW_RULES);
             }
@@ -256,7 +219,6 @@ public final class OrganizationHost {
                 .setRole(holder.getRole())
                 .setSubject(holder.getSubject())
                 .setRevoked(token.getRevoked())
-                .setExpiresAtMillis(token.getRegistration().getExpiresAtMillis())
                 .build());
     }
 
@@ -266,7 +228,7 @@ public final class OrganizationHost {
         actor.applyEvent(logged);
     }
 
-    private static boolean isPermanentAdmin(RegisterToken token) {
-        return token.getHolder().getRole() == ROLE_ADMIN && token.getExpiresAtMillis() == 0;
+    private static boolean isAdmin(RegisterToken token) {
+        return token.getHolder().getRole() == ROLE_ADMIN;
     }
 }

@@ -4,7 +4,6 @@ import static com.google.protobuf.CodedOutputStream.computeStringSize;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.actor.InboundMessage;
-import dev.troth.core.wire.WireMessage;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Offer;
@@ -20,11 +19,11 @@ import dev.troth.proto.StreamMessage;
  *
  * @param index of the pledge, which {@code round} already has
  */
-record Acceptance(RoundActor round, InboundMessage inbound, int index, long timeMillis) implements WireMessage {
+record Acceptance(RoundActor round, InboundMessage inbound, int index, long timeMillis) {
     /** Writes the fields of a {@link RoundEvent}. */
     void writeEvent(WireWriter output) {
         int causeMark = output.beginMessage(RoundEvent.CAUSE_FIELD_NUMBER);
-        output.writeIdentifier(MessageLocation.SENDER_FIELD_NUMBER, inbound.sender());
+        output.writeString(MessageLocation.SENDER_FIELD_NUMBER, inbound.sender());
         output.writeLong(MessageLocation.SEQUENCE_FIELD_NUMBER, inbound.sequence());
         output.endMessage(causeMark);
         int answeredMark = output.beginMessage(RoundEvent.OFFER_ANSWERED_FIELD_NUMBER);
@@ -35,23 +34,9 @@ record Acceptance(RoundActor round, InboundMessage inbound, int index, long time
         output.endMessage(answeredMark);
     }
 
-    @Override
-    public StreamMessage toProto() {
-        Offer offer = inbound.message().getOffer();
-        return StreamMessage.newBuilder()
-                .setRoundName(inbound.message().getRoundName())
-                .setPledgeAnswer(PledgeAnswer.newBuilder()
-                        .setName(offer.getName())
-                        .setTerms(offer.getTerms())
-                        .setNumber(index + 1)
-                        .setTimeMillis(timeMillis))
-                .setTermsHash(round.getDigest().getTermsHash())
-                .build();
-    }
-
-    @Override
-    public void writeFields(WireWriter output) {
-        output.writeIdentifier(
+    /** Writes the fields of a {@link StreamMessage}. */
+    void writeAnswer(WireWriter output) {
+        output.writeString(
                 StreamMessage.ROUND_NAME_FIELD_NUMBER, inbound.message().getRoundName());
         int mark = output.beginMessage(StreamMessage.PLEDGE_ANSWER_FIELD_NUMBER);
         round.getPledges()

@@ -2,11 +2,8 @@ package dev.troth.core.round;
 
 import static dev.troth.core.round.PledgeChunk.CAPACITY;
 
-import com.google.protobuf.ByteString;
 import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.clearing.Candidate;
-import dev.troth.core.clearing.Solver;
-import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
@@ -17,7 +14,6 @@ import dev.troth.proto.AcceptedPledgeState;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.Offer;
 import dev.troth.proto.RoundRow;
-import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -61,22 +57,13 @@ final class AcceptedPledges {
     private @Nullable BitSet shared;
     private int scannedCount;
 
-    /** A subset of the first 64 bits of {@link #getOwners}, which spares most offers four cache misses. */
-    private long knownOwnerBits;
-
-    /** A cache: no event and no stored row depends on whether it is present. */
-    private @Nullable Solver precompiledSolver;
-
     private int size;
     private long offerBytes;
-    /** As in {@link RoundRow}. */
-    private ByteString retiredOwners = ByteString.EMPTY;
 
     AcceptedPledges(RoundRow row, Audience audience, StateReader store) {
         this(row.getRoundId(), row.getTerms().getProduct().intern(), audience, store, row.getPledgeCount());
         storedPartialChunk = row.hasPartialChunk() ? row.getPartialChunk() : null;
         offerBytes = row.getOfferBytes();
-        retiredOwners = row.getRetiredOwners();
     }
 
     private AcceptedPledges(String roundId, String product, Audience audience, StateReader store, int size) {
@@ -156,19 +143,6 @@ final class AcceptedPledges {
         return getChunk(index).parseOffer(index % CAPACITY);
     }
 
-    void precompileSolver(RoundTerms terms, Rules rules) {
-        if (precompiledSolver == null) {
-            precompiledSolver = Closing.compileSolver(terms, rules, this);
-        }
-    }
-
-    /** Returns the solver of all pledges, and releases the precompiled one. */
-    Solver takeSolver(RoundTerms terms, Rules rules) {
-        Solver solver = precompiledSolver;
-        precompiledSolver = null;
-        return solver != null && solver.getPledgeCount() == size ? solver : Closing.compileSolver(terms, rules, this);
-    }
-
     /** Returns a list that parses a pledge each time that it is read. */
     List<Candidate> viewCandidates() {
         return new AbstractList<>() {
@@ -223,41 +197,18 @@ final class AcceptedPledges {
     /** Returns whether the pledge was neither withdrawn nor left out after a decline. */
     boolean isActive(int index) {
         AcceptedPledgeState state = getState(index);
-        return !state.getWithdrawn()
-                && state.getDispositionValue() != Disposition.DISPOSITION_DECLINED_VALUE
-                && state.getDispositionValue() != Disposition.DISPOSITION_ABANDONED_VALUE;
+        return !state.getWithdrawn() && state.getDispositionValue() != Disposition.DISPOSITION_DECLINED_VALUE;
     }
 
-    /** Returns whether the pledge was declined or abandoned, or its effect has expired. */
+    /** Returns whether the pledge was declined, or its effect has expired. */
     boolean isDeclined(int index) {
         return EffectResponses.isCancelling(getState(index).getEffectResponse());
-    }
-
-    void retireOwner(int ownerIndex) {
-        BitSet indexes = PledgeSets.decode(retiredOwners);
-        indexes.set(ownerIndex);
-        retiredOwners = PledgeSets.encode(indexes);
-    }
-
-    boolean isOwnerRetired(int ownerIndex) {
-        return !retiredOwners.isEmpty() && PledgeSets.decode(retiredOwners).get(ownerIndex);
-    }
-
-    ByteString getRetiredOwners() {
-        return retiredOwners;
     }
 
     /** Returns the indexes in the audience of the organizations that have pledged. The caller must not change the set. */
     BitSet getOwners() {
         scanNewPledges();
         return Objects.requireNonNull(owners);
-    }
-
-    boolean hasOwner(int ownerIndex) {
-        long bit = ownerIndex < Long.SIZE ? 1L << ownerIndex : 0;
-        boolean hasPledged = (knownOwnerBits & bit) != 0 || getOwners().get(ownerIndex);
-        knownOwnerBits |= hasPledged ? bit : 0;
-        return hasPledged;
     }
 
     /** The caller must not change the set. */

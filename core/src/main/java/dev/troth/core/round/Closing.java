@@ -33,11 +33,11 @@ final class Closing {
 
     private int takenCountOfPossible;
 
-    Closing(RoundTerms terms, Solver solver, AcceptedPledges pledges, VoteTable votes, ClosingRow row) {
+    Closing(RoundTerms terms, Rules rules, AcceptedPledges pledges, VoteTable votes, ClosingRow row) {
         this.terms = terms;
         this.pledges = pledges;
         this.votes = votes;
-        this.solver = solver;
+        solver = compileSolver(terms, rules, pledges);
         active = PledgeSets.select(pledges.size(), pledges::isActive);
         firm = PledgeSets.subtract(active, pledges.getShared());
         attempt = row.getAttempt();
@@ -113,7 +113,6 @@ final class Closing {
     }
 
     void park() {
-        graceElapsed = true;
         parked = true;
     }
 

@@ -46,15 +46,6 @@ final class ConfirmationRules {
         return isSufficient(round, carrying, answering) ? requestConfirmation(round, answering) : null;
     }
 
-    /** Returns whether the round waits for the answer of {@code peerId} to a Confirm of {@code confirmMillis}. */
-    static boolean awaitsAnswer(RoundActor round, String peerId, long confirmMillis) {
-        Confirmations confirmations = round.findConfirmations();
-        int index = round.getAudience().findIndex(peerId);
-        return confirmations != null
-                && confirmations.owesAnswer(index)
-                && confirmations.acceptsAnswer(index, confirmMillis);
-    }
-
     static boolean isAwaiting(RoundActor round) {
         Confirmations confirmations = round.findConfirmations();
         return confirmations != null && confirmations.isAwaiting();

@@ -2,10 +2,9 @@ package dev.troth.core.round;
 
 import dev.troth.proto.ConfirmationRow;
 import dev.troth.proto.ConfirmationsRow;
-import dev.troth.proto.EarlyRequest;
 import dev.troth.proto.RoundEvent;
-import dev.troth.proto.SharedAnswers;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * How recently each organization has answered a round, by the home's clock alone. An answer shows that its sender was
@@ -23,7 +22,6 @@ final class Confirmations {
     /** Also the request time of a message that answers no request. */
     private static final long UNANSWERED = 0;
 
-    private final long deadlineMillis;
     private final Audience audience;
     private final int homeIndex;
 
@@ -31,9 +29,6 @@ final class Confirmations {
     private final long[] answeredRequestMillis;
 
     private final long[] roundTripMillis;
-
-    /** For an organization that owes an answer: the earliest request whose answer counts as that. */
-    private final long[] requiredRequestMillis;
 
     /** These owe an answer to the last Confirm, which has not timed out. */
     private final BitSet awaited;
@@ -44,11 +39,9 @@ final class Confirmations {
     private long requestMillis;
     private int requestCount;
 
-    Confirmations(RoundActor round, ConfirmationsRow row) {
-        deadlineMillis = round.getDeadlineMillis();
-        audience = round.getAudience();
-        homeIndex = round.getHomeIndex();
-        requiredRequestMillis = new long[audience.size()];
+    Confirmations(Audience audience, int homeIndex, ConfirmationsRow row) {
+        this.audience = audience;
+        this.homeIndex = homeIndex;
         answeredRequestMillis = new long[audience.size()];
         roundTripMillis = new long[audience.size()];
 
@@ -58,8 +51,6 @@ final class Confirmations {
         }
         awaited = PledgeSets.decode(row.getAwaited());
         silent = PledgeSets.decode(row.getSilent());
-        var owing = findOwing().stream().iterator();
-        row.getRequiredRequestMillisList().forEach(millis -> requiredRequestMillis[owing.nextInt()] = millis);
         requestMillis = row.getRequestMillis();
         requestCount = row.getRequestCount();
     }
@@ -71,36 +62,15 @@ final class Confirmations {
             case VOTES_RECEIVED ->
                 recordAnswer(senderIndex, event.getVotesReceived().getRequestTimeMillis(), nowMillis);
             case APPLIED -> recordAnswer(senderIndex, decidedAtMillis, nowMillis);
-            case ASKED_EARLY -> {
-                EarlyRequest request = event.getAskedEarly();
-                for (int position = 0; position < request.getOrganizationIdsCount(); position++) {
-                    long plannedMillis = deadlineMillis - request.getLeadMillis(position);
-                    recordRequest(
-                            audience.findIndex(request.getOrganizationIds(position)), plannedMillis, plannedMillis);
-                }
-            }
+            case ASKED_EARLY -> recordRequest(event.getAskedEarly().getOrganizationIdsList(), nowMillis);
             case CONFIRMATION_REQUESTED -> {
-                for (String id : event.getConfirmationRequested().getOrganizationIdsList()) {
-                    // A Confirm in transit may serve the first request. A later one doubles the bound, so it must take
-                    // a
-                    // whole round trip, or a backlog of old answers would raise the bound until they count.
-                    int index = audience.findIndex(id);
-                    recordRequest(
-                            index,
-                            nowMillis,
-                            Math.max(answeredRequestMillis[index] + 1, requestCount == 0 ? 0 : nowMillis));
-                }
+                recordRequest(event.getConfirmationRequested().getOrganizationIdsList(), nowMillis);
                 requestCount++;
             }
             case CONFIRMED -> {
-                SharedAnswers answers = event.getConfirmed();
-                for (int position = 0; position < answers.getOrganizationIdsCount(); position++) {
-                    int index = audience.findIndex(answers.getOrganizationIds(position));
-                    long answeredMillis = nowMillis - answers.getAgeMillis(position);
-                    awaited.clear(index);
-                    silent.clear(index);
-                    recordAnswer(index, answeredMillis, answeredMillis + answers.getRoundTripMillis(position));
-                }
+                awaited.clear(senderIndex);
+                silent.clear(senderIndex);
+                recordAnswer(senderIndex, event.getConfirmed().getRequestTimeMillis(), nowMillis);
             }
             case CONFIRMATION_TIMED_OUT -> {
                 silent.or(awaited);
@@ -122,18 +92,6 @@ final class Confirmations {
 
     boolean hasAnswered(int index) {
         return answeredRequestMillis[index] != UNANSWERED;
-    }
-
-    /** Returns whether the answer to a Confirm of {@code confirmMillis} is the one that is owed, or renews an earlier one. */
-    boolean acceptsAnswer(int index, long confirmMillis) {
-        return owesAnswer(index)
-                ? confirmMillis >= requiredRequestMillis[index]
-                : hasAnswered(index) && confirmMillis > answeredRequestMillis[index];
-    }
-
-    /** Requires that the organization owes an answer. */
-    long getRequiredRequestMillis(int index) {
-        return requiredRequestMillis[index];
     }
 
     long getRequestMillis() {
@@ -166,9 +124,6 @@ final class Confirmations {
                 .setAwaited(PledgeSets.encode(awaited))
                 .setSilent(PledgeSets.encode(silent));
         for (int index = 0; index < answeredRequestMillis.length; index++) {
-            if (owesAnswer(index)) {
-                row.addRequiredRequestMillis(requiredRequestMillis[index]);
-            }
             if (hasAnswered(index)) {
                 row.addAnswers(ConfirmationRow.newBuilder()
                         .setOrganizationIndex(index)
@@ -179,18 +134,17 @@ final class Confirmations {
         return row.build();
     }
 
-    private void recordRequest(int index, long sendMillis, long requiredMillis) {
-        if (index != homeIndex) {
-            awaited.set(index);
-            requiredRequestMillis[index] = requiredMillis;
-            requestMillis = Math.max(requestMillis, sendMillis);
+    private void recordRequest(List<String> organizationIds, long nowMillis) {
+        for (String id : organizationIds) {
+            awaited.set(audience.findIndex(id));
+            requestMillis = nowMillis;
         }
     }
 
-    private void recordAnswer(int index, long requestTimeMillis, long arrivalMillis) {
+    private void recordAnswer(int index, long requestTimeMillis, long nowMillis) {
         if (requestTimeMillis != UNANSWERED && requestTimeMillis >= answeredRequestMillis[index]) {
             answeredRequestMillis[index] = requestTimeMillis;
-            roundTripMillis[index] = arrivalMillis - requestTimeMillis;
+            roundTripMillis[index] = nowMillis - requestTimeMillis;
         }
     }
 

@@ -5,26 +5,20 @@ import dev.troth.core.rules.Feature;
 import dev.troth.proto.EarlyRequest;
 import dev.troth.proto.RoundEvent;
 import java.util.BitSet;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the events of a round before its deadline. The home asks each participant one round trip early, so that it can
  * decide in the deadline's own block. Until then it only records votes and releases recalled locks.
  *
- * <p>In a burst, the request and its Prepare precede the Confirm by a margin, so that the votes are in by the deadline.
+ * <p>Each method takes the lead of every organization, in milliseconds, by its id.
  */
 final class EarlyEvaluation {
-    /** A larger round would delay its own last pledges, each of which also makes the result useless. */
-    private static final int MAX_PRECOMPILATION_WORK = 1_000;
-
-    // The home of a large round asks itself early too, which spares its firm pledges a Prepare and a vote.
-    private static final int MIN_LARGE_ROUND_SIZE = 2_048;
-    private static final int LARGE_ROUND_LEAD_MILLIS = 72;
-
     private EarlyEvaluation() {}
 
     /** Returns the next event, or null if the round must wait for a message or a timer. */
-    static @Nullable RoundEvent decideNextEvent(RoundActor round, long nowMillis, Leads leads) {
+    static @Nullable RoundEvent decideNextEvent(RoundActor round, long nowMillis, ToIntFunction<String> leads) {
         VoteTable votes = round.findVotes();
         if (votes != null && !votes.getRecalled().isEmpty()) {
             return RoundEvaluation.releaseLocks(votes.getRecalled(), /* requeue= */ true);
@@ -35,17 +29,13 @@ final class EarlyEvaluation {
         AcceptedPledges pledges = round.getPledges();
         EarlyRequest.Builder request = EarlyRequest.newBuilder();
         BitSet asked = new BitSet();
-        // One event serves the organizations whose times differ by less than the margin.
-        long horizonMillis = nowMillis + leads.getMarginMillis(round.getDeadlineMillis());
-        int remainingMillis = (int) (round.getDeadlineMillis() - nowMillis);
         BitSet owners = pledges.getOwners();
         for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
             if (votes != null && votes.wasAskedEarly(owner)) {
                 asked.set(owner);
-            } else if (horizonMillis >= getRequestMillis(round, owner, leads)) {
+            } else if (nowMillis >= getRequestMillis(round, owner, leads)) {
                 asked.set(owner);
-                request.addOrganizationIds(round.getAudience().getOrganizationId(owner))
-                        .addLeadMillis(Math.min(getLeadMillis(round, owner, leads), remainingMillis));
+                request.addOrganizationIds(round.getAudience().getOrganizationId(owner));
             }
         }
         BitSet shared = votes == null
@@ -64,7 +54,7 @@ final class EarlyEvaluation {
     }
 
     /** Returns when to evaluate again, given that {@link #decideNextEvent} has no event now. */
-    static long getNextMillis(RoundActor round, long nowMillis, Leads leads) {
+    static long getNextMillis(RoundActor round, long nowMillis, ToIntFunction<String> leads) {
         if (!isWorthAsking(round)) {
             return TimerQueue.NEVER;
         }
@@ -83,12 +73,9 @@ final class EarlyEvaluation {
 
     /** Returns when to evaluate because the pledge at {@code index} was just accepted. It takes constant time. */
     static long getMillisAfterAcceptance(
-            RoundActor round, int index, long previousPledgedKw, long nowMillis, Leads leads) {
+            RoundActor round, int index, long previousPledgedKw, long nowMillis, ToIntFunction<String> leads) {
         if (!isWorthAsking(round)) {
-            // The evaluation only precompiles the conditions.
-            return index == 0 && nowMillis < getPlanningMillis(round) && shouldPrecompile(round, leads)
-                    ? getPlanningMillis(round)
-                    : TimerQueue.NEVER;
+            return TimerQueue.NEVER;
         }
         if (previousPledgedKw < round.getTargetKw() || nowMillis < getPlanningMillis(round)) {
             return Math.max(nowMillis, getPlanningMillis(round));
@@ -100,13 +87,6 @@ final class EarlyEvaluation {
         return round.getPledges().isShared(index) ? nowMillis : TimerQueue.NEVER;
     }
 
-    /** Returns whether an evaluation before the deadline compiles the conditions, to take that work out of a burst. */
-    static boolean shouldPrecompile(RoundActor round, Leads leads) {
-        return round.getRules().has(Feature.EARLY_REQUESTS)
-                && leads.getMarginMillis(round.getDeadlineMillis()) > 0
-                && round.getPledges().estimateSolverWork() <= MAX_PRECOMPILATION_WORK;
-    }
-
     /** A round that misses its target aborts at the deadline without asking anyone, so it takes no lock. */
     private static boolean isWorthAsking(RoundActor round) {
         return round.getRules().has(Feature.EARLY_REQUESTS) && round.getPledgedKw() >= round.getTargetKw();
@@ -114,7 +94,7 @@ final class EarlyEvaluation {
 
     /** Leads are read only from this time on, because a round can stay open for hours. */
     private static long getPlanningMillis(RoundActor round) {
-        return round.getDeadlineMillis() - Leads.MAX_MILLIS;
+        return round.getDeadlineMillis() - RoundTrips.MAX_LEAD_MILLIS;
     }
 
     private static boolean wasAsked(RoundActor round, int ownerIndex) {
@@ -122,17 +102,11 @@ final class EarlyEvaluation {
         return votes != null && votes.wasAskedEarly(ownerIndex);
     }
 
-    private static long getRequestMillis(RoundActor round, int ownerIndex, Leads leads) {
-        long deadlineMillis = round.getDeadlineMillis();
-        int leadMillis = getLeadMillis(round, ownerIndex, leads);
-        return leadMillis == 0 ? TimerQueue.NEVER : deadlineMillis - leadMillis - leads.getMarginMillis(deadlineMillis);
-    }
-
-    private static int getLeadMillis(RoundActor round, int ownerIndex, Leads leads) {
-        int leadMillis =
-                leads.getLeadMillis(round.getAudience().getOrganizationId(ownerIndex), round.getDeadlineMillis());
-        return leadMillis == 0 && round.getPledges().size() >= MIN_LARGE_ROUND_SIZE
-                ? LARGE_ROUND_LEAD_MILLIS
-                : leadMillis;
+    /** The home's own pledges answer within the deadline's block. */
+    private static long getRequestMillis(RoundActor round, int ownerIndex, ToIntFunction<String> leads) {
+        int leadMillis = ownerIndex == round.getHomeIndex()
+                ? 0
+                : leads.applyAsInt(round.getAudience().getOrganizationId(ownerIndex));
+        return leadMillis == 0 ? TimerQueue.NEVER : round.getDeadlineMillis() - leadMillis;
     }
 }

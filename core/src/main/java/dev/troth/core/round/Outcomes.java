@@ -5,6 +5,7 @@ import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
+import static dev.troth.proto.Disposition.DISPOSITION_DECLINED;
 import static dev.troth.proto.Disposition.DISPOSITION_ROUND_ABORTED;
 import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
 import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
@@ -152,7 +153,7 @@ final class Outcomes {
     /** Adds a pledge that no further vote could have committed. */
     private void addImpossible(int index, Disposition dispositionIfUnmet) {
         if (!round.getPledges().isActive(index)) {
-            add(index, round.getPledges().isWithdrawn(index) ? DISPOSITION_WITHDRAWN : round.getDisposition(index));
+            add(index, round.getPledges().isWithdrawn(index) ? DISPOSITION_WITHDRAWN : DISPOSITION_DECLINED);
             return;
         }
         TakenVote taken = round.getVotes().findTakenVote(index);

@@ -4,7 +4,7 @@ import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.troth.core.codec.OfferMessage;
+import dev.troth.core.codec.OfferCodec;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.ledger.Protobufs;
@@ -100,7 +100,7 @@ final class PledgeChunk {
     /** Requires a validated offer, and that the chunk is not full. */
     void addOffer(int ownerIndex, Offer offer, String roundProduct) {
         var output = new WireWriter(offers, offerBytes);
-        OfferMessage.writeOffer(output, offer);
+        OfferCodec.writeFields(output, offer);
         if (output.getBuffer().length != offers.length) { // Storing the same reference would still mark a card.
             offers = output.getBuffer();
         }

@@ -1,7 +1,6 @@
 package dev.troth.core.round;
 
 import dev.troth.proto.RoundTripsRow;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,16 +10,11 @@ import java.util.Map;
  * before a deadline the home asks, so that the answer arrives with the deadline. A longer lead would only age the answer.
  */
 final class RoundTrips {
+    static final int MAX_LEAD_MILLIS = 1_000;
     private static final int SAMPLE_COUNT = 16;
 
     /** Organizations at about the same distance are asked in one block. */
     private static final int LEAD_STEP_MILLIS = 4;
-
-    /**
-     * A nearby organization's delays come from its blocks and not from the link, so its lead is raised toward the mean, up
-     * to this. Its answer is then still fresh at the deadline.
-     */
-    private static final int MAX_RAISED_LEAD_MILLIS = 56;
 
     private static final class Samples {
         /** The latest first. */
@@ -40,13 +34,13 @@ final class RoundTrips {
     void addSample(String peerId, long roundTripMillis) {
         Samples samples = samplesByPeer.computeIfAbsent(peerId, _ -> new Samples());
         System.arraycopy(samples.millis, 0, samples.millis, 1, SAMPLE_COUNT - 1);
-        samples.millis[0] = Math.clamp(roundTripMillis, 0, Leads.MAX_MILLIS);
+        samples.millis[0] = Math.clamp(roundTripMillis, 0, MAX_LEAD_MILLIS);
         samples.count = Math.min(samples.count + 1, SAMPLE_COUNT);
-        int[] ascending = Arrays.copyOf(samples.millis, samples.count);
-        Arrays.sort(ascending);
-        // It covers all but the slowest eighth, as long as an answer is still fresh at the deadline.
-        int leadMillis = roundUp(
-                Math.clamp(ascending[(samples.count - 1) * 7 / 8], ascending[0] * 9 / 8, ascending[0] * 13 / 8));
+        int smallestMillis = MAX_LEAD_MILLIS;
+        for (int index = 0; index < samples.count; index++) {
+            smallestMillis = Math.min(smallestMillis, samples.millis[index]);
+        }
+        int leadMillis = roundUp(smallestMillis + smallestMillis / 8);
         leadSumMillis += leadMillis - samples.leadMillis;
         samples.leadMillis = leadMillis;
     }
@@ -54,10 +48,10 @@ final class RoundTrips {
     /** An organization without a sample gets the mean of the others. Returns 0 if no organization has one. */
     int getLeadMillis(String peerId) {
         Samples samples = samplesByPeer.get(peerId);
-        int meanMillis = samplesByPeer.isEmpty() ? 0 : (int) (leadSumMillis / samplesByPeer.size());
-        return samples == null
-                ? roundUp(meanMillis)
-                : Math.max(samples.leadMillis, Math.min(roundUp(meanMillis * 3 / 4), MAX_RAISED_LEAD_MILLIS));
+        if (samples != null) {
+            return samples.leadMillis;
+        }
+        return samplesByPeer.isEmpty() ? 0 : roundUp((int) (leadSumMillis / samplesByPeer.size()));
     }
 
     List<RoundTripsRow> toRows() {
@@ -74,6 +68,6 @@ final class RoundTrips {
     }
 
     private static int roundUp(int millis) {
-        return Math.min(Math.ceilDiv(millis, LEAD_STEP_MILLIS) * LEAD_STEP_MILLIS, Leads.MAX_MILLIS);
+        return Math.min(Math.ceilDiv(millis, LEAD_STEP_MILLIS) * LEAD_STEP_MILLIS, MAX_LEAD_MILLIS);
     }
 }

@@ -2,7 +2,6 @@ package dev.troth.core.round;
 
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 
-import dev.troth.core.clearing.Explainer;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.PledgeRange;
@@ -19,9 +18,7 @@ public final class RoundViews {
     public static void describeRound(RoundActor round, Round.Builder view) {
         view.setPledgedKw(round.getPledgedKw())
                 .setPledgeCount(round.getPledges().size())
-                .setSettled(round.isSettled())
-                .setOpenedBy(round.getOpenerSubject())
-                .setCancelledBy(round.getCancellerSubject());
+                .setSettled(round.isSettled());
         Audience audience = round.getAudience();
         AcceptedPledges pledges = round.getPledges();
         Settlement settlement = round.getOutcome() == null ? null : round.getSettlement();
@@ -36,10 +33,6 @@ public final class RoundViews {
         }
         Confirmations confirmations = round.findConfirmations();
         for (int index = 0; index < audience.size(); index++) {
-            if (pledges.isOwnerRetired(index)) {
-                view.addRetiredParticipants(audience.getOrganizationId(index));
-                continue;
-            }
             if (owing.get(index)
                     || (settlement != null && settlement.awaitsApplied(index))
                     || (confirmations != null && confirmations.owesAnswer(index))) {
@@ -61,10 +54,7 @@ public final class RoundViews {
         return round.getPledges().estimateSolverWork();
     }
 
-    /**
-     * Returns a function that adds the kW whose conditions hold now and, before the deadline, why the others do not. Its
-     * argument must list the round's first pledges, or none. It runs the solver, and any thread may call it.
-     */
+    /** Returns a function that adds the kW whose conditions hold now. It runs the solver, and any thread may call it. */
     public static UnaryOperator<Round> captureHoldingKw(RoundActor round) {
         if (round.getOutcome() != null) {
             return UnaryOperator.identity();
@@ -81,16 +71,7 @@ public final class RoundViews {
         return view -> {
             Solver solver = Closing.compileSolver(terms, rules, pledges);
             BitSet holding = solver.solve(PledgeSets.select(pledges.size(), pledges::isActive));
-            Round.Builder completed = view.toBuilder().setHoldingKw(solver.getTotalKw(holding));
-            BitSet unmet =
-                    PledgeSets.select(view.getPledgesCount(), index -> pledges.isActive(index) && !holding.get(index));
-            if (!unmet.isEmpty()) {
-                Explainer explainer = solver.createExplainer(holding);
-                unmet.stream()
-                        .forEach(index ->
-                                completed.getPledgesBuilder(index).setUnmetCondition(explainer.explainUnmet(index)));
-            }
-            return completed.build();
+            return view.toBuilder().setHoldingKw(solver.getTotalKw(holding)).build();
         };
     }
 }

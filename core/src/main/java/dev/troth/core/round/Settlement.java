@@ -1,8 +1,6 @@
 package dev.troth.core.round;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.rules.Feature;
-import dev.troth.core.rules.Rules;
 import dev.troth.proto.RoundRow;
 import java.util.BitSet;
 
@@ -33,7 +31,7 @@ final class Settlement {
         this.deferred = deferred;
         for (int index = 0; index < pledges.size(); index++) {
             int ownerIndex = pledges.getOwnerIndex(index);
-            if (pledgeCounts[ownerIndex]++ == 0 && !pledges.isOwnerRetired(ownerIndex)) {
+            if (pledgeCounts[ownerIndex]++ == 0) {
                 unapplied.set(ownerIndex);
             }
         }
@@ -81,9 +79,9 @@ final class Settlement {
     }
 
     /** Records that a committed pledge will not be delivered. */
-    void recordDeclined(int index, Rules rules) {
+    void recordDeclined(int index) {
         deferred.clear(index);
-        noticeDue = rules.has(Feature.ANNOUNCED_DECLINES);
+        noticeDue = true;
     }
 
     void recordNotice(BitSet newlyLost) {
@@ -118,7 +116,6 @@ final class Settlement {
         return unapplied.get(ownerIndex);
     }
 
-    /** Also true for a retired participant, each of whose committed pledges is either certified or abandoned. */
     boolean hasApplied(int ownerIndex) {
         return pledgeCounts[ownerIndex] > 0 && !unapplied.get(ownerIndex);
     }

@@ -61,9 +61,7 @@ final class SettlementEvaluation {
                 ? ConfirmationRules.removeStale(round, PledgeSets.unite(ready, applied), nowMillis)
                 : PledgeSets.unite(selection.solve(ready), applied);
         // Version 1 activates an effect even if something that it rests on was declined.
-        BitSet declined = round.getRules().has(Feature.ANNOUNCED_DECLINES)
-                ? pledges.selectDeclined()
-                : Cancellations.selectAbandoned(pledges);
+        BitSet declined = round.getRules().has(Feature.ANNOUNCED_DECLINES) ? pledges.selectDeclined() : new BitSet();
         BitSet activated =
                 PledgeSets.intersect(settlement.getDeferred(), selection.solve(PledgeSets.subtract(fresh, declined)));
         if (!activated.isEmpty()) {

@@ -51,10 +51,6 @@ final class VoteTable {
         askedEarly.set(ownerIndex);
     }
 
-    void markContended() {
-        contended = true;
-    }
-
     void markOutstanding(int index) {
         outstanding.set(index);
     }

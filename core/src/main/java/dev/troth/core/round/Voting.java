@@ -22,7 +22,7 @@ final class Voting {
         votes = new VoteTable(round.getPledges(), row);
         confirmations = round.getRules().has(Feature.FRESH_CONFIRMATION)
                         && round.getTerms().getConfirmFirmPledges()
-                ? new Confirmations(round, row.getConfirmations())
+                ? new Confirmations(round.getAudience(), round.getHomeIndex(), row.getConfirmations())
                 : null;
         closing = row.getAttempt() > 0 ? createClosing(row) : null;
     }
@@ -49,13 +49,7 @@ final class Voting {
             case VOTES_REQUESTED -> getClosing().requestVotes(event.getVotesRequested());
             case VOTES_RECEIVED -> votes.addVotes(event.getVotesReceived());
             case RECALL_RECEIVED -> votes.addRecall(event.getRecallReceived().getNumbersList());
-            case LOCKS_RELEASED -> {
-                votes.releaseLocks(event.getLocksReleased());
-                // A pledge that queues again waits for a lock without a BUSY vote.
-                if (event.getLocksReleased().getRequeue() && round.getRules().has(Feature.YIELDING)) {
-                    votes.markContended();
-                }
-            }
+            case LOCKS_RELEASED -> votes.releaseLocks(event.getLocksReleased());
             case PRECOMMITTED -> votes.precommit(event.getPrecommitted().getNumbersList());
             case GRACE_RESTARTED ->
                 getClosing().restartGrace(event.getGraceRestarted().getStartMillis());
@@ -100,11 +94,6 @@ final class Voting {
     }
 
     private Closing createClosing(ClosingRow row) {
-        return new Closing(
-                round.getTerms(),
-                round.getPledges().takeSolver(round.getTerms(), round.getRules()),
-                round.getPledges(),
-                votes,
-                row);
+        return new Closing(round.getTerms(), round.getRules(), round.getPledges(), votes, row);
     }
 }

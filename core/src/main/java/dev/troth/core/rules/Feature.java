@@ -25,18 +25,6 @@ public enum Feature {
     /** The home asks each participant one round trip before the deadline. */
     EARLY_REQUESTS(2),
 
-    /** A round that is expected to abort releases the locks that another round of its home waits for. */
-    YIELDING(2),
-
-    /** A participant that applies many outcomes of one home in a block sends most of its Applied messages later. */
-    POSTPONED_APPLIED(2),
-
-    /** A backlog of timers at one deadline delays no other deadline. The block's version decides the order of service. */
-    FAIR_TIMERS(2),
-
-    /** The home tells its audience when the pledged kW cross a fraction of the target. */
-    ROUND_TOTALS(2),
-
     // These follow the version of the block.
 
     /** A header's digest covers the whole state, in a logical encoding. Version 1 chains the changed rows. */
@@ -72,20 +60,6 @@ public enum Feature {
     /** An organization's resources and pledges are charged for their memory, and a block's commands for their work. */
     ESCROW_LIMITS(2),
 
-    /** An organization can leave, and can retire a peer and abandon what waits for it. */
-    RETIREMENT(2),
-
-    /** Any operator may cancel a round. Version 1 requires its opener. */
-    CANCELLATION_BY_ANY_OPERATOR(2),
-
-    /** A token can have a time at which it is revoked. */
-    TOKEN_EXPIRY(2),
-
-    /**
-     * The round actors take their messages independently of the other actors. Commands that open rounds come first, and
-     * the offers of consecutive submissions are answered together.
-     */
-    PARALLEL_FOLD(2),
     /** The terms that an admin sets bound those that an agent sets. */
     RESOURCE_CEILING(2);
 

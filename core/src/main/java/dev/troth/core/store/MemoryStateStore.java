@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store on the heap, for tests and the simulation. */
@@ -35,12 +36,12 @@ public final class MemoryStateStore implements StateStore {
     }
 
     @Override
-    public synchronized List<RowSource> partitionPackedEntries() {
-        List<EncodedRow> entries = values.entrySet().stream()
-                .filter(entry -> Packs.isPacked(entry.getKey()))
-                .map(entry -> new EncodedRow(entry.getKey(), entry.getValue()))
-                .toList();
-        return List.of(entries::forEach);
+    public synchronized void visitPackedEntries(Consumer<EncodedRow> visitor) {
+        values.forEach((key, value) -> {
+            if (Packs.isPacked(key)) {
+                visitor.accept(new EncodedRow(key, value));
+            }
+        });
     }
 
     @Override

@@ -95,7 +95,7 @@ public final class Packs {
         return Byte.toUnsignedInt(pack[offset]);
     }
 
-    public static int getValueOffset(byte[] pack, int offset) {
+    private static int getValueOffset(byte[] pack, int offset) {
         return offset + OVERHEAD_BYTES + getKeyLength(pack, offset);
     }
 }

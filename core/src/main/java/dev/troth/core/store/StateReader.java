@@ -33,13 +33,8 @@ public interface StateReader {
         }
     }
 
-    /** Returns sources that any threads may read at once, and that together yield what {@link #visitRows} does. */
-    default List<RowSource> partitionRows(byte[] start, byte[] end) {
-        return List.of(visitor -> visitRows(start, end, visitor));
-    }
-
-    /** Like {@link #partitionRows}, for the entries of all packs, in no particular order. */
-    List<RowSource> partitionPackedEntries();
+    /** Visits every entry of every pack, in no particular order. */
+    void visitPackedEntries(Consumer<EncodedRow> visitor);
 
     /** Returns the same function for the life of the stored data. */
     KeyHasher getKeyHasher();

@@ -87,11 +87,6 @@ public final class Validation {
             case CHANGE_KEY_SET -> checkKeySet("key_set", command.getChangeKeySet());
             case ADD_ORGANIZATION -> checkOrganization(command.getAddOrganization());
             case RECORD_OPERATOR_ACTION -> checkOperatorAction(command.getRecordOperatorAction());
-            case RETIRE_ORGANIZATION -> {
-                checkNoUnknownField("request", command.getRetireOrganization());
-                checkName("id", command.getRetireOrganization().getId());
-                checkText("reason", command.getRetireOrganization().getReason());
-            }
             case KIND_NOT_SET -> throw new InvalidFieldException("command", "is empty");
         }
     }
@@ -110,7 +105,6 @@ public final class Validation {
     private static void checkToken(RegisterToken token) throws InvalidFieldException {
         checkName("name", token.getHolder().getTokenName());
         checkOptionalName("subject", token.getHolder().getSubject());
-        FieldChecks.checkRange("expires_at", token.getExpiresAtMillis(), 0, Limits.MAX_TIME_MILLIS);
         Role role = token.getHolder().getRole();
         if (role == Role.ROLE_UNSPECIFIED || role == Role.UNRECOGNIZED) {
             throw new InvalidFieldException("role", "must be ADMIN, OPERATOR, AGENT or AUDITOR");

@@ -5,6 +5,7 @@ import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.RoundUpdate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param answeredPledges this organization's pledges whose offer or withdrawal the home answered in this block
  * @param effects one for each {@code effect_issued} event, in the same order
  * @param notices in the order of their events; in the feed, they follow the effects of the same block
+ * @param roundUpdates one for each announcement and outcome that this organization applied, in the order of their events
  * @param nextTimerMillis when the next timer is due, or {@link Long#MAX_VALUE}; not after {@code timeMillis} if the
  *     work bound left a due timer unfired
  * @param nextKeySet set if this block ends a key epoch
@@ -30,7 +32,7 @@ public record BlockOutput(
         List<PledgeView> answeredPledges,
         List<IssuedEffect> effects,
         List<EffectNotice> notices,
-        RoundChanges rounds,
+        List<RoundUpdate> roundUpdates,
         long nextTimerMillis,
         @Nullable KeySet nextKeySet,
         List<RowSource> changedState) {}

@@ -26,11 +26,6 @@ public interface PledgeView {
     @Nullable
     MessageLocation getAnswerLocation();
 
-    /** Returns the height of the block that has the reason of this pledge's decline, or 0. */
-    default long getDeclineHeight() {
-        return 0;
-    }
-
-    /** Returns every field except the receipt and {@code decline_reason}. */
+    /** Returns every field except the receipt. */
     Pledge toProto();
 }

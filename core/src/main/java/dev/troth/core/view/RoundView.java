@@ -13,9 +13,6 @@ public interface RoundView {
      */
     Round toProto(Predicate<String> resourceFilter, long maxTermsBytes);
 
-    /** As {@link #toProto} with every pledge, and with their {@code unmet_condition}. */
-    Round toFullProto(long maxTermsBytes);
-
     default Round toProto() {
         return toProto(_ -> true, Long.MAX_VALUE);
     }
@@ -27,6 +24,6 @@ public interface RoundView {
     @Nullable
     MessageLocation getOutcomeLocation();
 
-    /** Returns the height of the round actor's last event at the home, and of the participation's elsewhere. */
+    /** Returns the height of the round actor's last event, or 0 at an organization other than the home. */
     long getLastEventHeight();
 }

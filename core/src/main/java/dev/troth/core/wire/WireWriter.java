@@ -3,7 +3,6 @@ package dev.troth.core.wire;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import dev.troth.ledger.Protobufs;
 import java.nio.charset.StandardCharsets;
@@ -51,29 +50,13 @@ public final class WireWriter {
         writeTagAndVarint(field, WireFormat.WIRETYPE_VARINT, value);
     }
 
-    /** As {@link #writeString}, but faster. Requires ASCII, which every validated name and id is. */
-    public void writeIdentifier(int field, String value) {
-        writeIdentifier(field, value, 0);
-    }
-
-    /** As above, for the part of {@code value} from {@code startIndex} on. */
-    @SuppressWarnings("deprecation") // No other method copies a string's bytes without a temporary array.
-    public void writeIdentifier(int field, String value, int startIndex) {
-        int length = value.length() - startIndex;
-        if (length > 0) {
-            writeLength(field, length);
-            value.getBytes(startIndex, value.length(), buffer, size);
-            size += length;
-        }
-    }
-
     /** Writes a string field, unless it is empty. */
     public void writeString(int field, String value) {
         int length = value.length();
         if (length == 0) {
             return;
         }
-        // Most text is ASCII, and is copied without the temporary array of String.getBytes.
+        // Identifiers are ASCII, and are copied without the temporary array of String.getBytes.
         int fieldStart = size;
         writeLength(field, length);
         byte[] output = buffer;
@@ -139,12 +122,6 @@ public final class WireWriter {
         putVarint(mark - 1, length);
     }
 
-    /** Writes an element of a packed field. */
-    public void writeVarint(long value) {
-        reserve(MAX_VARINT_SIZE);
-        size = putVarint(size, value);
-    }
-
     public void writeRawBytes(byte[] source, int offset, int length) {
         reserve(length);
         System.arraycopy(source, offset, buffer, size, length);
@@ -165,15 +142,6 @@ public final class WireWriter {
         return ByteString.copyFrom(buffer, 0, size);
     }
 
-    /** Returns the output, and clears it. A buffer that {@link #clear} releases is not copied. */
-    public ByteString takeBytes() {
-        ByteString bytes = buffer.length > MAX_RETAINED_CAPACITY
-                ? UnsafeByteOperations.unsafeWrap(buffer, 0, size)
-                : toByteString();
-        clear();
-        return bytes;
-    }
-
     public void clear() {
         size = 0;
         if (buffer.length > MAX_RETAINED_CAPACITY) {
@@ -183,14 +151,7 @@ public final class WireWriter {
 
     private void writeTagAndVarint(int field, int wireType, long value) {
         reserve(2 * MAX_VARINT_SIZE);
-        int tag = (field << TAG_TYPE_BITS) | wireType;
-        if (((tag | value) & ~0x7FL) == 0) {
-            buffer[size] = (byte) tag;
-            buffer[size + 1] = (byte) value;
-            size += 2;
-        } else {
-            size = putVarint(putVarint(size, tag), value);
-        }
+        size = putVarint(putVarint(size, (field << TAG_TYPE_BITS) | wireType), value);
     }
 
     private void writeLength(int field, int length) {

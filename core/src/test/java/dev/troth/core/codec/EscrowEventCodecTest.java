@@ -14,6 +14,7 @@ import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeRecorded;
 import dev.troth.proto.StreamMessage;
+import dev.troth.proto.Window;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,10 +56,8 @@ class EscrowEventCodecTest {
             PledgeEvent decoded = EscrowEventCodec.decodePledgeEvent(event);
             if (decoded != null) {
                 decodedTypes.add(decoded.getClass());
-                assertThat(encode(output -> {
-                            output.writeString(EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, event.getPledgeName());
-                            EscrowEventCodec.writePledgeEvent(output, decoded);
-                        }))
+                assertThat(encode(output ->
+                                EscrowEventCodec.writePledgeEvent(output, event.getPledgeNameBytes(), decoded)))
                         .as("%s", event)
                         .isEqualTo(event.toByteString());
             }
@@ -71,18 +70,20 @@ class EscrowEventCodecTest {
         for (Offer variant : listVariants(Offer.getDefaultInstance())) {
             for (ByteString termsHash : List.of(ByteString.EMPTY, Hashes.sha256(ByteString.EMPTY))) {
                 Offer offer = variant.toBuilder().setTerms(variant.getTerms()).build();
-                var message = new OfferMessage(
-                        "home:r", offer.getName(), offer.getTerms(), offer.getProduct(), offer.getZone(), termsHash);
-                StreamMessage expected = StreamMessage.newBuilder()
-                        .setRoundName("r")
-                        .setOffer(offer)
-                        .setTermsHash(termsHash)
-                        .build();
+                NewPledge pledge = new NewPledge(
+                        "home:r", offer.getName(), offer.getTerms(), "", Window.getDefaultInstance(), 0, false);
 
-                assertThat(encode(output -> OfferMessage.writeOffer(output, offer)))
+                assertThat(encode(output -> OfferCodec.writeFields(output, offer)))
                         .isEqualTo(offer.toByteString());
-                assertThat(message.toProto()).isEqualTo(expected);
-                assertThat(encode(message)).as("%s", offer).isEqualTo(expected.toByteString());
+                assertThat(encode(output -> OfferCodec.writeOffer(
+                                output, "r", pledge, offer.getProduct(), offer.getZone(), termsHash)))
+                        .as("%s", offer)
+                        .isEqualTo(StreamMessage.newBuilder()
+                                .setRoundName("r")
+                                .setOffer(offer)
+                                .setTermsHash(termsHash)
+                                .build()
+                                .toByteString());
             }
         }
     }

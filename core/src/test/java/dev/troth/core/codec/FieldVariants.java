@@ -5,14 +5,9 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /** Generates messages from a schema, so that a test covers each field without naming it. */
 final class FieldVariants {
-    /** Validation allows only ASCII in these. */
-    private static final Set<String> IDENTIFIER_FIELDS =
-            Set.of("name", "pledge_name", "round_id", "resource", "product", "zone");
-
     /** Reaches the fields of a pledge's terms inside an event. */
     private static final int MAX_DEPTH = 3;
 
@@ -47,11 +42,7 @@ final class FieldVariants {
             case INT -> List.of(300 + field.getNumber());
             case LONG -> List.of(-1L, (1L << 40) + field.getNumber());
             case BOOLEAN -> List.of(true);
-            case STRING ->
-                List.of(
-                        field.getName(),
-                        (IDENTIFIER_FIELDS.contains(field.getName()) ? "x".repeat(140) : "\u00e9".repeat(70))
-                                + field.getName());
+            case STRING -> List.of(field.getName(), "\u00e9".repeat(70) + field.getName());
             case BYTE_STRING -> List.of(ByteString.copyFromUtf8(field.getName()));
             case ENUM -> field.getEnumType().getValues();
             case MESSAGE -> listVariants(parent.newBuilderForField(field).build(), depth - 1);

@@ -23,10 +23,10 @@ import org.junit.jupiter.api.Test;
 final class StateEntriesTest {
     private static final String ROUND_ID = "home:r";
 
-    private final StateEntries entries = new StateEntries(null);
+    private final StateEntries entries = new StateEntries();
 
     @Test
-    void roundHasOneEntryForItsFieldsAndItsLastPledges() {
+    void roundHasAnEntryForItsLastPledgesAndOneForItsOtherFields() {
         RoundRow round = RoundRow.newBuilder()
                 .setRoundId(ROUND_ID)
                 .setPledgeCount(34)
@@ -53,11 +53,13 @@ final class StateEntriesTest {
         assertThat(hashEntries(
                         Table.RETIRED_ROUND,
                         round.toBuilder().setPartialChunk(chunk).build().toByteArray()))
-                .containsExactly(hashEntry(Table.LIVE_ROUND.getKey(ROUND_ID), round.toByteString(), pledges));
+                .containsExactly(
+                        hashEntry(Table.ACCEPTED_PLEDGE_CHUNK.getKey(ROUND_ID, 32), pledges),
+                        hashEntry(Table.LIVE_ROUND.getKey(ROUND_ID), round.toByteString()));
     }
 
     @Test
-    void participationHasOneEntryForItsFieldsAndItsLastPledges() {
+    void participationHasAnEntryForItsLastPledgesAndOneForItsOtherFields() {
         ParticipationRow round = ParticipationRow.newBuilder()
                 .setRoundId(ROUND_ID)
                 .setOfferedCount(65)
@@ -82,7 +84,9 @@ final class StateEntriesTest {
         assertThat(hashEntries(
                         Table.RETIRED_PARTICIPATION,
                         round.toBuilder().setLastPage(page).build().toByteArray()))
-                .containsExactly(hashEntry(Table.LIVE_PARTICIPATION.getKey(ROUND_ID), round.toByteString(), pledges));
+                .containsExactly(
+                        hashEntry(Table.PLEDGE_PAGE.getKey(ROUND_ID, 64), pledges),
+                        hashEntry(Table.LIVE_PARTICIPATION.getKey(ROUND_ID), round.toByteString()));
         assertThat(hashEntries(
                         Table.LIVE_PARTICIPATION,
                         round.toBuilder().setOfferedCount(64).build().toByteArray()))
@@ -106,12 +110,11 @@ final class StateEntriesTest {
         return output.toByteString();
     }
 
-    private static ByteString hashEntry(byte[] key, ByteString row, ByteString pledges) {
+    private static ByteString hashEntry(byte[] key, ByteString value) {
         return new Hasher()
                 .begin(HashDomain.STATE_ENTRY)
                 .putWithLength(ByteString.copyFrom(key))
-                .putWithLength(row)
-                .put(pledges)
+                .put(value)
                 .finish();
     }
 }

@@ -218,17 +218,14 @@ class ClosingTest extends Scenario {
     }
 
     @Test
-    void letsAnOperatorCancelAnUndecidedRound() {
+    void letsOnlyTheOpenerCancelAnUndecidedRound() {
         openRound(ROUND, createRoundTerms(40));
         submitAccepted(ROUND, "p", createFirm("east:plant", 40));
         submitPledge(ROUND, "crossing", createFirm("west:plant", 40));
 
-        assertThat(getRefusal(federation.execute("home", Requests.AGENT, createCancel(ROUND)))
+        assertThat(getRefusal(federation.execute("home", createCaller("other", ROLE_OPERATOR), createCancel(ROUND)))
                         .getCode())
                 .isEqualTo(ERROR_CODE_PERMISSION_DENIED);
-        assertThat(federation.execute("home", createCaller("colleague", ROLE_OPERATOR), createCancel(ROUND)))
-                .isInstanceOf(
-                        initialRules == Rules.VERSION_1 ? CommandResult.Refused.class : CommandResult.OfRound.class);
         CommandResult.OfRound cancelled =
                 (CommandResult.OfRound) federation.execute("home", OPERATOR, createCancel(ROUND));
         federation.runFor(REPLY_MILLIS);

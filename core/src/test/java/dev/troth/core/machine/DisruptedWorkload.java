@@ -23,7 +23,6 @@ import dev.troth.core.rules.Rules;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
-import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Event;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;
@@ -37,7 +36,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.LongConsumer;
 
 /**
  * Seeded traffic in which plants fail to deliver. Pledges depend on each other's amounts and shrink, organizations stop
@@ -56,8 +54,6 @@ final class DisruptedWorkload {
     private record PlannedPledge(String roundId, String id, String resourceId) {}
 
     final TestFederation federation;
-    /** Runs before each step. It gets the milliseconds since the cohort's first deadline. */
-    LongConsumer stepListener = _ -> {};
 
     private final SplittableRandom random;
     private final int sharedPercent;
@@ -116,7 +112,6 @@ final class DisruptedWorkload {
         // Steps are short while the rounds close, and then grow until most outages have ended.
         for (long lateMillis = 0; lateMillis < 60_000; lateMillis = federation.getTimeMillis() - deadlineMillis) {
             federation.runFor(random.nextLong(Math.max(20, lateMillis / 4)));
-            stepListener.accept(federation.getTimeMillis() - deadlineMillis);
             performStep(choose(submissions.subList(firstIndex, submissions.size())), deadlineMillis);
             ORGANIZATION_IDS.forEach(this::stopOrganizationsThatAnswered);
         }
@@ -160,39 +155,14 @@ final class DisruptedWorkload {
         List<Event> events = federation.getOrganization(homeId).events;
         for (Event event : events.subList(readEventCounts.getOrDefault(homeId, 0), events.size())) {
             RoundEvent round = event.getRound();
-            for (String senderId : round.hasVotesReceived() || round.hasApplied()
-                    ? List.of(round.getCause().getSender())
-                    : round.getConfirmed().getOrganizationIdsList()) {
-                if (!senderId.equals(homeId) && drawChance(outagePercent / 2)) {
-                    stopOrganization(senderId);
-                }
+            String senderId = round.getCause().getSender();
+            if ((round.hasVotesReceived() || round.hasConfirmed() || round.hasApplied())
+                    && !senderId.equals(homeId)
+                    && drawChance(outagePercent / 2)) {
+                stopOrganization(senderId);
             }
         }
-        List<Event> newEvents = List.copyOf(events.subList(readEventCounts.getOrDefault(homeId, 0), events.size()));
         readEventCounts.put(homeId, events.size());
-        newEvents.forEach(event -> declineInBriefPhases(homeId, event));
-    }
-
-    /** A pledge is precommitted or deferred so briefly that a decline at a random time seldom meets one. */
-    private void declineInBriefPhases(String homeId, Event event) {
-        List<Integer> numbers =
-                new ArrayList<>(event.getRound().getPrecommitted().getNumbersList());
-        event.getRound().getDecided().getDispositions().getDetailsList().stream()
-                .filter(DispositionDetail::getDeferred)
-                .forEach(detail -> numbers.add(detail.getNumber()));
-        for (int number : numbers) {
-            if (drawChance(4 * declinePercent)) {
-                RoundEvent offer = federation.getOrganization(homeId).listRoundEvents(event.getActorId()).stream()
-                        .map(Event::getRound)
-                        .filter(round -> round.getOfferAnswered().getNumber() == number)
-                        .findFirst()
-                        .orElseThrow();
-                String ownerId = offer.getCause().getSender();
-                String pledgeId = Identifiers.join(
-                        ownerId, offer.getOfferAnswered().getOffer().getName());
-                federation.execute(ownerId, OPERATOR, createResponse(pledgeId, EFFECT_RESPONSE_DECLINED));
-            }
-        }
     }
 
     private void stopOrganization(String organizationId) {

@@ -40,10 +40,8 @@ class EscrowRebuildTest {
             }
         }
         assertThat(observed)
-                .as(
-                        "the workloads reach every kind of event but that of a retirement, which RandomVersion2Test rebuilds")
-                .containsAll(EnumSet.complementOf(
-                        EnumSet.of(EscrowEvent.KindCase.ABANDONED, EscrowEvent.KindCase.KIND_NOT_SET)))
+                .as("the workloads reach every kind of event")
+                .containsAll(EnumSet.complementOf(EnumSet.of(EscrowEvent.KindCase.KIND_NOT_SET)))
                 .contains((Object[]) ParticipationEvent.KindCase.values());
     }
 

@@ -138,21 +138,6 @@ class FaultyPeerTest extends Scenario {
         assertThat(getRound("home:r").getPledgedKw()).isEqualTo(10);
     }
 
-    @Test
-    void requiresTheTermsHashUntilItHasAcceptedAnOfferOfTheSender() {
-        openRound("home:r", createRoundTerms(10));
-        for (String name : List.of("omitted", "stated", "omitted-later")) {
-            StreamMessage.Builder offer = createOffer("scripted:plant", 10);
-            offer.getOfferBuilder().setName(name);
-            send("home", name.equals("stated") ? offer : offer.clearTermsHash());
-        }
-
-        assertThat(federation.getOrganization("home").sent.get(TestFederation.SCRIPTED))
-                .filteredOn(StreamMessage::hasPledgeAnswer)
-                .extracting(reply -> reply.getPledgeAnswer().hasNumber())
-                .containsExactly(!initialRules.has(Feature.CERTIFIED_TERMS), true, true);
-    }
-
     private void send(String receiver, StreamMessage.Builder message) {
         federation.deliverScripted(receiver, message.setRoundName("r").build().toByteString());
     }

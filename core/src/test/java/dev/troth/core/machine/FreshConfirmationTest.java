@@ -72,12 +72,12 @@ class FreshConfirmationTest extends Scenario {
     }
 
     @Test
-    void decidesAtTheEndOfGraceIfTheOthersAreStillThere() {
+    void needsOneMoreRoundTripAfterGraceIfTheOthersAreStillThere() {
         openRound(ROUND, createRoundTerms(40));
         submitAccepted(ROUND, "p", createFirm("east:plant", 40));
         delayUntilGraceEnds();
 
-        federation.runUntil(DEADLINE + GRACE + 10);
+        federation.runUntil(DEADLINE + GRACE + 70);
 
         assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
         assertThat(hasRoundEvent(ROUND, RoundEvent::hasConfirmed)).isTrue();

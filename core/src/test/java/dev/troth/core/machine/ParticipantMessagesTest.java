@@ -11,7 +11,6 @@ import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.Announce;
@@ -43,18 +42,6 @@ class ParticipantMessagesTest extends ScriptedHome {
         assertThat(listSent().getLast().getApplied().getOutcomeHash())
                 .isEqualTo(RoundHashes.hashOutcome(getTermsHash(), outcome.getSummary(), LOG_HASH));
         assertThat(getRound("east", ROUND_ID).getRulesVersion()).isEqualTo(2);
-    }
-
-    @Test
-    void omitsTheTermsHashOnceAnOfferWithItWasAccepted() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
-        acceptPledge("p", createFirm("east:plant", 10));
-        submitPledge(ROUND_ID, "q", createFirm("east:plant", 10));
-
-        assertThat(listSent())
-                .filteredOn(StreamMessage::hasOffer)
-                .extracting(StreamMessage::getTermsHash)
-                .containsExactly(getTermsHash(), ByteString.EMPTY);
     }
 
     @Test
@@ -136,7 +123,7 @@ class ParticipantMessagesTest extends ScriptedHome {
     void sendsAndAcceptsNothingNewInARoundOfVersion1() {
         announceRound(Rules.VERSION_1, createRoundTerms(80));
         acceptPledge("p", createFirm("east:plant", 40));
-        sendMessage(StreamMessage.newBuilder().setConfirm(Confirm.newBuilder().setTimeMillis(7)));
+        sendConfirm(7);
         sendMessage(StreamMessage.newBuilder()
                 .setPrepare(Prepare.newBuilder().addNumbers(1).setGraceMillis(1).setTimeMillis(7)));
         sendOutcome(createOutcome(DISPOSITION_COMMITTED).setLogHash(LOG_HASH));
@@ -180,11 +167,6 @@ class ParticipantMessagesTest extends ScriptedHome {
     }
 
     private void sendConfirm(long timeMillis) {
-        federation.deliverScripted(
-                "east",
-                StreamMessage.newBuilder()
-                        .setConfirm(Confirm.newBuilder().setTimeMillis(timeMillis))
-                        .build()
-                        .toByteString());
+        sendMessage(StreamMessage.newBuilder().setConfirm(Confirm.newBuilder().setTimeMillis(timeMillis)));
     }
 }

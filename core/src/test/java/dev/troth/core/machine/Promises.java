@@ -29,7 +29,6 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Round;
-import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
@@ -49,15 +48,6 @@ final class Promises {
 
     /** Requires a federation of correct organizations in which every partition has healed. */
     static void checkAll(TestFederation federation) throws VerificationException {
-        checkLogs(federation);
-        for (TestOrganization organization : federation.getOrganizations()) {
-            filter(organization.events, event -> event.getRound().hasOpened())
-                    .forEach(event -> checkRound(federation, organization, event.getActorId()));
-        }
-    }
-
-    /** Omits the comparison of the organizations' views, which differ after a retirement. */
-    static void checkLogs(TestFederation federation) throws VerificationException {
         assertThat(federation.isQuiescent()).as("quiescent").isTrue();
         assertThat(checkHistory(federation, UnaryOperator.identity()).violations())
                 .isEmpty();
@@ -67,6 +57,7 @@ final class Promises {
             checkNothingIsHeld(organization);
             for (Event event : organization.events) {
                 if (event.getRound().hasOpened()) {
+                    checkRound(federation, organization, event.getActorId());
                     checkReplay(federation, organization, event.getActorId());
                 }
             }
@@ -229,17 +220,13 @@ final class Promises {
                         .sent
                         .get(home.id)
                         .get((int) location.getSequence()));
-        home.sent.forEach((receiver, stream) -> {
-            List<StreamMessage> sent = filter(
-                    stream,
-                    message -> message.getRoundName().equals(Identifiers.getName(roundId))
-                            && !InputPreparer.isAddressedToHome(message));
-            assertThat(replayed.stream()
-                            .filter(message -> message.receiver().equals(receiver))
-                            .limit(home.hasClosedStream(receiver) ? sent.size() : Long.MAX_VALUE))
-                    .extracting(RoundReplay.SentMessage::message)
-                    .isEqualTo(sent);
-        });
+        home.sent.forEach((receiver, stream) -> assertThat(
+                        filter(replayed, message -> message.receiver().equals(receiver)))
+                .extracting(RoundReplay.SentMessage::message)
+                .isEqualTo(filter(
+                        stream,
+                        message -> message.getRoundName().equals(Identifiers.getName(roundId))
+                                && !InputPreparer.isAddressedToHome(message))));
     }
 
     static long getCapacityKw(ResourceTerms terms, Window instant) {

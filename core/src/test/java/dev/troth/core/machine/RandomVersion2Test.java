@@ -49,16 +49,12 @@ class RandomVersion2Test {
     @ParameterizedTest
     @EnumSource
     void keepsThePromisesUnderContention(Rules initialRules) {
-        Set<Object> observed = checkSeeds(seed -> {
+        checkSeeds(seed -> {
             RandomWorkload workload = new RandomWorkload(seed, initialRules);
             runWithUpgrades(seed, workload.federation, workload::run);
             workload.federation.getOrganizations().forEach(Promises::checkCapacity);
             return workload.federation;
         });
-
-        if (initialRules == Rules.NEWEST) {
-            assertThat(observed).contains(RoundEvent.KindCase.TOTAL_SENT, ParticipationEvent.KindCase.TOTAL_RECEIVED);
-        }
     }
 
     @ParameterizedTest
@@ -83,17 +79,12 @@ class RandomVersion2Test {
                     .as("the workload reaches every kind of event")
                     .containsAll(
                             EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY))
-                    .containsAll(listValuesExcept(
-                            EscrowEvent.KindCase.RESOURCE_STATE,
-                            EscrowEvent.KindCase.PLEDGE_STATE,
-                            EscrowEvent.KindCase.ABANDONED))
-                    // These rounds are too short for a total. The test under contention requires one.
-                    .containsAll(listValuesExcept(
-                            ParticipationEvent.KindCase.STATE, ParticipationEvent.KindCase.TOTAL_RECEIVED))
-                    .containsAll(listValuesExcept(Disposition.UNRECOGNIZED, Disposition.DISPOSITION_ABANDONED))
                     .containsAll(
-                            listValuesExcept(EffectResponse.UNRECOGNIZED, EffectResponse.EFFECT_RESPONSE_ABANDONED))
-                    .containsAll(listValuesExcept(NoticeReason.UNRECOGNIZED, NoticeReason.NOTICE_REASON_ABANDONED))
+                            listValuesExcept(EscrowEvent.KindCase.RESOURCE_STATE, EscrowEvent.KindCase.PLEDGE_STATE))
+                    .containsAll(listValuesExcept(ParticipationEvent.KindCase.STATE))
+                    .containsAll(listValuesExcept(Disposition.UNRECOGNIZED))
+                    .containsAll(listValuesExcept(EffectResponse.UNRECOGNIZED))
+                    .containsAll(listValuesExcept(NoticeReason.UNRECOGNIZED))
                     .contains(ABORT_REASON_EXPIRED)
                     .contains((Object[]) DeclinePhase.values())
                     .contains((Object[]) EarlyChange.values());
@@ -105,36 +96,6 @@ class RandomVersion2Test {
                             ParticipationEvent.KindCase.STATE,
                             RoundEvent.KindCase.NOTICE_SENT);
         }
-    }
-
-    /** The retired organization keeps running, so the checker sees what it decided without the others' knowledge. */
-    @ParameterizedTest
-    @EnumSource
-    void keepsThePromisesWhenOrganizationsAreRetired(Rules initialRules) {
-        Set<Object> observed = checkSeeds(Promises::checkLogs, seed -> {
-            DisruptedWorkload workload = new DisruptedWorkload(seed, initialRules);
-            SplittableRandom random = new SplittableRandom(~seed);
-            List<TestOrganization> organizations = List.copyOf(workload.federation.getOrganizations());
-            String retiredId = organizations.get(random.nextInt(organizations.size())).id;
-            workload.stepListener = lateMillis -> {
-                TestOrganization organization = organizations.get(random.nextInt(organizations.size()));
-                if (organization.rules == Rules.NEWEST && random.nextInt(Math.abs(lateMillis) < 150 ? 12 : 60) == 0) {
-                    workload.federation.execute(organization.id, Requests.ADMIN, Requests.createRetire(retiredId));
-                }
-            };
-            TestFederation federation = runWithUpgrades(seed, workload.federation, workload::run);
-            // Version 1 ignores CLOSE, so its operator retires those peers after an upgrade.
-            federation.getOrganization(retiredId).upgradeHeight = 0;
-            for (TestOrganization peer : organizations) {
-                if (initialRules == Rules.VERSION_1 && peer.hasClosedStream(retiredId)) {
-                    federation.execute(retiredId, Requests.ADMIN, Requests.createRetire(peer.id));
-                }
-            }
-            federation.runFor(Requests.HOUR);
-            return federation;
-        });
-
-        assertThat(observed).contains(RoundEvent.KindCase.PARTICIPANT_RETIRED, EscrowEvent.KindCase.ABANDONED);
     }
 
     @Test
@@ -203,23 +164,15 @@ class RandomVersion2Test {
         return federation;
     }
 
-    private interface FederationCheck {
-        void check(TestFederation federation) throws VerificationException;
-    }
-
-    private static Set<Object> checkSeeds(LongFunction<TestFederation> runSeed) {
-        return checkSeeds(Promises::checkAll, runSeed);
-    }
-
     /** Returns the kinds of events that the seeds reached. */
-    private static Set<Object> checkSeeds(FederationCheck check, LongFunction<TestFederation> runSeed) {
+    private static Set<Object> checkSeeds(LongFunction<TestFederation> runSeed) {
         Set<Object> observed = ConcurrentHashMap.newKeySet();
         (SELECTED_SEED == null ? LongStream.range(0, SEED_COUNT) : LongStream.of(SELECTED_SEED))
                 .parallel()
                 .forEach(seed -> {
                     try {
                         TestFederation federation = runSeed.apply(seed);
-                        check.check(federation);
+                        Promises.checkAll(federation);
                         federation.getOrganizations().forEach(organization -> {
                             observeEvents(organization.events, observed);
                             observeEarlyChanges(organization.events, observed);

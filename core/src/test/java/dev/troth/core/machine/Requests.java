@@ -20,7 +20,6 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
-import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -132,12 +131,6 @@ final class Requests {
                 .setRespondToEffect(RespondToEffectRequest.newBuilder()
                         .setEffectId(effectId)
                         .setResponse(response))
-                .build();
-    }
-
-    static Command createRetire(String organizationId) {
-        return Command.newBuilder()
-                .setRetireOrganization(RetireOrganizationRequest.newBuilder().setId(organizationId))
                 .build();
     }
 

@@ -15,9 +15,7 @@ import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
-import dev.troth.core.actor.Membership;
 import dev.troth.core.actor.Streams;
-import dev.troth.core.actor.StreamsView;
 import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.Resources;
 import dev.troth.core.round.RoundHost;
@@ -28,7 +26,6 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.Announce;
 import dev.troth.proto.ApiError;
-import dev.troth.proto.MachineRow;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.StreamMessage;
@@ -118,15 +115,12 @@ class RoundLimitTest {
                 .build();
 
         assertThat(host.openRound(
-                        OPERATOR,
-                        createOpen("home:a", createRoundTerms(10)).getOpenRound(),
-                        new Membership(members, List.of(), List.of(), false),
-                        Set.of()))
+                        OPERATOR, createOpen("home:a", createRoundTerms(10)).getOpenRound(), members, Set.of()))
                 .isNull();
         assertThat(getRefusal(host.openRound(
                                 OPERATOR,
                                 createOpen("home:b", createRoundTerms(10)).getOpenRound(),
-                                new Membership(members, List.of(), List.of(), false),
+                                members,
                                 Set.of()))
                         .getMessage())
                 .contains("512 bytes, at");
@@ -136,26 +130,6 @@ class RoundLimitTest {
         assertThatThrownBy(() ->
                         participations.handleAnnounce(new InboundMessage("other", 1, "other:b", message), Set.of(), 32))
                 .isInstanceOf(InvalidMessageException.class);
-    }
-
-    @Test
-    void reservesASixteenthOfTheLimitForOtherSubjects() {
-        log.beginBlock(1, START, Rules.VERSION_2, ByteString.EMPTY);
-        var streams = new StreamsView(new Streams("home", Rules.VERSION_2, List.of()));
-        var host = new RoundHost(
-                "home", store, log, streams, 8 * TWO_ROUNDS_BYTES, Long.MAX_VALUE, MachineRow.getDefaultInstance());
-        IntStream.range(0, 15)
-                .forEach(index -> assertThat(openRound(host, "r" + index)).isNull());
-
-        assertThat(getRefusal(openRound(host, "last")).getMessage()).contains("subject operator", "15/16");
-        assertThat(host.openRound(
-                        Requests.ADMIN,
-                        createOpen("home:other", createRoundTerms(10)).getOpenRound(),
-                        new Membership(List.of("home"), List.of(), List.of(), false),
-                        Set.of()))
-                .isNull();
-        settleRound(host, "r0");
-        assertThat(openRound(host, "last")).isNull();
     }
 
     private void storeChanges(ActorTable<?> table) {
@@ -169,8 +143,7 @@ class RoundLimitTest {
 
     private ParticipationHost loadParticipations() {
         log.beginBlock(1, START, Rules.VERSION_1, ByteString.EMPTY);
-        return new ParticipationHost(
-                "east", store, log, new Resources(store), MachineRow.getDefaultInstance(), TWO_ROUNDS_BYTES, _ -> {});
+        return new ParticipationHost(store, log, new Resources(store), 0, TWO_ROUNDS_BYTES, _ -> {});
     }
 
     private static void announceRound(ParticipationHost host, String homeId, String name, String... audience)
@@ -187,18 +160,15 @@ class RoundLimitTest {
                 "home",
                 store,
                 log,
-                new StreamsView(new Streams("home", Rules.VERSION_1, List.of())),
+                new Streams("home", Rules.VERSION_1, List.of()),
                 TWO_ROUNDS_BYTES,
                 Long.MAX_VALUE,
-                MachineRow.getDefaultInstance());
+                List.of());
     }
 
     private static CommandResult openRound(RoundHost host, String name) {
         return host.openRound(
-                OPERATOR,
-                createOpen("home:" + name, createRoundTerms(10)).getOpenRound(),
-                new Membership(List.of("home"), List.of(), List.of(), false),
-                Set.of());
+                OPERATOR, createOpen("home:" + name, createRoundTerms(10)).getOpenRound(), List.of("home"), Set.of());
     }
 
     private static void settleRound(RoundHost host, String name) {

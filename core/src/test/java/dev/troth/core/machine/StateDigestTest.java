@@ -30,7 +30,6 @@ import dev.troth.proto.AcceptedPledgeChunk;
 import dev.troth.proto.Block;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Organization;
-import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.RoundRow;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -122,31 +121,6 @@ final class StateDigestTest {
                         .isNotEqualTo(expected);
             }
         }
-    }
-
-    @Test
-    void digestDiffersIfTheNameIndexContradictsThePledges() {
-        executeAllBlocks();
-        ByteString expected = computeDigest();
-        EncodedRow entry =
-                store.scan(Table.PLEDGE_NAME.getKey(""), Table.DECIDED_ROUND.getKey(""), Integer.MAX_VALUE).stream()
-                        .filter(row -> Table.PLEDGE_NAME
-                                .parseValue(PledgeNameRow.parser(), row.value())
-                                .hasIndex())
-                        .findFirst()
-                        .orElseThrow();
-        PledgeNameRow binding = Table.PLEDGE_NAME.parseValue(PledgeNameRow.parser(), entry.value());
-
-        for (PledgeNameRow.Builder wrong : List.of(
-                binding.toBuilder().setIndex(binding.getIndex() + 1),
-                binding.toBuilder().setRoundId("home:other"))) {
-            copyRow(new EncodedRow(entry.key(), wrong.build().toByteArray()), store);
-            assertThat(computeDigest()).as("digest with the binding %s", wrong).isNotEqualTo(expected);
-        }
-        copyRow(entry, store);
-        assertThat(computeDigest()).isEqualTo(expected);
-        copyRow(new EncodedRow(Table.PLEDGE_NAME.getKey("never-pledged"), entry.value()), store);
-        assertThat(computeDigest()).as("digest with an extra name").isNotEqualTo(expected);
     }
 
     @Test

@@ -59,9 +59,8 @@ class TakenVoteLimitTest extends ScriptedHome {
                         .mapToObj(index ->
                                 createSubmit("home:round-" + index, "waiting-" + index, createShared(FLEET, 1)))
                         .toList());
-        // These locks must precede the other rounds' early requests.
-        sendPrepare(numbers.toArray(Integer[]::new));
         federation.runUntil(DEADLINE);
+        sendPrepare(numbers.toArray(Integer[]::new));
         federation.runFor(REPLY_MILLIS);
 
         sendMessage(

@@ -29,7 +29,6 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.Genesis;
 import dev.troth.proto.OrganizationEvent;
 import dev.troth.proto.RegisterToken;
-import dev.troth.proto.StreamControl;
 import dev.troth.proto.StreamMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -88,9 +87,8 @@ final class TestOrganization {
     TestOrganization(String id, Federation federation, EscrowLimits limits) {
         this.id = id;
         this.limits = limits;
-        // The round actors run last here and first in the other machine, so any state that they share would show.
-        machine = StateMachine.load(store, limits, new TaskQueue(_ -> {}, 0));
-        restarted = StateMachine.load(restartedStore, limits, new TaskQueue(Runnable::run, 0));
+        machine = StateMachine.load(store, limits);
+        restarted = StateMachine.load(restartedStore, limits);
         blocks = new RecordedBlocks(id);
         rules = Rules.decode(federation.getRulesVersion());
         genesis = Genesis.newBuilder()
@@ -138,7 +136,7 @@ final class TestOrganization {
                     .as("rows at block %d of %s", height, id)
                     .isEqualTo(describeRows(unstoredRows));
             restartedStore.write(restartedRows);
-            restarted = StateMachine.load(restartedStore, limits, new TaskQueue(Runnable::run, 0));
+            restarted = StateMachine.load(restartedStore, limits);
             assertThat(restarted.getNextTimerMillis()).isEqualTo(output.nextTimerMillis());
             for (EncodedRow row : unstoredRows) {
                 outputChecksum.update(row.key());
@@ -185,11 +183,6 @@ final class TestOrganization {
     /** Returns whether no timer but that of pruning is set. */
     boolean isIdle() {
         return machine.getNextProtocolTimerMillis() == Long.MAX_VALUE;
-    }
-
-    boolean hasClosedStream(String receiver) {
-        return sent.containsKey(receiver)
-                && sent.get(receiver).getLast().getControl() == StreamControl.STREAM_CONTROL_CLOSE;
     }
 
     boolean isInMemory(String roundId) {

@@ -63,13 +63,6 @@ final class OrganizationRebuildTest {
                                 .getHolder())
                         .addCommands(drawCommand(random));
             }
-            if (height % 20 == 0) {
-                block.addCommandBatchesBuilder()
-                        .setCaller(Caller.newBuilder().setRole(Role.ROLE_ADMIN))
-                        .addCommandsBuilder()
-                        .getRetireOrganizationBuilder()
-                        .setId("org-" + height / 20);
-            }
             SealedBlock sealed = executor.seal(
                     executor.execute(executor.prepare(height, block.build().toByteString(), height - 1)));
             store.write(sealed.getCheckpoint().getRows());

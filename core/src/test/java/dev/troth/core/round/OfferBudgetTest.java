@@ -6,9 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
-import dev.troth.core.actor.Membership;
 import dev.troth.core.actor.Streams;
-import dev.troth.core.actor.StreamsView;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
@@ -20,7 +18,6 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
 import dev.troth.proto.Event;
-import dev.troth.proto.MachineRow;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeTerms;
@@ -104,10 +101,10 @@ class OfferBudgetTest {
                 "home",
                 store,
                 log,
-                new StreamsView(new Streams("home", Rules.VERSION_1, List.of())),
+                new Streams("home", Rules.VERSION_1, List.of()),
                 Long.MAX_VALUE,
                 MAX_BYTES,
-                MachineRow.getDefaultInstance());
+                List.of());
     }
 
     /** Fills more rounds than the budget holds, and returns how many pledges were accepted. */
@@ -129,7 +126,7 @@ class OfferBudgetTest {
         host.openRound(
                 ADMIN,
                 OpenRoundRequest.newBuilder().setName(name).setTerms(terms).build(),
-                new Membership(List.of("east", "home", "west"), List.of(), List.of(), false),
+                List.of("east", "home", "west"),
                 Set.of());
         ConditionList.Builder leaves = ConditionList.newBuilder();
         for (int index = 1; index <= 100; index++) {

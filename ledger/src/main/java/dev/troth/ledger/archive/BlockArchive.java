@@ -1,11 +1,14 @@
 package dev.troth.ledger.archive;
 
+import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
+import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +31,9 @@ public final class BlockArchive implements AutoCloseable {
     private final int blocksPerSegment;
     private final RecordWriter writer = new RecordWriter();
 
-    private final SealedSegments sealed;
+    /** Opening a file creates it, so readers look here first. */
+    private final Set<String> fileNames = ConcurrentHashMap.newKeySet();
+
     /** Guards {@code tailFile} against being closed during a sync. Taken after the monitor of this object. */
     private final Object syncLock = new Object();
 
@@ -40,16 +45,17 @@ public final class BlockArchive implements AutoCloseable {
     private volatile long height;
     private volatile long syncedHeight;
 
+    /** The last full segment whose index had to be rebuilt. */
+    private @Nullable SegmentIndex rebuiltIndex;
+
     BlockArchive(Disk disk, int blocksPerSegment, boolean writable) {
         this.disk = disk;
         this.blocksPerSegment = blocksPerSegment;
         Segment tail = Segment.fromHeight(1, blocksPerSegment);
-        List<String> fileNames = disk.listFiles();
-        for (String name : fileNames) {
+        for (String name : disk.listFiles()) {
+            fileNames.add(name);
             tail = Objects.requireNonNullElse(Segment.fromLogName(name, blocksPerSegment), tail);
         }
-        sealed = new SealedSegments(disk, fileNames, blocksPerSegment, writable);
-        sealed.addSegments(1, tail);
         tailIndex = new SegmentIndex(tail, List.of());
         if (fileNames.contains(tail.getLogName())) {
             try (DiskFile file = disk.open(tail.getLogName())) {
@@ -60,7 +66,7 @@ public final class BlockArchive implements AutoCloseable {
             }
         }
         if (writable) {
-            DiskFile file = disk.open(tail.getLogName());
+            DiskFile file = createFile(tail.getLogName());
             file.truncate(tailEndPosition);
             // A process that crashed may have left blocks that are readable and not yet durable.
             file.sync();
@@ -99,8 +105,7 @@ public final class BlockArchive implements AutoCloseable {
     public synchronized void appendAll(List<ArchivedBlock> blocks) {
         for (int start = 0; start < blocks.size(); ) {
             moveTailTo(height + 1);
-            List<ArchivedBlock> recordBlocks = RecordWriter.selectRecordBlocks(
-                    tailIndex.getSegment(), height + 1, blocks.subList(start, blocks.size()));
+            List<ArchivedBlock> recordBlocks = selectRecordBlocks(blocks.subList(start, blocks.size()));
             appendToTail(height + 1, recordBlocks);
             height += recordBlocks.size();
             start += recordBlocks.size();
@@ -117,8 +122,8 @@ public final class BlockArchive implements AutoCloseable {
     }
 
     /**
-     * Raises the height to {@code certifiedHeight} if it is lower, for a caller whose state is ahead of the archive.
-     * The blocks in between are missing, and read as corrupt, until they are repaired. Call it again after each {@link #open}.
+     * Raises the height to {@code certifiedHeight} if it is lower, for a caller that knows that the archive has lost its
+     * last blocks. They read as corrupt until they are repaired. Call it again after each {@link #open}.
      */
     public synchronized void advanceTo(long certifiedHeight) {
         if (certifiedHeight > height) {
@@ -130,72 +135,37 @@ public final class BlockArchive implements AutoCloseable {
 
     /** Returns the block at {@code blockHeight}, or throws {@link CorruptBlockException}. */
     public ArchivedBlock read(long blockHeight) {
-        return readRecord(blockHeight, RecordPayload::decodeBlock);
-    }
-
-    /**
-     * Returns the heights from {@code firstHeight} to {@code lastHeight} whose blocks contain the ASCII string {@code text}
-     * anywhere. It parses and hashes nothing. Throws {@link CorruptBlockException}.
-     */
-    public List<Long> searchBlocks(long firstHeight, long lastHeight, String text) {
-        List<Long> heights = new ArrayList<>();
-        for (long next = firstHeight; next <= lastHeight; ) {
-            List<Boolean> matches =
-                    readRecord(next, (payload, index) -> RecordPayload.matchBlocks(payload, index, text));
-            for (int index = 0; index < matches.size() && next <= lastHeight; index++, next++) {
-                if (matches.get(index)) {
-                    heights.add(next);
-                }
-            }
-        }
-        return heights;
-    }
-
-    /** Returns how many blocks up to the height have no record. A block whose record is corrupt does not count. */
-    public long getMissingCount() {
-        // In this order, a concurrent append or change of the tail hides no block.
-        long maxHeight = height;
-        return tailIndex.countMissing(maxHeight) + sealed.getMissingCount();
-    }
-
-    public boolean isMissing(long blockHeight) {
         Segment segment = getSegment(blockHeight);
-        SegmentIndex tail = tailIndex;
-        return segment.equals(tail.getSegment())
-                ? !tail.hasRecord(blockHeight)
-                : sealed.isMissing(segment, blockHeight);
-    }
-
-    /** Returns the last consecutive missing blocks of one segment, up to {@code maxHeight}, or null. */
-    public @Nullable HeightRange findLastMissing(long maxHeight) {
-        long lastHeight = Math.min(maxHeight, height);
-        HeightRange range = tailIndex.findLastMissing(lastHeight);
-        return range != null ? range : sealed.findLastMissing(lastHeight);
-    }
-
-    /** Durably replaces lost blocks. The caller has verified {@code blocks}; see {@link ArchivedBlocks#verifyContent}. */
-    public void repair(long firstHeight, List<ArchivedBlock> blocks) {
-        for (int start = 0; start < blocks.size(); ) {
-            long startHeight = firstHeight + start;
-            Segment segment = getSegment(startHeight);
-            int end = Math.min(blocks.size(), start + blocksPerSegment - segment.getSlot(startHeight));
-            if (!tryRepairTail(segment, startHeight, blocks.subList(start, end))) {
-                sealed.repairBlocks(segment, startHeight, syncedHeight, blocks.subList(start, end));
+        ArchivedBlock block = null;
+        if (fileNames.contains(segment.getLogName())) {
+            // A handle of its own keeps an interrupted reader from closing the writer's channel.
+            try (DiskFile file = disk.open(segment.getLogName())) {
+                block = readFromSegment(file, segment, blockHeight);
             }
-            start = end;
         }
+        if (block == null) {
+            throw new CorruptBlockException(blockHeight);
+        }
+        return block;
     }
 
-    /** Reopens the last segment if its file was deleted or truncated, which no write reports. The lost blocks become missing. */
-    public synchronized void checkTailFile() {
-        Segment tail = tailIndex.getSegment();
-        DiskFile file = disk.open(tail.getLogName());
-        if (file.getSize() == tailEndPosition) {
-            file.close();
+    /** Durably replaces a lost block. The caller has verified {@code block}; see {@link ArchivedBlocks#verifyContent}. */
+    public synchronized void repair(long blockHeight, ArchivedBlock block) {
+        Segment segment = getSegment(blockHeight);
+        checkHeight(block, blockHeight);
+        // Recovery must not truncate a torn record that precedes the repair, so none may be unsynced.
+        sync();
+        if (segment.equals(tailIndex.getSegment())) {
+            appendToTail(blockHeight, List.of(block));
+            sync();
             return;
         }
-        synchronized (syncLock) {
-            replaceTail(file, Records.buildIndex(file, tail));
+        try (DiskFile file = createFile(segment.getLogName())) {
+            SegmentIndex index = rebuildIndex(file, segment);
+            index.add(writer.write(file, file.getSize(), blockHeight, syncedHeight, List.of(block)));
+            file.sync();
+            writeIndex(index);
+            disk.syncDirectory();
         }
     }
 
@@ -209,34 +179,44 @@ public final class BlockArchive implements AutoCloseable {
         }
     }
 
-    private <T> T readRecord(long blockHeight, RecordPayload.Decoder<T> decoder) {
-        Segment segment = getSegment(blockHeight);
+    private @Nullable ArchivedBlock readFromSegment(DiskFile file, Segment segment, long blockHeight) {
         SegmentIndex tail = tailIndex;
-        T result;
         if (segment.equals(tail.getSegment())) {
-            // A handle of its own keeps an interrupted reader from closing the writer's channel.
-            try (DiskFile file = disk.open(segment.getLogName())) {
-                result = Records.read(file, tail.getPosition(blockHeight), blockHeight, decoder);
+            return Records.read(file, tail.getPosition(blockHeight), blockHeight);
+        }
+        if (fileNames.contains(segment.getIndexName())) {
+            try (DiskFile indexFile = disk.open(segment.getIndexName())) {
+                ArchivedBlock block =
+                        Records.read(file, SegmentIndex.readPosition(indexFile, segment, blockHeight), blockHeight);
+                if (block != null) {
+                    return block;
+                }
             }
-        } else {
-            result = sealed.readRecord(segment, blockHeight, decoder);
         }
-        if (result == null) {
-            throw new CorruptBlockException(blockHeight);
-        }
-        return result;
+        return Records.read(file, rebuildIndex(file, segment).getPosition(blockHeight), blockHeight);
     }
 
-    /** Returns false if {@code segment} is not the last one. */
-    private synchronized boolean tryRepairTail(Segment segment, long firstHeight, List<ArchivedBlock> blocks) {
-        if (!segment.equals(tailIndex.getSegment())) {
-            return false;
+    private synchronized SegmentIndex rebuildIndex(DiskFile file, Segment segment) {
+        SegmentIndex index = rebuiltIndex;
+        if (index == null || !index.getSegment().equals(segment)) {
+            index = new SegmentIndex(segment, Records.scan(file));
+            rebuiltIndex = index;
         }
-        // Recovery must not truncate a torn record that precedes the repair, so none may be unsynced.
-        sync();
-        writer.writeRepair(getTailFile(), tailIndex, firstHeight, syncedHeight, blocks);
-        tailEndPosition = getTailFile().getSize();
-        return true;
+        return index;
+    }
+
+    /** Returns the prefix of {@code blocks} that forms the next record. */
+    private List<ArchivedBlock> selectRecordBlocks(List<ArchivedBlock> blocks) {
+        int maxCount = Math.min(blocks.size(), RecordHeader.MAX_BLOCK_COUNT);
+        int count = 0;
+        long size = 0;
+        while (count < maxCount
+                && size < FULL_RECORD_SIZE
+                && tailIndex.getSegment().containsHeight(height + 1 + count)) {
+            checkHeight(blocks.get(count), height + 1 + count);
+            size += blocks.get(count++).getSerializedSize();
+        }
+        return blocks.subList(0, count);
     }
 
     private void appendToTail(long firstHeight, List<ArchivedBlock> blocks) {
@@ -252,18 +232,26 @@ public final class BlockArchive implements AutoCloseable {
         Segment next = Segment.fromHeight(blockHeight, blocksPerSegment);
         synchronized (syncLock) {
             sync();
-            sealed.sealSegment(tailIndex);
-            sealed.addSegments(tailIndex.getSegment().firstHeight() + blocksPerSegment, next);
-            replaceTail(disk.open(next.getLogName()), new SegmentIndex(next, List.of()));
+            writeIndex(tailIndex);
+            DiskFile nextFile = createFile(next.getLogName());
+            disk.syncDirectory();
+            getTailFile().close();
+            tailFile = nextFile;
+            tailEndPosition = 0;
+            tailIndex = new SegmentIndex(next, List.of());
         }
     }
 
-    private void replaceTail(DiskFile file, SegmentIndex index) {
-        disk.syncDirectory();
-        getTailFile().close();
-        tailFile = file;
-        tailEndPosition = file.getSize();
-        tailIndex = index;
+    private void writeIndex(SegmentIndex index) {
+        try (DiskFile file = createFile(index.getSegment().getIndexName())) {
+            index.write(file);
+        }
+    }
+
+    private DiskFile createFile(String name) {
+        DiskFile file = disk.open(name);
+        fileNames.add(name);
+        return file;
     }
 
     private DiskFile getTailFile() {
@@ -279,5 +267,14 @@ public final class BlockArchive implements AutoCloseable {
                     "height " + blockHeight + " is outside the archive's range 1 to " + height);
         }
         return Segment.fromHeight(blockHeight, blocksPerSegment);
+    }
+
+    private static void checkHeight(ArchivedBlock block, long expectedHeight) {
+        long actualHeight =
+                Certificates.getTrustedHeader(block.getCertificate()).getHeight();
+        if (actualHeight != expectedHeight) {
+            throw new InvariantViolation(
+                    "the block has height=" + actualHeight + ", expected height=" + expectedHeight);
+        }
     }
 }

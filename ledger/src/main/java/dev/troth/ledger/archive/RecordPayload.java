@@ -9,8 +9,6 @@ import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.ArchivedBlock;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -24,11 +22,6 @@ final class RecordPayload {
     private static final int MAX_STRIPPED_BLOCK_SIZE = 8 << 10;
     /** A tag and a length. */
     private static final int MAX_FIELD_OVERHEAD = 6;
-
-    /** Reads {@code payload} from its block at {@code index}. */
-    interface Decoder<T> {
-        T decode(ByteString payload, int index) throws VerificationException;
-    }
 
     private RecordPayload() {}
 
@@ -55,22 +48,6 @@ final class RecordPayload {
             throw new InvariantViolation("the blocks do not fit in output.length=" + output.length, e);
         }
         return fields.getTotalBytesWritten();
-    }
-
-    /** Returns, for each block from {@code firstIndex} on, whether its bytes contain the ASCII string {@code text}. */
-    static List<Boolean> matchBlocks(ByteString payload, int firstIndex, String text) throws VerificationException {
-        CodedInputStream fields = payload.newCodedInput();
-        fields.enableAliasing(true);
-        List<Boolean> matches = new ArrayList<>();
-        try {
-            while (fields.readTag() != 0 || matches.size() <= firstIndex) {
-                matches.add(
-                        fields.readBytes().toString(StandardCharsets.ISO_8859_1).contains(text));
-            }
-        } catch (IOException e) {
-            throw new VerificationException("the record has no block at index " + matches.size(), e);
-        }
-        return matches.subList(firstIndex, matches.size());
     }
 
     static ArchivedBlock decodeBlock(ByteString payload, int index) throws VerificationException {

@@ -24,11 +24,6 @@ final class Records {
 
     /** Returns the block at {@code position}, or null unless an intact record for {@code height} starts there. */
     static @Nullable ArchivedBlock read(DiskFile file, long position, long height) {
-        return read(file, position, height, RecordPayload::decodeBlock);
-    }
-
-    /** As above, and returns the result of {@code decoder}. */
-    static <T> @Nullable T read(DiskFile file, long position, long height, RecordPayload.Decoder<T> decoder) {
         long fileSize = file.getSize();
         RecordHeader header = position < 0 || position >= fileSize ? null : readHeader(file, position);
         if (header == null || !header.containsHeight(height) || header.getEndPosition() > fileSize) {
@@ -42,7 +37,7 @@ final class Records {
         try {
             byte[] bytes = new byte[header.uncompressedSize()];
             int size = DECOMPRESSOR.decompress(compressed, bytes);
-            return decoder.decode(
+            return RecordPayload.decodeBlock(
                     UnsafeByteOperations.unsafeWrap(bytes, 0, size), (int) (height - header.firstHeight()));
         } catch (LZ4Exception | VerificationException e) {
             return null;
@@ -68,16 +63,6 @@ final class Records {
             searchPosition = header.position() + RecordHeader.SIZE;
             position = header.getEndPosition();
         }
-    }
-
-    /** Returns the index of the records that end inside the file. */
-    static SegmentIndex buildIndex(DiskFile file, Segment segment) {
-        long fileSize = file.getSize();
-        return new SegmentIndex(
-                segment,
-                scan(file).stream()
-                        .filter(header -> header.getEndPosition() <= fileSize)
-                        .toList());
     }
 
     private static @Nullable RecordHeader readHeader(DiskFile file, long position) {

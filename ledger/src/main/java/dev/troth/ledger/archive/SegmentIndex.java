@@ -3,9 +3,7 @@ package dev.troth.ledger.archive;
 import dev.troth.ledger.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The position of each block in a segment's log file. A position is only a hint, which the record's header confirms, so
@@ -16,8 +14,6 @@ final class SegmentIndex {
 
     /** Grows on demand. */
     private long[] positions = new long[0];
-
-    private final BitSet presentSlots = new BitSet();
 
     /** Of several records for one height the last one counts, because a repair appends. */
     SegmentIndex(Segment segment, List<RecordHeader> headers) {
@@ -44,7 +40,6 @@ final class SegmentIndex {
                 positions = Arrays.copyOf(positions, Math.min(2 * (slot + 1), segment.blockCount()));
             }
             positions[slot] = header.position();
-            presentSlots.set(slot);
         }
     }
 
@@ -52,30 +47,6 @@ final class SegmentIndex {
     synchronized long getPosition(long height) {
         int slot = segment.getSlot(height);
         return slot < positions.length ? positions[slot] : 0;
-    }
-
-    synchronized boolean hasRecord(long height) {
-        return presentSlots.get(segment.getSlot(height));
-    }
-
-    /** Returns how many of the segment's blocks up to {@code maxHeight} have no record. */
-    synchronized int countMissing(long maxHeight) {
-        int slotCount = countSlots(maxHeight);
-        return slotCount - presentSlots.get(0, slotCount).cardinality();
-    }
-
-    /** Returns the last consecutive blocks up to {@code maxHeight} that have no record, or null. */
-    synchronized @Nullable HeightRange findLastMissing(long maxHeight) {
-        int lastSlot = presentSlots.previousClearBit(countSlots(maxHeight) - 1);
-        return lastSlot < 0
-                ? null
-                : new HeightRange(
-                        segment.firstHeight() + presentSlots.previousSetBit(lastSlot) + 1,
-                        segment.firstHeight() + lastSlot);
-    }
-
-    private int countSlots(long maxHeight) {
-        return Math.clamp(maxHeight - segment.firstHeight() + 1, 0, segment.blockCount());
     }
 
     synchronized void write(DiskFile indexFile) {

@@ -19,10 +19,4 @@ public interface Disk {
     void delete(String name);
 
     void syncDirectory();
-
-    /** Durably deletes every file. */
-    default void deleteFiles() {
-        listFiles().forEach(this::delete);
-        syncDirectory();
-    }
 }

@@ -67,7 +67,7 @@ public final class BlockEvents {
 
     /** Parses all events, in execution order. */
     public List<Event> list() {
-        return parseRuns(getRunIndex().listRuns(unused -> true));
+        return parseRuns(getRunIndex().listRuns(_ -> true));
     }
 
     /** Parses the events of one kind of actor, in execution order. It costs almost nothing if there are none. */
@@ -77,13 +77,9 @@ public final class BlockEvents {
 
     /** Parses the events of the round actor {@code roundId}, in execution order. */
     public List<Event> listRoundEvents(String roundId) {
-        return listActorEvents(Event.KindCase.ROUND, roundId);
-    }
-
-    /** Parses the events of one actor, in execution order. */
-    public List<Event> listActorEvents(Event.KindCase kind, String actorId) {
-        return parseRuns(
-                listRuns(kind).stream().filter(EventTree.matchActor(actorId)).toList());
+        return parseRuns(listRuns(Event.KindCase.ROUND).stream()
+                .filter(EventTree.matchActor(roundId))
+                .toList());
     }
 
     /** Checks that bytes from outside are a sequence of runs, which every other method but {@code list} relies on. */
@@ -93,7 +89,7 @@ public final class BlockEvents {
 
     /** Returns the tree under the header's {@code events_root}. */
     public EventTree buildTree(ByteString blockSaltSeed) {
-        return new EventTree(bytes, getRunIndex().listLeafRuns(), blockSaltSeed);
+        return new EventTree(bytes, listRuns(Event.KindCase.ROUND), blockSaltSeed);
     }
 
     private List<ByteString> listRuns(Event.KindCase kind) {

@@ -14,17 +14,17 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * The Merkle tree under a header's {@code events_root}. Leaf 0 is all of the block's events. Only a round's events and its
- * abandonment are ever disclosed by themselves, so only their runs have further leaves. Not thread-safe.
+ * The Merkle tree under a header's {@code events_root}. Leaf 0 is all of the block's events. Only a round's events are
+ * ever disclosed by themselves, so only their runs have further leaves. Not thread-safe.
  */
 public final class EventTree {
     private final List<ByteString> leaves = new ArrayList<>();
     private final LeafHasher hasher;
     private final MerkleTree tree;
 
-    EventTree(ByteString allEvents, List<ByteString> leafRuns, ByteString blockSaltSeed) {
+    EventTree(ByteString allEvents, List<ByteString> roundRuns, ByteString blockSaltSeed) {
         leaves.add(allEvents);
-        leaves.addAll(leafRuns);
+        leaves.addAll(roundRuns);
         hasher = new LeafHasher(Hasher.getThreadInstance()
                 .begin(HashDomain.EVENT_SEED)
                 .put(blockSaltSeed)
@@ -44,7 +44,7 @@ public final class EventTree {
         return tree.getRoot();
     }
 
-    /** Returns the runs of {@code roundId} that have a leaf, in execution order. */
+    /** Returns the runs of the round actor {@code roundId}, in execution order. */
     public List<RunProof> proveRuns(String roundId) {
         Predicate<ByteString> isOfRound = matchActor(roundId);
         return IntStream.range(1, leaves.size())

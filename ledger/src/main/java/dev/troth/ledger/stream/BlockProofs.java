@@ -41,9 +41,19 @@ public final class BlockProofs {
     /** The batches that were asked for, by sender and first sequence number. */
     private final Map<String, NavigableMap<Long, ProvenBatch>> provenBatches = new HashMap<>();
 
-    private BlockProofs(List<HashedSlice> accepted, Function<String, List<Certificate>> keyHistoryOfOrganization) {
+    private BlockProofs(
+            List<HashedSlice> accepted,
+            StreamHeads heads,
+            @Nullable HashedBatch ownBatch,
+            Certificate certificate,
+            Function<String, List<Certificate>> keyHistoryOfOrganization) {
         this.slices = new ArrayList<>(accepted);
         this.keyHistoryOfOrganization = keyHistoryOfOrganization;
+        String ownId = Certificates.getTrustedHeader(certificate).getOrganizationId();
+        if (heads.findBatch(ownId) >= 0) {
+            Slice slice = Slices.build(ownId, List.of(), ownId, heads, certificate, getKeyHistory(certificate));
+            slices.add(new HashedSlice(slice, ownBatch == null ? null : List.of(ownBatch)));
+        }
     }
 
     /**
@@ -57,9 +67,7 @@ public final class BlockProofs {
             Outbox.Extension outgoing,
             Certificate certificate,
             Function<String, List<Certificate>> keyHistoryOfOrganization) {
-        BlockProofs proofs = new BlockProofs(accepted, keyHistoryOfOrganization);
-        proofs.addSentBatch(getSignerId(certificate), outgoing.getHeads(), outgoing.ownBatch, certificate);
-        return proofs;
+        return new BlockProofs(accepted, outgoing.getHeads(), outgoing.ownBatch, certificate, keyHistoryOfOrganization);
     }
 
     /** Hashes only the slices that receipts are asked of. */
@@ -68,21 +76,12 @@ public final class BlockProofs {
         List<HashedSlice> accepted = Slices.listAccepted(archived).stream()
                 .map(slice -> new HashedSlice(slice, null))
                 .toList();
-        BlockProofs proofs = new BlockProofs(accepted, keyHistoryOfOrganization);
-        proofs.addSentBatch(
-                getSignerId(archived.getCertificate()),
+        return new BlockProofs(
+                accepted,
                 new StreamHeads(archived.getOutgoingList()),
                 null,
-                archived.getCertificate());
-        return proofs;
-    }
-
-    /** Proves the messages that the block sent to {@code receiver}, in place of those that it delivered. */
-    public static BlockProofs fromSentBatch(
-            ArchivedBlock archived, String receiver, Function<String, List<Certificate>> keyHistoryOfOrganization) {
-        BlockProofs proofs = new BlockProofs(List.of(), keyHistoryOfOrganization);
-        proofs.addSentBatch(receiver, new StreamHeads(archived.getOutgoingList()), null, archived.getCertificate());
-        return proofs;
+                archived.getCertificate(),
+                keyHistoryOfOrganization);
     }
 
     public MessageProof getMessageProof(MessageLocation location) {
@@ -102,22 +101,9 @@ public final class BlockProofs {
                 .build();
     }
 
-    private void addSentBatch(
-            String receiver, StreamHeads heads, @Nullable HashedBatch hashed, Certificate certificate) {
-        if (heads.findBatch(receiver) >= 0) {
-            Slice slice = Slices.build(
-                    getSignerId(certificate), List.of(), receiver, heads, certificate, getKeyHistory(certificate));
-            slices.add(new HashedSlice(slice, hashed == null ? null : List.of(hashed)));
-        }
-    }
-
-    private static String getSignerId(Certificate certificate) {
-        return Certificates.getTrustedHeader(certificate).getOrganizationId();
-    }
-
     private synchronized ProvenBatch getBatch(MessageLocation location) {
         NavigableMap<Long, ProvenBatch> batches =
-                provenBatches.computeIfAbsent(location.getSender(), unused -> new TreeMap<>());
+                provenBatches.computeIfAbsent(location.getSender(), _ -> new TreeMap<>());
         Map.Entry<Long, ProvenBatch> entry = batches.floorEntry(location.getSequence());
         if (entry != null
                 && location.getSequence() < entry.getValue().hashed().end().getMessageCount()) {

@@ -56,19 +56,6 @@ class BlockArchiveTest {
     }
 
     @Test
-    void searchesAcrossRecordsAndSegmentsAndReportsDamage() throws IOException {
-        try (BlockArchive archive = openArchive()) {
-            archive.appendAll(BLOCKS);
-
-            assertThat(archive.searchBlocks(1, 14, "round-1")).containsExactly(1L, 10L, 11L, 12L, 13L, 14L);
-            assertThat(archive.searchBlocks(11, 13, "round-1")).containsExactly(11L, 12L, 13L);
-            assertThat(archive.searchBlocks(2, 9, "round-1")).isEmpty();
-            flipByte(getLogFile(5), 100);
-            assertThatThrownBy(() -> archive.searchBlocks(2, 9, "round-1")).isInstanceOf(CorruptBlockException.class);
-        }
-    }
-
-    @Test
     void keepsTheHashesOfABlockWhoseContentDoesNotDetermineThem() {
         ArchivedBlock block = BLOCKS.getFirst().toBuilder().clearEvents().build();
         try (BlockArchive archive = openArchive()) {
@@ -204,53 +191,6 @@ class BlockArchiveTest {
     }
 
     @Test
-    void knowsItsMissingBlocksAfterEachReopening() {
-        appendThrough(2);
-        try (BlockArchive archive = openArchive()) {
-            archive.advanceTo(13);
-            archive.append(BLOCKS.get(13));
-            assertThat(archive.getMissingCount()).isEqualTo(11);
-        }
-
-        for (int height = 13; height > 2; height--) {
-            try (BlockArchive archive = openArchive()) {
-                assertThat(archive.getMissingCount()).isGreaterThanOrEqualTo(height - 2);
-                assertThat(archive.findLastMissing(14))
-                        .extracting(HeightRange::last)
-                        .isEqualTo((long) height);
-                archive.repair(height, BLOCKS.subList(height - 1, height));
-            }
-        }
-
-        try (BlockArchive archive = openArchive()) {
-            assertThat(archive.getMissingCount()).isZero();
-        }
-        assertThat(listCorruptHeights(14)).isEmpty();
-    }
-
-    @Test
-    void findsDeletedFilesWithoutARead() throws IOException {
-        appendThrough(14);
-        Path indexFile = directory.resolve(new Segment(1, BLOCKS_PER_SEGMENT).getIndexName());
-        byte[] index = Files.readAllBytes(indexFile);
-        Files.delete(indexFile);
-        Files.delete(getLogFile(9));
-
-        try (BlockArchive archive = openArchive()) {
-            Files.delete(getLogFile(13));
-            archive.checkTailFile();
-
-            assertThat(archive.findLastMissing(14)).isEqualTo(new HeightRange(13, 14));
-            assertThat(archive.findLastMissing(12)).isEqualTo(new HeightRange(9, 12));
-            assertThat(archive.findLastMissing(8)).isNull();
-            archive.repair(9, BLOCKS.subList(8, 14));
-            assertThat(archive.getMissingCount()).isZero();
-        }
-        assertThat(indexFile).hasBinaryContent(index);
-        assertThat(listCorruptHeights(14)).isEmpty();
-    }
-
-    @Test
     void opensOnlyTheLastSegment() throws IOException {
         appendThrough(14);
         for (int firstHeight : List.of(1, 5, 9)) {
@@ -320,7 +260,7 @@ class BlockArchiveTest {
     private void repair(List<Long> heights) {
         try (BlockArchive archive = openArchive()) {
             for (long height : heights) {
-                archive.repair(height, List.of(BLOCKS.get((int) height - 1)));
+                archive.repair(height, BLOCKS.get((int) height - 1));
                 assertThat(archive.read(height)).isEqualTo(BLOCKS.get((int) height - 1));
             }
         }

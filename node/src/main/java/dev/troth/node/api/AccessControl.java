@@ -16,7 +16,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +28,11 @@ final class AccessControl {
     private final TokenTable tokens;
     private final AdmissionControl admission;
     private final TokenLease lease;
-    private final LongPredicate hasTimePassed;
 
     /** The open streams and long polls, each keyed by the callback that ends it with an error. */
     private final Map<Consumer<ApiError>, Caller> openCalls = new LinkedHashMap<>();
 
-    AccessControl(
-            ReplicaService replica,
-            TokenTable tokens,
-            TokenLease lease,
-            AdmissionControl admission,
-            LongPredicate hasTimePassed) {
-        this.hasTimePassed = hasTimePassed;
+    AccessControl(ReplicaService replica, TokenTable tokens, TokenLease lease, AdmissionControl admission) {
         this.replica = replica;
         this.tokens = tokens;
         this.lease = lease;
@@ -75,7 +67,7 @@ final class AccessControl {
             return response.handle((_, failure) -> lease.isValid() || isIndependentOfState(failure))
                     .thenCompose(mayRespond -> mayRespond ? CompletableFuture.allOf() : lease.renewLease())
                     .thenCompose(_ -> {
-                        requireValidToken(caller);
+                        requireNotRevoked(caller);
                         return response;
                     });
         });
@@ -103,7 +95,7 @@ final class AccessControl {
             long reservedBytes,
             Supplier<CompletableFuture<T>> action) {
         return Futures.call(() -> {
-            requireValidToken(caller);
+            requireNotRevoked(caller);
             permission.require(caller);
             return admission.run(caller.getTokenName(), costBytes, reservedBytes, action);
         });
@@ -114,7 +106,7 @@ final class AccessControl {
      * refused.
      */
     void openStream(Caller caller, Permission permission, long costBytes, ResponseStream<?> stream) {
-        requireValidToken(caller);
+        requireNotRevoked(caller);
         permission.require(caller);
         admission.acquire(caller.getTokenName(), costBytes);
         Futures.runFinally(stream.getClosed(), () -> admission.release(caller.getTokenName(), costBytes));
@@ -149,19 +141,12 @@ final class AccessControl {
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
                     "replica " + status.getReplicaId() + " is not ready: " + status.getWaitReason());
         }
-        requireValidToken(caller);
+        requireNotRevoked(caller);
     }
 
-    private void requireValidToken(Caller caller) {
-        Token token = tokens.getByName(caller.getTokenName());
-        if (token.getRevoked()) {
+    private void requireNotRevoked(Caller caller) {
+        if (tokens.isRevoked(caller.getTokenName())) {
             throw new ApiException(createRevokedError(caller.getTokenName()));
-        }
-        // A stalled group logs the expiry late. This clock may be wrong, so the error is retryable.
-        if (token.getExpiresAtMillis() != 0 && hasTimePassed.test(token.getExpiresAtMillis())) {
-            throw ApiErrors.createException(
-                    ErrorCode.ERROR_CODE_UNAVAILABLE,
-                    "token " + token.getName() + " has passed its expires_at by this replica's clock");
         }
     }
 
@@ -215,7 +200,6 @@ final class AccessControl {
     }
 
     private static ApiError createRevokedError(String tokenName) {
-        return ApiErrors.create(
-                ErrorCode.ERROR_CODE_UNAUTHENTICATED, "token " + tokenName + " is revoked or has expired");
+        return ApiErrors.create(ErrorCode.ERROR_CODE_UNAUTHENTICATED, "token " + tokenName + " is revoked");
     }
 }

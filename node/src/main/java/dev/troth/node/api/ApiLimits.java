@@ -1,6 +1,5 @@
 package dev.troth.node.api;
 
-import dev.troth.core.validation.Limits;
 import java.time.Duration;
 
 /** The limits and timeouts of the API. {@code Limits} has those on the contents of a command. */
@@ -14,9 +13,6 @@ public final class ApiLimits {
 
     /** Bounds the objects that parsing a JSON body creates. The largest valid request has about 57,000. */
     public static final int MAX_JSON_SEPARATOR_COUNT = 250_000;
-
-    /** The same for a pledge. A node of its condition has at most 11, if every absent member is written as null. */
-    public static final int MAX_PLEDGE_SEPARATOR_COUNT = 12 * Limits.MAX_CONDITION_NODES;
 
     public static final int MAX_PLEDGES_PER_BATCH = 10_000;
 

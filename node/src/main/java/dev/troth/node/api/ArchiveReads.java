@@ -1,7 +1,6 @@
 package dev.troth.node.api;
 
 import dev.troth.audit.bundle.BundleExporter;
-import dev.troth.audit.export.ParticipantExporter;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.ArchivedBlock;
@@ -13,18 +12,13 @@ import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Serves requests for the block archive, on the executor for bulk reads, so that a long listing delays no receipt. */
 final class ArchiveReads {
-    private static final int PLEDGES_PER_READ = 256;
-
     private final ReplicaService replica;
     private final Executor executor;
 
@@ -47,16 +41,10 @@ final class ArchiveReads {
     CompletableFuture<BundleSource> exportRound(ExportRoundRequest request) {
         String roundId = request.getRoundId();
         Parameters.requireId("round_id", roundId);
-        boolean isHome = Identifiers.getOrganizationId(roundId).equals(replica.getOrganizationId());
-        if (isHome && request.getParticipant()) {
-            throw InputErrors.createMismatch(
-                    "participant", "false at the round's home, whose bundle has the whole round", "true");
-        }
-        if (!isHome && !request.getParticipant()) {
+        if (!Identifiers.getOrganizationId(roundId).equals(replica.getOrganizationId())) {
             throw InputErrors.createMismatch(
                     "round_id",
-                    "a round of " + replica.getOrganizationId()
-                            + ", because only the home has a round's log (participant=true exports this organization's part)",
+                    "a round of " + replica.getOrganizationId() + ", because only the home has a round's log",
                     roundId);
         }
         return replica.read(false, queries -> Optional.ofNullable(queries.getRoundSummary(roundId)))
@@ -65,9 +53,6 @@ final class ArchiveReads {
                                     new ApiException(UnknownRounds.createError(replica.getOrganizationId(), roundId)))
                             .getLastEventHeight();
                     BlockHistory history = replica.getHistory();
-                    if (!isHome) {
-                        return output -> exportAsParticipant(roundId, output);
-                    }
                     return output -> new BundleExporter(history::readBlock, history::getKeyHistory)
                             .export(roundId, height, output);
                 });
@@ -80,19 +65,6 @@ final class ArchiveReads {
         return replica.scrubArchive(Duration.ofMillis(request.getMaxAgeMillis()))
                 .thenApply(archive ->
                         replica.getStatus().toBuilder().setArchive(archive).build());
-    }
-
-    private void exportAsParticipant(String roundId, OutputStream output) throws IOException {
-        BlockHistory history = replica.getHistory();
-        new ParticipantExporter(history::readBlock, history::searchBlocks, history::getKeyHistory)
-                .export(
-                        after -> replica.read(
-                                        true,
-                                        queries -> Objects.requireNonNull(
-                                                queries.getRound(roundId, after, PLEDGES_PER_READ)))
-                                .join(),
-                        history::getCertifiedHeight,
-                        output);
     }
 
     private ListBlocksResponse readBlocks(long firstHeight, int limit) {

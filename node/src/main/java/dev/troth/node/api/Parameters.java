@@ -1,12 +1,9 @@
 package dev.troth.node.api;
 
-import dev.troth.core.validation.Limits;
-import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Times;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** Checks the parameters of reads. Each method throws INVALID_ARGUMENT, naming the parameter. */
 final class Parameters {
@@ -32,21 +29,6 @@ final class Parameters {
                     "limit", "at most " + ApiLimits.MAX_PAGE_SIZE, Integer.toUnsignedString(limit));
         }
         return limit == 0 ? defaultLimit : limit;
-    }
-
-    /** Returns null if both parameters are absent. */
-    static @Nullable Window getWindow(long startMillis, long endMillis) {
-        if (startMillis == 0 && endMillis == 0) {
-            return null;
-        }
-        if (startMillis <= 0 || endMillis <= startMillis || endMillis - startMillis > Limits.MAX_WINDOW_MILLIS) {
-            throw InputErrors.create("give both window_start and a later window_end, at most "
-                    + Duration.ofMillis(Limits.MAX_WINDOW_MILLIS).toDays() + " days apart");
-        }
-        return Window.newBuilder()
-                .setStartMillis(startMillis)
-                .setEndMillis(endMillis)
-                .build();
     }
 
     static Duration getWait(long waitMillis) {

@@ -1,13 +1,10 @@
 package dev.troth.node.api;
 
 import dev.troth.core.view.PledgeView;
-import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.stream.BlockProofs;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.SerialExecutor;
-import dev.troth.proto.EffectResponse;
-import dev.troth.proto.Event;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Receipt;
@@ -19,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads receipts and the reasons of declines from the block archive, on an executor that may block on the disk. */
+/** Rebuilds receipts from the block archive, on an executor that may block on the disk. */
 final class ReceiptReader {
     /** The retries after a failover, and the reads after a common deadline, all ask for the same few blocks. */
     private static final int CACHED_BLOCK_COUNT = 8;
@@ -62,24 +59,6 @@ final class ReceiptReader {
             receipt.ifPresent(pledge::setReceipt);
             return pledge.build();
         });
-    }
-
-    /** A reason can have 1,024 characters, so the state has only its location. */
-    CompletableFuture<String> readDeclineReason(PledgeView view) {
-        if (view.getDeclineHeight() == 0) {
-            return CompletableFuture.completedFuture("");
-        }
-        return CompletableFuture.supplyAsync(
-                () -> BlockEvents.fromArchive(replica.getHistory().readBlock(view.getDeclineHeight()))
-                        .list(Event.KindCase.ESCROW)
-                        .stream()
-                        .filter(event -> event.getEscrow().getPledgeName().equals(view.getName()))
-                        .map(event -> event.getEscrow().getEffectResponded())
-                        .filter(response -> response.getResponse() == EffectResponse.EFFECT_RESPONSE_DECLINED)
-                        .findFirst()
-                        .orElseThrow()
-                        .getReason(),
-                executor);
     }
 
     private Receipt readReceipt(MessageLocation location) {

@@ -7,6 +7,7 @@ import dev.troth.node.runtime.Environment;
 import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.RoundUpdate;
+import dev.troth.proto.RoundUpdateKind;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.time.Duration;
@@ -84,10 +85,9 @@ final class RoundFeedReads {
                     "now, 0, or a next_cursor of the round feed of " + replica.getOrganizationId(),
                     request.getAfter());
         }
-        return switch (request.getKind()) {
-            case ROUND_UPDATE_KIND_TOTAL, ROUND_UPDATE_KIND_OUTCOME -> new RoundCursor(cursor.position(), null);
-            default -> cursor;
-        };
+        return request.getKind() == RoundUpdateKind.ROUND_UPDATE_KIND_OUTCOME
+                ? new RoundCursor(cursor.position(), null)
+                : cursor;
     }
 
     private void readOrWait(Poll poll, RoundCursor cursor) {

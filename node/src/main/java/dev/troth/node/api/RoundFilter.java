@@ -1,8 +1,11 @@
 package dev.troth.node.api;
 
+import static dev.troth.proto.RoundUpdateKind.ROUND_UPDATE_KIND_OPENING;
+import static dev.troth.proto.RoundUpdateKind.ROUND_UPDATE_KIND_OUTCOME;
 import static dev.troth.proto.RoundUpdateKind.ROUND_UPDATE_KIND_UNSPECIFIED;
 
 import dev.troth.proto.ListRoundUpdatesRequest;
+import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundUpdate;
 import dev.troth.proto.RoundUpdateKind;
 import dev.troth.proto.Window;
@@ -20,7 +23,9 @@ record RoundFilter(Topic topic, long startMillis, long endMillis) {
             return new Topic(
                     Identifiers.getOrganizationId(update.getId()),
                     update.getTerms().getProduct(),
-                    update.getKind());
+                    update.getStatus() == RoundStatus.ROUND_STATUS_OPEN
+                            ? ROUND_UPDATE_KIND_OPENING
+                            : ROUND_UPDATE_KIND_OUTCOME);
         }
 
         String getWaitKey() {
@@ -55,8 +60,7 @@ record RoundFilter(Topic topic, long startMillis, long endMillis) {
             Parameters.requireName("product", request.getProduct());
         }
         if (request.getKind() == RoundUpdateKind.UNRECOGNIZED) {
-            throw InputErrors.createMismatch(
-                    "kind", "OPENING, TOTAL or OUTCOME", Integer.toString(request.getKindValue()));
+            throw InputErrors.createMismatch("kind", "OPENING or OUTCOME", Integer.toString(request.getKindValue()));
         }
         long endMillis = request.getWindowEndMillis() == 0 ? Long.MAX_VALUE : request.getWindowEndMillis();
         if (endMillis <= request.getWindowStartMillis()) {

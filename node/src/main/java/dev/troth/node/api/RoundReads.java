@@ -5,12 +5,11 @@ import dev.troth.core.view.StateQueries;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.Event;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.Role;
 import dev.troth.proto.Round;
-import dev.troth.proto.RoundStatus;
-import dev.troth.proto.RoundUpdate;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.time.Duration;
@@ -97,14 +96,16 @@ final class RoundReads {
         this.waiters = waiters;
     }
 
-    /** Takes a block's announcements and outcomes, on the API executor. */
-    void signalWaiters(List<RoundUpdate> updates) {
+    /** Takes a block's participation events, on the API executor. */
+    void signalWaiters(List<Event> events) {
         if (waiters.isEmpty()) {
             return;
         }
-        for (RoundUpdate update : updates) {
-            boolean opening = update.getStatus() == RoundStatus.ROUND_STATUS_OPEN;
-            waiters.signal(opening ? update.getId() : OUTCOME_KEY_PREFIX + update.getId());
+        for (Event event : events) {
+            waiters.signal(event.getActorId());
+            if (event.getParticipation().hasOutcomeApplied()) {
+                waiters.signal(OUTCOME_KEY_PREFIX + event.getActorId());
+            }
         }
     }
 
@@ -121,13 +122,7 @@ final class RoundReads {
                         ? waiters.waitForSignal(
                                 List.of(OUTCOME_KEY_PREFIX + roundId), wait, callEnded, () -> isDecided(roundId))
                         : CompletableFuture.completedFuture(false))
-                .thenCompose(_ -> joinBatch(new PageKey(roundId, request.getAfter(), limit), caller))
-                .thenApply(round -> request.getOmitReceipt() && round.hasReceipt()
-                        ? round.toBuilder()
-                                .clearReceipt()
-                                .setReceiptWithheld(true)
-                                .build()
-                        : round);
+                .thenCompose(_ -> joinBatch(new PageKey(roundId, request.getAfter(), limit), caller));
     }
 
     /** Converts the result of a command. */
@@ -213,7 +208,7 @@ final class RoundReads {
     }
 
     private static Round createFullView(RoundView view, Optional<Receipt> receipt) {
-        Round round = view.toFullProto(MAX_PAGE_TERMS_BYTES);
+        Round round = view.toProto(_ -> true, MAX_PAGE_TERMS_BYTES);
         return receipt.map(found -> round.toBuilder().setReceipt(found).build()).orElse(round);
     }
 }

@@ -51,7 +51,7 @@ final class RoundUpdatePage {
         work += WORK_PER_READ;
         for (Round round : listing.getRoundsList()) {
             if (round.getStatus() == RoundStatus.ROUND_STATUS_OPEN) {
-                offerUpdate(RoundUpdates.fromOpenRound(round));
+                offerUpdate(RoundUpdates.createOpening(round.getId(), round.getTerms()));
             }
         }
         cursor = new RoundCursor(cursor.position(), listing.getNextCursor().isEmpty() ? null : listing.getNextCursor());

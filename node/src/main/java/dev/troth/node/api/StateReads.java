@@ -20,7 +20,6 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.Role;
-import dev.troth.proto.Window;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
@@ -64,7 +63,6 @@ final class StateReads {
 
     CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
         Parameters.requireName("name", request.getName());
-        Window window = Parameters.getWindow(request.getWindowStartMillis(), request.getWindowEndMillis());
         return read(
                 caller, request.getStale(), queries -> queries.getResource(request.getName()), (resource, scope) -> {
                     String id = Identifiers.join(replica.getOrganizationId(), request.getName());
@@ -74,8 +72,7 @@ final class StateReads {
                     }
                     scope.require(id, "resource " + id);
                     return CompletableFuture.supplyAsync(
-                            () -> window == null ? resource.toProto() : resource.toProto(window),
-                            resource.isLarge() ? bulkExecutor : smallViewExecutor);
+                            resource::toProto, resource.isLarge() ? bulkExecutor : smallViewExecutor);
                 });
     }
 
@@ -158,11 +155,7 @@ final class StateReads {
                         ErrorCode.ERROR_CODE_NOT_FOUND, "round " + request.getRoundId() + " has no pledge " + id);
             }
             scope.require(view.toProto().getTerms().getResource(), "the resource of pledge " + id);
-            return receipts.toPledge(view)
-                    .thenCombine(
-                            receipts.readDeclineReason(view),
-                            (pledge, reason) ->
-                                    pledge.toBuilder().setDeclineReason(reason).build());
+            return receipts.toPledge(view);
         });
     }
 

@@ -25,10 +25,8 @@ final class TokenRegistrations {
                 .setSubject(request.getSubject().isEmpty() ? request.getName() : request.getSubject())
                 .build();
         return Command.newBuilder()
-                .setRegisterToken(RegisterToken.newBuilder()
-                        .setHolder(holder)
-                        .setExpiresAtMillis(request.getExpiresAtMillis())
-                        .setSecretHash(TokenTable.hashSecret(secret)))
+                .setRegisterToken(
+                        RegisterToken.newBuilder().setHolder(holder).setSecretHash(TokenTable.hashSecret(secret)))
                 .build();
     }
 }

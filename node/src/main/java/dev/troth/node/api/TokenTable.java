@@ -17,7 +17,6 @@ import dev.troth.proto.RegisterToken;
 import dev.troth.proto.Token;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,7 +46,7 @@ final class TokenTable implements Projection {
             }
         }
         if (tokensByHash.isEmpty()) {
-            index(configuredAdmin.getSecretHash(), toToken(configuredAdmin));
+            index(configuredAdmin.getSecretHash(), toToken(configuredAdmin.getHolder()));
         }
     }
 
@@ -60,23 +59,10 @@ final class TokenTable implements Projection {
         return tokensByHash.get(secretHash);
     }
 
-    /** Returns the tokens whose names follow {@code afterName}, ascending. */
-    List<Token> listTokens(String afterName, int limit) {
-        return tokensByHash.values().stream()
-                .filter(token -> token.getName().compareTo(afterName) > 0)
-                .sorted(Comparator.comparing(Token::getName))
-                .limit(limit)
-                .toList();
-    }
-
     boolean isRevoked(String tokenName) {
-        return getByName(tokenName).getRevoked();
-    }
-
-    /** Returns an empty token for an unknown name. */
-    Token getByName(String tokenName) {
-        ByteString hash = hashesByName.getOrDefault(tokenName, ByteString.EMPTY);
-        return tokensByHash.getOrDefault(hash, Token.getDefaultInstance());
+        ByteString hash = hashesByName.get(tokenName);
+        Token token = hash == null ? null : tokensByHash.get(hash);
+        return token != null && token.getRevoked();
     }
 
     @Override
@@ -109,7 +95,7 @@ final class TokenTable implements Projection {
 
     private void register(RegisterToken registration) {
         if (!tokensByHash.containsKey(registration.getSecretHash())) {
-            store(registration.getSecretHash(), toToken(registration));
+            store(registration.getSecretHash(), toToken(registration.getHolder()));
         }
     }
 
@@ -131,10 +117,8 @@ final class TokenTable implements Projection {
         hashesByName.put(token.getName(), hash);
     }
 
-    private static Token toToken(RegisterToken registration) {
-        Caller holder = registration.getHolder();
+    private static Token toToken(Caller holder) {
         return Token.newBuilder()
-                .setExpiresAtMillis(registration.getExpiresAtMillis())
                 .setName(holder.getTokenName())
                 .setRole(holder.getRole())
                 .setSubject(holder.getSubject())

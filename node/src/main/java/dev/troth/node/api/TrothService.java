@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troth.core.block.ChainState;
 import dev.troth.core.view.CommandResult;
-import dev.troth.core.view.RoundChanges;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.node.api.feed.AgentGrants;
 import dev.troth.node.api.feed.EffectFeed;
 import dev.troth.node.api.feed.RoundFeed;
@@ -28,8 +28,6 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
-import dev.troth.proto.ImportSliceRequest;
-import dev.troth.proto.ImportSliceResponse;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListBlocksResponse;
@@ -41,8 +39,6 @@ import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
-import dev.troth.proto.ListTokensRequest;
-import dev.troth.proto.ListTokensResponse;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeBatch;
@@ -51,17 +47,15 @@ import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
-import dev.troth.proto.RetireOrganizationRequest;
-import dev.troth.proto.Retirement;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
-import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
-import java.util.Collections;
+import dev.troth.protocol.Identifiers;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -80,8 +74,6 @@ public final class TrothService {
     private final CommandRunner commands;
     private final Administration administration;
     private final PledgeDispatcher pledges;
-    private final PledgeLimiter limiter;
-    private final UnaryPledges unaryPledges;
 
     private final StateReads stateReads;
     private final RoundReads roundReads;
@@ -89,7 +81,6 @@ public final class TrothService {
     private final RoundFeedReads roundFeedReads;
     private final ArchiveReads archiveReads;
     private final OutcomeSubscriptions outcomes;
-    private final ReadProbe readProbe;
     private volatile FeedCounts feedCounts = FeedCounts.NONE;
 
     /** Registers listeners with {@code replica}, so call it before {@link Replica#start}. */
@@ -102,17 +93,14 @@ public final class TrothService {
                 new TokenTable(replica.getStateReader(), replica.getConfig().adminToken());
         EffectFeed feed = new EffectFeed(replica.getStateReader());
         AgentGrants grants = new AgentGrants(replica.getStateReader());
-        access = new AccessControl(
-                replica, tokens, new TokenLease(environment, replica), admission, this::hasTimePassed);
+        access = new AccessControl(replica, tokens, new TokenLease(environment, replica), admission);
         executor.repeat(TokenLease.RENEWAL_INTERVAL, access::renewLease);
         commands = new CommandRunner(replica, access);
         administration =
-                new Administration(environment, replica, replica.getConfig().signingKeys(), access, tokens, commands);
+                new Administration(environment, replica, replica.getConfig().signingKeys(), access, commands);
         WaitRegistry roundWaiters = new WaitRegistry(environment, executor);
         ReceiptReader receipts = new ReceiptReader(replica, environment.createExecutor("api-receipts"));
         pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters);
-        limiter = new PledgeLimiter(environment::getMonotonicNanos, executor);
-        unaryPledges = new UnaryPledges(access, limiter, pledges);
 
         Executor bulkExecutor = environment.createExecutor("api-bulk");
         Executor smallViewExecutor = environment.createExecutor("api-rounds");
@@ -130,9 +118,7 @@ public final class TrothService {
                 smallViewExecutor,
                 new WaitRegistry(environment, executor));
         archiveReads = new ArchiveReads(replica, bulkExecutor);
-        outcomes = new OutcomeSubscriptions(
-                executor, replica.getOrganizationId(), replica.getHistory().getCertifiedHeight());
-        readProbe = new ReadProbe(environment, replica);
+        outcomes = new OutcomeSubscriptions(executor);
         // The projections come first, so that a request that a block wakes finds them up to date.
         replica.addListener(tokens);
         replica.addListener(feed);
@@ -210,25 +196,15 @@ public final class TrothService {
 
     /** Throws {@link ApiException} if the stream is refused. */
     public void watchOutcomes(Caller caller, ResponseStream<OutcomeBatch> output) {
-        watchOutcomes(caller, WatchOutcomesRequest.getDefaultInstance(), output);
-    }
-
-    /** Resumes an earlier stream if {@code after_height} is positive and recent. */
-    public void watchOutcomes(Caller caller, WatchOutcomesRequest request, ResponseStream<OutcomeBatch> output) {
         access.openStream(caller, Permission.READ, REQUEST_COST, output);
         // A replica that is behind would otherwise report old outcomes as new ones.
         Futures.onCompletion(
-                replica.read(false, _ -> true),
-                _ -> executor.execute(() -> outcomes.subscribe(request, output)),
-                output::end);
+                replica.read(false, _ -> true), _ -> executor.execute(() -> outcomes.subscribe(output)), output::end);
     }
 
     /** Waits for the home's answer, or reports PENDING after a timeout. A refusal fails the future. */
     public CompletableFuture<Pledge> submitPledge(Caller caller, SubmitPledgeRequest request) {
-        return unaryPledges.dispatch(
-                caller,
-                request.getRoundId(),
-                Command.newBuilder().setSubmitPledge(request).build());
+        return dispatch(caller, Command.newBuilder().setSubmitPledge(request).build());
     }
 
     /** Throws {@link ApiException} if the stream is refused. */
@@ -239,10 +215,7 @@ public final class TrothService {
 
     /** Waits for the home's answer, or reports {@code change_pending} after a timeout. A refusal fails the future. */
     public CompletableFuture<Pledge> withdrawPledge(Caller caller, WithdrawPledgeRequest request) {
-        return unaryPledges.dispatch(
-                caller,
-                request.getRoundId(),
-                Command.newBuilder().setWithdrawPledge(request).build());
+        return dispatch(caller, Command.newBuilder().setWithdrawPledge(request).build());
     }
 
     public CompletableFuture<Pledge> getPledge(Caller caller, GetPledgeRequest request) {
@@ -262,10 +235,6 @@ public final class TrothService {
         return administration.createToken(caller, request);
     }
 
-    public CompletableFuture<ListTokensResponse> listTokens(Caller caller, ListTokensRequest request) {
-        return administration.listTokens(caller, request);
-    }
-
     public CompletableFuture<Token> revokeToken(Caller caller, RevokeTokenRequest request) {
         return administration.revokeToken(caller, request);
     }
@@ -279,14 +248,6 @@ public final class TrothService {
                     .setClockTimeMillis(getClockTimeMillis(status))
                     .setCaller(caller)
                     .build());
-        });
-    }
-
-    /** Serves GetStatus with {@code probe}. It is not charged either, and reveals no state. */
-    public CompletableFuture<ReplicaStatus> probe(Caller caller) {
-        return Futures.call(() -> {
-            access.requireConfirmedToken(caller);
-            return readProbe.awaitRead();
         });
     }
 
@@ -307,14 +268,6 @@ public final class TrothService {
 
     public CompletableFuture<Organization> addOrganization(Caller caller, Organization organization) {
         return administration.addOrganization(caller, organization);
-    }
-
-    public CompletableFuture<ImportSliceResponse> importSlice(Caller caller, ImportSliceRequest request) {
-        return administration.importSlice(caller, request);
-    }
-
-    public CompletableFuture<Retirement> retireOrganization(Caller caller, RetireOrganizationRequest request) {
-        return administration.retireOrganization(caller, request);
     }
 
     public CompletableFuture<ReplicaStatus> declareDiskIntact(Caller caller, DeclareDiskIntactRequest request) {
@@ -344,17 +297,8 @@ public final class TrothService {
             long nowMillis = getClockTimeMillis(status);
             return replica.read(true, queries -> MetricsSnapshot.Overdue.read(queries, nowMillis))
                     .handle((overdue, _) -> new MetricsSnapshot(
-                            status,
-                            overdue,
-                            feedCounts,
-                            memory.getUsedBytes(),
-                            memory.getRefusedCount() + limiter.getRefusedCount()));
+                            status, overdue, feedCounts, memory.getUsedBytes(), memory.getRefusedCount()));
         });
-    }
-
-    /** The first comparison spares most requests the cost of building the status. */
-    private boolean hasTimePassed(long timeMillis) {
-        return environment.getWallMillis() >= timeMillis && getClockTimeMillis(replica.getStatus()) >= timeMillis;
     }
 
     private long getClockTimeMillis(ReplicaStatus status) {
@@ -364,17 +308,32 @@ public final class TrothService {
     private void onCertified(CertifiedBlock block) {
         pledges.onCertified(block);
         effectReads.onCertified(block);
-        RoundChanges rounds = block.output().rounds();
-        outcomes.publish(block.height(), rounds.outcomes());
-        roundReads.signalWaiters(rounds.updates());
-        roundFeedReads.signalWaiters(rounds.updates());
-        int roundNoticeCount = Collections.frequency(rounds.noticeHomeIds(), replica.getOrganizationId());
+        BlockEvents events = block.output().events();
+        List<Event> roundEvents = events.list(Event.KindCase.PARTICIPATION);
+        roundReads.signalWaiters(roundEvents);
+        roundFeedReads.signalWaiters(block.output().roundUpdates());
+        if (outcomes.hasSubscribers()) {
+            outcomes.publish(roundEvents);
+        }
+        long roundNoticeCount = roundEvents.stream()
+                .filter(event -> event.getParticipation().hasNoticeReceived()
+                        && Identifiers.getOrganizationId(event.getActorId()).equals(replica.getOrganizationId()))
+                .count();
         feedCounts = feedCounts.addBlock(block.output(), roundNoticeCount);
-        for (Event event : block.output().events().list(Event.KindCase.ORGANIZATION)) {
+        for (Event event : events.list(Event.KindCase.ORGANIZATION)) {
             if (event.getOrganization().hasTokenRevoked()) {
                 access.endRevokedCalls();
             }
         }
+    }
+
+    private CompletableFuture<Pledge> dispatch(Caller caller, Command command) {
+        return access.runCommand(caller, Permission.USE_RESOURCES, RequestCosts.estimateUnaryPledge(command), () -> {
+            UnaryPledgeSink sink = new UnaryPledgeSink();
+            PledgeCall.Group group = new PledgeCall.Group(caller, sink);
+            pledges.dispatch(group, List.of(group.add(command, 0, 0)));
+            return sink.getResult();
+        });
     }
 
     private CompletableFuture<Round> executeOnRound(Caller caller, Command.Builder command) {

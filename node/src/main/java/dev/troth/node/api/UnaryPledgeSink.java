@@ -30,10 +30,6 @@ final class UnaryPledgeSink implements PledgeSink {
 
     @Override
     public void addError(PledgeCall call, ApiError error) {
-        fail(error);
-    }
-
-    void fail(ApiError error) {
         result.completeExceptionally(new ApiException(error));
     }
 }

@@ -2,32 +2,24 @@ package dev.troth.node.deployment;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.archive.ArchivedBlocks;
 import dev.troth.ledger.archive.BlockArchive;
-import dev.troth.ledger.archive.ChainVerifier;
 import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.ledger.hash.Hashes;
-import dev.troth.node.peer.UnacknowledgedSlices;
+import dev.troth.ledger.key.KeyHistory;
 import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BackupManifest;
-import dev.troth.proto.ExtractedMessages;
+import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Federation;
 import dev.troth.proto.NodeConfig;
-import dev.troth.proto.Organization;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,32 +28,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ArchiveBackup implements AutoCloseable {
     private static final String MANIFEST_FILE = "backup.json";
-    private static final int RESTORE_BATCH_SIZE = 64;
 
     private final FileChannel lock;
     private final BlockArchive archive;
-    private final ChainVerifier chain;
     private final @Nullable Path manifestFile;
     private final BackupManifest.Builder manifest;
-    private @Nullable BackupIndex index;
+    private KeyHistory keys;
+    private ByteString lastHeaderHash;
 
     private ArchiveBackup(
             Path directory, @Nullable Path manifestFile, BackupManifest.Builder manifest, Federation federation)
             throws IOException, VerificationException {
         this.manifestFile = manifestFile;
         this.manifest = manifest;
+        this.keys = KeyHistory.verify(federation, manifest.getOrganizationId(), manifest.getKeyHistoryList());
         this.lock = ProcessEnvironment.lockDirectory(directory.toAbsolutePath());
         this.archive = BlockArchive.open(new LocalDisk(directory.resolve(BlockArchive.DIRECTORY_NAME)));
-        ByteString lastHeaderHash = archive.getHeight() == 0
+        this.lastHeaderHash = archive.getHeight() == 0
                 ? Hashes.ZERO
                 : Hashes.hashHeader(
                         archive.read(archive.getHeight()).getCertificate().getHeader());
-        this.chain = new ChainVerifier(
-                federation,
-                manifest.getOrganizationId(),
-                manifest.getKeyHistoryList(),
-                archive.getHeight(),
-                lastHeaderHash);
     }
 
     /** Opens the backup in {@code directory} for appending, or creates one there if it is new or empty. */
@@ -78,10 +64,8 @@ public final class ArchiveBackup implements AutoCloseable {
                             .setFederationId(federation.getId())
                             .setOrganizationId(organizationId));
         }
-        var backup = new ArchiveBackup(
+        return new ArchiveBackup(
                 directory, manifestFile, readManifest(directory, federation, organizationId), federation);
-        backup.index = new BackupIndex(directory);
-        return backup;
     }
 
     /** Copies a backup into the replica's new or empty data directory, verifying each block. Returns their count. */
@@ -96,9 +80,7 @@ public final class ArchiveBackup implements AutoCloseable {
                         LocalDisk.openReadOnly(directory.resolve(BlockArchive.DIRECTORY_NAME)));
                 var target = new ArchiveBackup(replica.getDataDirectory(), null, manifest, federation)) {
             while (target.getHeight() < source.getHeight()) {
-                long lastHeight = Math.min(source.getHeight(), target.getHeight() + RESTORE_BATCH_SIZE);
-                target.appendAll(LongStream.rangeClosed(target.getHeight() + 1, lastHeight)
-                        .mapToObj(source::read));
+                target.append(source.read(target.getHeight() + 1));
             }
             target.sync();
             checkHeight(source, manifest);
@@ -110,40 +92,13 @@ public final class ArchiveBackup implements AutoCloseable {
     }
 
     /**
-     * Opens a replica's or a backup's archive, also beside its writer. Throws {@link CorruptBlockException} if a backup has
-     * lost its last blocks, which an archive alone cannot distinguish from a torn write.
+     * Throws {@link CorruptBlockException} if {@code archiveDirectory} belongs to a backup and has lost its last blocks.
+     * An archive alone cannot distinguish that from a torn write.
      */
-    public static BlockArchive openArchive(Path archiveDirectory) {
+    public static void checkCompleteness(Path archiveDirectory, BlockArchive archive) {
         Path manifestFile = archiveDirectory.resolve("..").resolve(MANIFEST_FILE);
-        // The manifest is read first, because a running backup advances it after the archive.
-        BackupManifest.Builder manifest = Files.exists(manifestFile)
-                ? Json.readFile(manifestFile, BackupManifest.newBuilder())
-                : BackupManifest.newBuilder();
-        BlockArchive archive = BlockArchive.openReadOnly(LocalDisk.openReadOnly(archiveDirectory));
-        checkHeight(archive, manifest);
-        return archive;
-    }
-
-    /** Returns the unacknowledged messages of the backup in {@code directory}, for each other member of the federation. */
-    public static List<ExtractedMessages> extractMessages(Path directory, Federation federation) {
-        String senderId = Json.readFile(directory.resolve(MANIFEST_FILE), BackupManifest.newBuilder())
-                .getOrganizationId();
-        Set<String> receiverIds = federation.getOrganizationsList().stream()
-                .map(Organization::getId)
-                .filter(id -> !id.equals(senderId))
-                .collect(Collectors.toSet());
-        try (var source = openArchive(directory.resolve(BlockArchive.DIRECTORY_NAME))) {
-            // A running backup writes the key history before the blocks that need it.
-            BackupManifest.Builder manifest = readManifest(directory, federation, senderId);
-            return UnacknowledgedSlices.readSlices(source, senderId, manifest.getKeyHistoryList(), receiverIds)
-                    .entrySet()
-                    .stream()
-                    .map(entry -> ExtractedMessages.newBuilder()
-                            .setSender(senderId)
-                            .setReceiver(entry.getKey())
-                            .addAllSlices(entry.getValue())
-                            .build())
-                    .toList();
+        if (Files.exists(manifestFile)) {
+            checkHeight(archive, Json.readFile(manifestFile, BackupManifest.newBuilder()));
         }
     }
 
@@ -172,41 +127,21 @@ public final class ArchiveBackup implements AutoCloseable {
         return archive.getHeight();
     }
 
-    /** Appends the next blocks, up to the first that fails. Blocks of one call share records, and so take less space. */
-    public void appendAll(Stream<ArchivedBlock> blocks) throws VerificationException {
-        List<ArchivedBlock> verified = new ArrayList<>();
-        try {
-            for (Iterator<ArchivedBlock> remaining = blocks.iterator(); remaining.hasNext(); ) {
-                ArchivedBlock block = remaining.next();
-                verifyNextBlock(block);
-                verified.add(block);
-            }
-        } finally {
-            archive.appendAll(verified);
+    /** Appends the next block after verifying its certificate, its content and its link to the previous block. */
+    public void append(ArchivedBlock block) throws VerificationException {
+        BlockHeader header = keys.verifyCertificate(block.getCertificate());
+        if (header.getHeight() != getHeight() + 1 || !header.getPreviousHash().equals(lastHeaderHash)) {
+            throw new VerificationException(
+                    "the block at height=" + header.getHeight() + " does not follow the backup's block " + getHeight());
         }
-    }
-
-    /** Indexes the next range of blocks if the backup has all of it, and returns whether it did. */
-    public boolean indexFullRange() {
-        if (index == null || getHeight() - index.getHeight() < BackupIndex.RANGE_SIZE) {
-            return false;
-        }
-        index.indexNextRange(archive);
-        return true;
-    }
-
-    public void indexAllBlocks() {
-        while (index != null && index.getHeight() < getHeight()) {
-            index.indexNextRange(archive);
-        }
-    }
-
-    private void verifyNextBlock(ArchivedBlock block) throws VerificationException {
-        chain.verifyNextBlock(block);
-        if (chain.getEpochEnds().size() > manifest.getKeyHistoryCount()) {
+        ArchivedBlocks.verifyContent(block, header);
+        if (header.hasNextKeySet() && header.getKeyEpoch() == manifest.getKeyHistoryCount()) {
+            keys = keys.append(block.getCertificate());
             manifest.addKeyHistory(block.getCertificate());
             writeManifest();
         }
+        archive.append(block);
+        lastHeaderHash = Hashes.hashHeader(block.getCertificate().getHeader());
     }
 
     /** Makes the appended blocks durable, then records their height in the manifest. */
@@ -228,9 +163,6 @@ public final class ArchiveBackup implements AutoCloseable {
     public void close() throws IOException {
         try (lock) {
             archive.close();
-            if (index != null) {
-                index.close();
-            }
         }
     }
 }

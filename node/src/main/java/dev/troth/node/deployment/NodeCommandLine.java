@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.troth.node.warmup.Warmup;
 import dev.troth.proto.LaunchSettings;
 import java.io.File;
 import java.io.IOException;
@@ -57,9 +56,6 @@ final class NodeCommandLine {
         command.add("-XX:ParallelGCThreads=" + Math.min(coreCount, PROCESSOR_OVERCOMMIT * processorCount));
         command.add("-XX:ActiveProcessorCount=" + processorCount);
         command.addAll(listHeapOptions(settings.getHeap(), computeHeapMib(colocatedCount)));
-        if (colocatedCount > PROCESSOR_OVERCOMMIT * coreCount) {
-            command.add(Warmup.DISABLING_OPTION);
-        }
         for (String property : INHERITED_PROPERTIES) {
             String value = System.getProperty(property);
             if (value != null) {

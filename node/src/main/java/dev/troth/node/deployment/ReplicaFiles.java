@@ -16,7 +16,6 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.NodeConfig;
 import dev.troth.proto.Organization;
 import dev.troth.proto.Role;
-import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,7 +28,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +44,6 @@ public final class ReplicaFiles {
     private final Path federationFile;
     private final Federation federation;
     private final KeySet initialKeySet;
-    private @Nullable TlsIdentity tlsIdentity;
 
     public ReplicaFiles(Path configFile) {
         this.configFile = configFile;
@@ -113,14 +110,7 @@ public final class ReplicaFiles {
     }
 
     /** Returns the certificate and the key only if they are a pair that the federation accepts for this replica. */
-    public synchronized TlsIdentity readTlsIdentity() {
-        if (tlsIdentity == null) {
-            tlsIdentity = readTlsFiles();
-        }
-        return tlsIdentity;
-    }
-
-    private TlsIdentity readTlsFiles() {
+    public TlsIdentity readTlsIdentity() {
         Path certificateFile = resolvePath("tls_certificate_file", config.getTlsCertificateFile());
         Path keyFile = resolvePath("tls_key_file", config.getTlsKeyFile());
         var identity = new TlsIdentity(ConfigFiles.read(certificateFile), ConfigFiles.read(keyFile));
@@ -170,26 +160,17 @@ public final class ReplicaFiles {
     public void claimDataDirectory() {
         Path ownerFile = getDataDirectory().resolve(OWNER_FILE);
         Federation expected = createOwner();
-        Federation actual = readOwner(ownerFile);
-        if (actual == null) {
+        if (!Files.exists(ownerFile)) {
             ConfigFiles.writePublic(ownerFile, expected);
-        } else if (!actual.equals(expected)) {
+        }
+        Federation actual = Json.readFile(ownerFile, Federation.newBuilder()).build();
+        if (!actual.equals(expected)) {
             String owner = describeOwner(actual);
             throw new DeploymentException("data_directory=" + getDataDirectory() + " belongs to " + owner
                     + (owner.equals(describeOwner(expected))
                             ? " with other initial members than in " + federationFile
                             : ", not to " + describeOwner(expected))
                     + "; correct the configuration, or use an empty directory");
-        }
-    }
-
-    /** Returns null if the file is missing or names no owner. */
-    private static @Nullable Federation readOwner(Path ownerFile) {
-        try {
-            Federation owner = Json.readFile(ownerFile, Federation.newBuilder()).build();
-            return owner.getOrganizationsCount() == 0 ? null : owner;
-        } catch (ApiException _) {
-            return null;
         }
     }
 

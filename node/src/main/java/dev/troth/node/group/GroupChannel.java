@@ -8,13 +8,11 @@ public enum GroupChannel {
     CERTIFICATION(4),
     COMMANDS(5),
     BLOCK_TRANSFER(6),
-    STATE_TRANSFER(20),
     PEER_STATUS(7),
     READ_INDEX(8),
     KEY_SET(9),
     PEER_TUNNEL(10),
-    RULES(11),
-    HEALTH(15);
+    RULES(11);
 
     private final int code;
 

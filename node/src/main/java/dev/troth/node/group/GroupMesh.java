@@ -17,7 +17,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +47,6 @@ public final class GroupMesh implements GroupLinks {
 
     private final AtomicReference<Roster> roster;
     private volatile Consumer<String> disconnectListener = _ -> {};
-    private volatile Function<String, @Nullable ByteString> healthReportSource = _ -> null;
     private boolean started;
 
     public GroupMesh(Environment environment, String organizationId, String replicaId, KeySet members) {
@@ -126,11 +124,6 @@ public final class GroupMesh implements GroupLinks {
         disconnectListener = listener;
     }
 
-    /** {@code source} returns the report that is due for a replica, or null. The report shares the write of the next message. */
-    public void setHealthReportSource(Function<String, @Nullable ByteString> source) {
-        healthReportSource = source;
-    }
-
     /** Takes over a connection that another replica of this organization opened. */
     public Connection.Listener accept(Connection connection) {
         if (!connection.getRemoteOrganizationId().equals(organizationId)) {
@@ -152,21 +145,11 @@ public final class GroupMesh implements GroupLinks {
     @Override
     public void send(String targetId, GroupChannel channel, ByteString message) {
         OutboundLink link = findTrustedLink(targetId);
-        boolean bulk = channel == GroupChannel.BLOCK_TRANSFER
-                || channel == GroupChannel.STATE_TRANSFER
-                || channel == GroupChannel.COMMANDS
-                || channel == GroupChannel.PEER_TUNNEL;
-        Connection connection =
-                link == null ? null : link.findWritableConnection(bulk ? MAX_QUEUED_BULK_BYTES : MAX_QUEUED_BYTES);
-        if (connection == null) {
-            return;
-        }
-        ByteString frame = createFrame(channel.getCode(), message);
-        ByteString report = healthReportSource.apply(targetId);
-        if (report == null) {
-            connection.send(frame);
-        } else {
-            connection.send(createFrame(GroupChannel.HEALTH.getCode(), report), frame);
+        if (link != null) {
+            boolean bulk = channel == GroupChannel.BLOCK_TRANSFER
+                    || channel == GroupChannel.COMMANDS
+                    || channel == GroupChannel.PEER_TUNNEL;
+            link.send(createFrame(channel.getCode(), message), bulk ? MAX_QUEUED_BULK_BYTES : MAX_QUEUED_BYTES);
         }
     }
 

@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
 import java.io.IOException;
-import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,21 +13,6 @@ public final class GroupMessages {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupMessages.class);
 
     private GroupMessages() {}
-
-    /** Passes each well-formed message on {@code channel}, with its sender's ID, to {@code handler} on {@code executor}. */
-    public static <T> void registerHandler(
-            GroupLinks links,
-            GroupChannel channel,
-            Parser<T> parser,
-            Executor executor,
-            BiConsumer<String, T> handler) {
-        links.register(channel, (senderId, bytes) -> {
-            T message = parse(parser, senderId, bytes);
-            if (message != null) {
-                executor.execute(() -> handler.accept(senderId, message));
-            }
-        });
-    }
 
     /** Returns a message whose byte fields share {@code bytes}, or logs a warning and returns null if it is malformed. */
     public static <T> @Nullable T parse(Parser<T> parser, String senderId, ByteString bytes) {

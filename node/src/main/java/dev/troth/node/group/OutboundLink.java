@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connection on which this replica sends to one other replica. It reconnects while it is in use. Any thread may
- * call {@link #findWritableConnection}, {@link #prepareToSend} and {@link #isOpen}; the other methods run on the mesh's executor.
+ * call {@link #send}, {@link #prepareToSend} and {@link #isOpen}; the other methods run on the mesh's executor.
  */
 final class OutboundLink {
     /** Timeouts count heartbeats rather than time, so a pause of this process closes no connection. */
@@ -51,12 +51,12 @@ final class OutboundLink {
         this.heartbeatReceiver = heartbeatReceiver;
     }
 
-    /** Marks the link as in use, and returns its connection if that is open and has queued less than {@code maxQueuedBytes}. */
-    @Nullable
-    Connection findWritableConnection(long maxQueuedBytes) {
+    void send(ByteString frame, long maxQueuedBytes) {
         used = true;
         Connection connection = openConnection;
-        return connection != null && connection.getQueuedBytes() < maxQueuedBytes ? connection : null;
+        if (connection != null && connection.getQueuedBytes() < maxQueuedBytes) {
+            connection.send(frame);
+        }
     }
 
     /** Marks the link as in use, and returns whether it is open. */

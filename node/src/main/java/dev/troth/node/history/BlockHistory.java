@@ -4,7 +4,6 @@ import dev.troth.core.block.ChainState;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Certificate;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +18,6 @@ public interface BlockHistory {
     ChainState getChainState();
 
     ArchivedBlock readBlock(long height);
-
-    /** Returns, ascending, at least the heights in the inclusive range whose blocks contain the ASCII string {@code text}. */
-    default List<Long> searchBlocks(long firstHeight, long lastHeight, String text) {
-        return LongStream.rangeClosed(firstHeight, lastHeight).boxed().toList();
-    }
 
     /** Returns the certificate that ends each past key epoch of {@code organizationId}, which may be this one. */
     List<Certificate> getKeyHistory(String organizationId);

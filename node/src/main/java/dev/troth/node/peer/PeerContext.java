@@ -18,17 +18,10 @@ final class PeerContext {
     private final String replicaId;
     private final InboxState initialInboxState;
     private final KeySet initialKeySet;
-    private final RetiredPeers retiredPeers;
     private final SpareConnections spareConnections;
     private volatile @Nullable ChainState chainState;
 
-    PeerContext(
-            Environment environment,
-            String organizationId,
-            String replicaId,
-            Federation federation,
-            RetiredPeers retiredPeers) {
-        this.retiredPeers = retiredPeers;
+    PeerContext(Environment environment, String organizationId, String replicaId, Federation federation) {
         this.environment = environment;
         this.organizationId = organizationId;
         this.replicaId = replicaId;
@@ -63,10 +56,6 @@ final class PeerContext {
     InboxState getInboxState() {
         ChainState state = chainState;
         return state == null ? initialInboxState : state.getInboxState();
-    }
-
-    RetiredPeers getRetiredPeers() {
-        return retiredPeers;
     }
 
     Federation getFederation() {

@@ -65,7 +65,6 @@ final class PeerStatusTable {
     /** Returns the status of each peer, ascending by id, with this replica's own certified counts. */
     List<PeerStatus> getStatuses() {
         return context.getInboxState().getStreams().stream()
-                .filter(stream -> !context.getRetiredPeers().contains(stream.getSender()))
                 .map(this::createStatus)
                 .toList();
     }

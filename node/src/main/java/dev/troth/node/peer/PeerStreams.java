@@ -18,21 +18,16 @@ import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Release;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.Certificate;
-import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GroupReport;
-import dev.troth.proto.ImportSliceRequest;
 import dev.troth.proto.Member;
-import dev.troth.proto.MemberNotice;
 import dev.troth.proto.MemberStatus;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Slice;
-import dev.troth.protocol.ApiErrors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -75,7 +70,7 @@ public final class PeerStreams implements Projection {
             Supplier<List<SigningKey>> signingKeys) {
         this.links = links;
         this.history = history;
-        context = new PeerContext(environment, organizationId, replicaId, federation, new RetiredPeers(store));
+        context = new PeerContext(environment, organizationId, replicaId, federation);
         sendExecutor = environment.createExecutor("peer-send");
         receiveExecutor = environment.createExecutor("peer-receive");
         SerialExecutor diskExecutor = environment.createExecutor("peer-disk");
@@ -97,11 +92,6 @@ public final class PeerStreams implements Projection {
         links.register(
                 GroupChannel.PEER_STATUS,
                 (senderId, message) -> sendExecutor.execute(() -> onGroupReport(senderId, message)));
-        context.getSpareConnections().setNoticeListener(notice -> {
-            if (!applyNoticeIfReceiving(notice)) {
-                broadcastReport(GroupReport.newBuilder().setMemberNotice(notice));
-            }
-        });
     }
 
     /** Call it before the first {@link #onCertified}. */
@@ -130,11 +120,6 @@ public final class PeerStreams implements Projection {
                 context, receiveExecutor, tunnels, grants, evidence, this::publishStatuses, onSliceQueued);
         receiveExecutor.execute(() -> next.start(state));
         replaceReceiver(next);
-    }
-
-    /** Asks the other organizations to subscribe elsewhere than at these replicas of this one. */
-    public void setUnavailableReplicas(List<String> replicaIds) {
-        sendExecutor.execute(() -> server.setUnavailableReplicas(replicaIds));
     }
 
     public void stopReceiving() {
@@ -191,19 +176,6 @@ public final class PeerStreams implements Projection {
         return statuses.getStatuses();
     }
 
-    public List<String> getRetiredIds() {
-        return context.getRetiredPeers().listIds();
-    }
-
-    /** Verifies and queues the slice that {@code part} completes, as if its sender had sent it. */
-    public CompletableFuture<Void> importSlice(ImportSliceRequest part) {
-        StreamReceiver current = receiver.get();
-        return current == null
-                ? CompletableFuture.failedFuture(ApiErrors.createException(
-                        ErrorCode.ERROR_CODE_UNAVAILABLE, "only the leader imports a slice; try another replica"))
-                : CompletableFuture.runAsync(() -> current.importSlice(part), receiveExecutor);
-    }
-
     public List<MemberStatus> getMemberStatuses() {
         return group.getMemberStatuses();
     }
@@ -214,7 +186,6 @@ public final class PeerStreams implements Projection {
         ChainState state = block.sealed().getChainState();
         StreamHeads heads = block.sealed().getStreamHeads();
         Certificate certificate = block.certificate();
-        context.getRetiredPeers().applyEvents(block.output().events());
         context.setChainState(state);
         for (OutgoingBatch batch : heads.getBatches()) {
             if (!batch.getReceiver().equals(context.getOrganizationId())) {
@@ -263,7 +234,7 @@ public final class PeerStreams implements Projection {
         String peerId = state.getFederation()
                 .getOrganizations((ordinal + sparePeerIndex) % organizationCount)
                 .getId();
-        if (state.hasPeer(peerId) && !context.getRetiredPeers().contains(peerId)) {
+        if (receiver.get() == null && state.hasPeer(peerId)) {
             List<Member> members = state.getKeySet(peerId).getMembersList();
             context.getSpareConnections()
                     .openSpare(
@@ -284,14 +255,6 @@ public final class PeerStreams implements Projection {
         return current != null;
     }
 
-    private boolean applyNoticeIfReceiving(MemberNotice notice) {
-        StreamReceiver current = receiver.get();
-        if (current != null) {
-            receiveExecutor.execute(() -> current.onMemberNotice(notice.getOrganizationId(), notice));
-        }
-        return current != null;
-    }
-
     private void broadcastReport(GroupReport.Builder report) {
         report.setCertifiedHeight(context.getHeight()).setRelease(Release.VERSION);
         links.broadcast(GroupChannel.PEER_STATUS, report.build().toByteString());
@@ -302,9 +265,6 @@ public final class PeerStreams implements Projection {
         group.onReport(senderId, report);
         if (!report.getFlushSenderId().isEmpty()) {
             flushIfReceiving(report.getFlushSenderId());
-        }
-        if (report.hasMemberNotice()) {
-            applyNoticeIfReceiving(report.getMemberNotice());
         }
         if (report.getPeersCount() > 0 && receiver.get() == null) {
             statuses.update(report.getPeersList());

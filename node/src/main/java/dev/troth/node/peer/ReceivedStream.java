@@ -37,10 +37,6 @@ final class ReceivedStream {
     private static final long MIN_STANDBY_ROUND_TRIP_MILLIS = 60;
 
     private static final long MAX_STANDBY_BYTES_PER_SECOND = 512 << 10;
-
-    /** Above this, late frames more likely show a lack of CPU, which a second route would worsen. */
-    private static final long MAX_SLOW_STANDBY_BYTES_PER_SECOND = 1 << 20;
-
     private static final Logger LOGGER = LoggerFactory.getLogger(ReceivedStream.class);
 
     private final StreamReceiver receiver;
@@ -48,7 +44,6 @@ final class ReceivedStream {
     private final String sender;
     private final Inbox inbox;
     private final RouteSelector routes;
-    private final RouteQuality quality = new RouteQuality();
     private InboundStream cursor;
     private long roundTripMillis;
     /** The lesser of the last two measurements, which one pause does not raise. */
@@ -77,35 +72,13 @@ final class ReceivedStream {
         return roundTripMillis;
     }
 
-    boolean hasRoundTrip() {
-        return measured;
-    }
-
-    /** Returns for how long a heartbeat has been due and no frame has arrived. A heavy stream, whose duplicates cost more, gets a full interval after any frame. */
-    long getOverdueMillis(Subscription subscription) {
-        long ageMillis = bytesPerSecond <= MAX_STANDBY_BYTES_PER_SECOND
-                ? subscription.heartbeatAgeMillis
-                : subscription.silentMillis;
-        return Math.min(
-                subscription.silentMillis, ageMillis - context.getSettings().getHeartbeatIntervalMillis());
-    }
-
-    /** On a long route, TCP repairs a loss about as quickly as another route would start. */
-    long getSilenceMarginMillis() {
-        return Math.max(
-                quality.getSilenceMarginMillis(),
-                Math.min(sustainedRoundTripMillis, RouteQuality.MAX_SILENCE_MARGIN_MILLIS) * 3 / 2);
-    }
-
-    /** Returns whether the stream is slow or distant enough to gain from a second route, and light enough to afford one. */
+    /** Returns whether the stream is distant enough to gain from a second route, and light enough to afford one. */
     boolean needsStandby() {
-        return (quality.isSlow() && bytesPerSecond <= MAX_SLOW_STANDBY_BYTES_PER_SECOND)
-                || (sustainedRoundTripMillis >= MIN_STANDBY_ROUND_TRIP_MILLIS
-                        && bytesPerSecond <= MAX_STANDBY_BYTES_PER_SECOND);
+        return sustainedRoundTripMillis >= MIN_STANDBY_ROUND_TRIP_MILLIS
+                && bytesPerSecond <= MAX_STANDBY_BYTES_PER_SECOND;
     }
 
     void onTick(long elapsedMillis) {
-        quality.onTick(elapsedMillis);
         bytesPerSecond -= bytesPerSecond * elapsedMillis / 1_000;
         routes.onTick(elapsedMillis);
     }
@@ -133,7 +106,6 @@ final class ReceivedStream {
         if (subscription == null || subscription.id != response.getSubscriptionId()) {
             return;
         }
-        measureDelay(subscription, response);
         subscription.silentMillis = 0;
         try {
             if (response.hasHeartbeat()) {
@@ -175,45 +147,14 @@ final class ReceivedStream {
 
     /** Asks the sender for the batches that it is delaying. A subscription that starts later gets them unasked. */
     void requestFlush() {
-        for (Subscription subscription : routes.getSubscriptions()) {
-            sendRequest(subscription, createRequest(subscription).setFlush(true));
-        }
-    }
-
-    /** Takes a slice that no subscription delivered. */
-    void importSlice(Slice slice) throws VerificationException {
-        if (!slice.getSender().equals(sender)) {
-            throw new VerificationException("it names another sender");
-        }
-        switch (inbox.accept(slice)) {
-            case SliceVerdict.Accepted _ -> {
-                cursor = inbox.getStream(sender);
-                receiver.enqueueSlice(slice);
-            }
-            case SliceVerdict.Stale _ -> {}
-            case SliceVerdict.Gap _ ->
-                throw new VerificationException("it starts after the cursor " + cursor.getReceivedCount());
-            case SliceVerdict.Invalid(String reason) -> throw new VerificationException(reason);
-            case SliceVerdict.Conflict(ConflictEvidence evidence) -> {
-                receiver.reportConflict(sender, evidence);
-                throw new VerificationException(evidence.getDescription());
-            }
+        Subscription active = routes.getActive();
+        if (active != null) {
+            sendRequest(active, createRequest(active).setFlush(true));
         }
     }
 
     void sendCancellation(Subscription subscription) {
         subscription.link.send(createRequest(subscription).setCancel(true).build());
-    }
-
-    private void measureDelay(Subscription subscription, StreamResponse response) {
-        long nowNanos = context.getEnvironment().getMonotonicNanos();
-        long lateNanos = response.hasSentNanos() ? subscription.recordTransit(nowNanos - response.getSentNanos()) : 0;
-        if (subscription.equals(routes.getActive()) && subscription.hasHeartbeat()) {
-            quality.recordGap(getOverdueMillis(subscription));
-            if (receiver.isPunctual(nowNanos)) {
-                quality.recordLateness(TimeUnit.NANOSECONDS.toMillis(lateNanos));
-            }
-        }
     }
 
     private void reject(Subscription subscription, VerificationException cause) {
@@ -227,9 +168,6 @@ final class ReceivedStream {
 
     private void onHeartbeat(Subscription subscription, StreamHeartbeat heartbeat) {
         subscription.heartbeat = heartbeat;
-        if (!heartbeat.hasRequestNanos() || !subscription.hasHeartbeat()) {
-            subscription.heartbeatAgeMillis = 0;
-        }
         if (heartbeat.hasRequestNanos()) {
             subscription.awaitingAnswer = false;
             subscription.unansweredMillis = 0;

@@ -2,6 +2,7 @@ package dev.troth.node.peer;
 
 import com.google.protobuf.ByteString;
 import dev.troth.node.runtime.Connection;
+import dev.troth.node.runtime.Network;
 import dev.troth.proto.Member;
 import dev.troth.proto.RelayedResponse;
 import dev.troth.proto.StreamRequest;
@@ -18,10 +19,10 @@ final class RelayedStream implements StreamSession, Connection.Listener {
     private final String sender;
     private final Connection upstream;
 
-    RelayedStream(SpareConnections connections, Connection downstream, String sender, Member replica) {
+    RelayedStream(Network network, Connection downstream, String sender, Member replica) {
         this.downstream = downstream;
         this.sender = sender;
-        this.upstream = connections.takeConnection(sender, replica, this);
+        this.upstream = network.connect(sender, replica.getId(), replica.getPeerAddress(), this);
     }
 
     @Override

@@ -14,21 +14,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the route of one incoming stream. Runs on the receiving executor.
  *
- * <p>One subscription is active. While it is silent or stale, or its source is reported unavailable, the selector also
- * subscribes to the sender's other replicas, through this organization's other replicas (proxies) and, if none answers
- * within a round trip, through relays. The first to report
+ * <p>One subscription is active. While it is silent or stale, the selector also subscribes to the sender's other
+ * replicas, through this organization's other replicas (proxies) and, after a second, through relays. The first to report
  * a current replica becomes active, and those of the same or a worse {@link RouteKind} are cancelled. The old subscription
  * stays in that race, so a false suspicion costs only duplicate slices. Better kinds are probed until one works.
  *
- * <p>A light stream on a long or slow route also has a standby: a second subscription that delivers the same slices, if
+ * <p>A light stream over a long distance also has a standby: a second subscription that delivers the same slices, if
  * possible through a proxy. A lost packet, a slow link of this replica or a pause of the sender's then delays nothing.
  *
  * <p>Durations are sums of ticks, so a pause of this replica does not count as the peer's silence.
  */
 final class RouteSelector {
-    private static final long CONNECT_MARGIN_MILLIS = 200;
-    private static final long RELAY_MARGIN_MILLIS = 30;
-    private static final long MAX_RELAY_DELAY_MILLIS = 1_000;
+    private static final long SILENCE_MARGIN_MILLIS = 200;
+    private static final long RELAY_DELAY_MILLIS = 1_000;
     private static final long PROBE_INTERVAL_MILLIS = 400;
     /** For a standby or a relay. It covers two hops and the relay's TLS handshake with the sender, on slow links too. */
     private static final long CONNECT_TIMEOUT_MILLIS = 2_000;
@@ -103,21 +101,9 @@ final class RouteSelector {
         probeDirectRoutes();
         probeProxies();
         updateStandby();
-        long relayDelayMillis = stream.hasRoundTrip()
-                ? Math.min(stream.getRoundTripMillis() + RELAY_MARGIN_MILLIS, MAX_RELAY_DELAY_MILLIS)
-                : MAX_RELAY_DELAY_MILLIS;
-        if (unhealthyMillis >= relayDelayMillis || (active != null && active.relayed && isOverdue(active))) {
+        if (unhealthyMillis >= RELAY_DELAY_MILLIS || (active != null && active.relayed && isOverdue(active))) {
             probeRelay();
-        } else if (findWorkingLink() != null) {
-            nextReplicaIndex = 0;
         }
-    }
-
-    /** Takes the sender's report that {@code memberIds} are silent or degraded. */
-    void avoidMembers(List<String> memberIds) {
-        links.avoidMembers(memberIds);
-        probeDirectRoutes();
-        probeProxies();
     }
 
     /** Call it after {@code subscription} has taken a heartbeat. */
@@ -138,7 +124,7 @@ final class RouteSelector {
             // unless those were interrupted just before.
             boolean wasInterrupted = standbyHoldMillis > 0
                     || subscription.heartbeatCount > 1
-                    || proxiedMillis > CONNECT_MARGIN_MILLIS + CONNECT_ROUND_TRIPS * stream.getRoundTripMillis();
+                    || proxiedMillis > SILENCE_MARGIN_MILLIS + CONNECT_ROUND_TRIPS * stream.getRoundTripMillis();
             if (active.getKind() == RouteKind.PROXIED && wasInterrupted) {
                 standby = active;
                 standbyHoldMillis = PROXY_HOLD_MILLIS;
@@ -225,19 +211,15 @@ final class RouteSelector {
     }
 
     private boolean isWorking(Subscription subscription) {
-        return subscription.heartbeat.getCurrent() && !isSilent(subscription) && !links.isAvoided(subscription.link);
+        return subscription.heartbeat.getCurrent() && !isSilent(subscription);
     }
 
     /** A route that delivers heartbeats but loses requests counts too, because its window and its renewal will run out. */
     private boolean isSilent(Subscription subscription) {
-        long marginMillis = stream.getSilenceMarginMillis();
-        // Only the failure of an established, active route is urgent.
-        if (!subscription.equals(active) || !subscription.hasHeartbeat() || !stream.hasRoundTrip()) {
-            marginMillis += CONNECT_MARGIN_MILLIS;
-        }
-        long timeoutMillis = receiver.getContext().getSettings().getHeartbeatIntervalMillis() + marginMillis;
-        return stream.getOverdueMillis(subscription) > marginMillis
-                || subscription.unansweredMillis > timeoutMillis + 2 * stream.getRoundTripMillis();
+        long timeoutMillis = receiver.getContext().getSettings().getHeartbeatIntervalMillis() + SILENCE_MARGIN_MILLIS;
+        long roundTripMillis = stream.getRoundTripMillis();
+        return subscription.silentMillis > timeoutMillis + Math.min(roundTripMillis, SILENCE_MARGIN_MILLIS)
+                || subscription.unansweredMillis > timeoutMillis + 2 * roundTripMillis;
     }
 
     private static boolean isOverdue(Subscription subscription) {
@@ -254,7 +236,7 @@ final class RouteSelector {
     private boolean hasRoute(RouteKind kind) {
         return active != null
                 && active.getKind().compareTo(kind) <= 0
-                && (isHealthy() || (!active.hasHeartbeat() && !isSilent(active) && !links.isAvoided(active.link)));
+                && (isHealthy() || (!active.hasHeartbeat() && !isSilent(active)));
     }
 
     private void probeDirectRoutes() {
@@ -290,7 +272,7 @@ final class RouteSelector {
     }
 
     private boolean isUnused(ReplicaLink link) {
-        return link.isAvailable() && !links.isAvoided(link) && findSubscription(link) == null;
+        return link.isAvailable() && findSubscription(link) == null;
     }
 
     private void updateStandby() {

@@ -2,28 +2,16 @@ package dev.troth.node.peer;
 
 import dev.troth.proto.Member;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The links to the replicas of one sender: this replica's own, and those through proxies. Runs on the receiving executor. */
 final class SenderLinks {
-    /** Long enough to move to another member, and too short to make the sender unreachable if there is none. */
-    private static final long AVOIDANCE_MILLIS = 600;
-
-    private static final long MIN_NOTICE_INTERVAL_MILLIS = 1_000;
-
     private final StreamReceiver receiver;
     private final String sender;
     private final List<ReplicaLink> links = new ArrayList<>();
     private List<Member> members = List.of();
-
-    /** By member ID, on the clock of {@link #tickMillis}. */
-    private final Map<String, Long> lastNoticeMillis = new HashMap<>();
-
-    private long tickMillis = MIN_NOTICE_INTERVAL_MILLIS;
 
     SenderLinks(StreamReceiver receiver, String sender) {
         this.receiver = receiver;
@@ -87,28 +75,11 @@ final class SenderLinks {
         return candidates;
     }
 
-    void avoidMembers(List<String> memberIds) {
-        for (Member member : members) {
-            if (memberIds.contains(member.getId()) && getNoticeAgeMillis(member) >= MIN_NOTICE_INTERVAL_MILLIS) {
-                lastNoticeMillis.put(member.getId(), tickMillis);
-            }
-        }
-    }
-
-    boolean isAvoided(ReplicaLink link) {
-        return link.getOrganizationId().equals(sender) && getNoticeAgeMillis(link.getMember()) < AVOIDANCE_MILLIS;
-    }
-
     void onTick(long elapsedMillis) {
-        tickMillis += elapsedMillis;
         links.forEach(link -> link.onTick(elapsedMillis));
     }
 
     void close() {
         links.forEach(ReplicaLink::close);
-    }
-
-    private long getNoticeAgeMillis(Member member) {
-        return tickMillis - lastNoticeMillis.getOrDefault(member.getId(), 0L);
     }
 }

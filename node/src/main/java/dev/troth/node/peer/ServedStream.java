@@ -183,9 +183,6 @@ final class ServedStream implements StreamSession {
     }
 
     private void sendResponse(StreamResponse.Builder response) {
-        connection.send(response.setSubscriptionId(subscriptionId)
-                .setSentNanos(context.getEnvironment().getMonotonicNanos())
-                .build()
-                .toByteString());
+        connection.send(response.setSubscriptionId(subscriptionId).build().toByteString());
     }
 }

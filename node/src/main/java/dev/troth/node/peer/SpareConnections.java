@@ -1,40 +1,23 @@
 package dev.troth.node.peer;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
 import dev.troth.proto.Member;
-import dev.troth.proto.MemberNotice;
-import dev.troth.proto.StreamRequest;
-import dev.troth.proto.StreamResponse;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's idle connections, one for each peer. Once elected, as the leader's proxy or as a relay, it uses them without a
- * TCP or TLS handshake. Until then they carry only the peers' {@link MemberNotice}s. Thread-safe.
+ * A follower's idle connections, one for each peer. Once elected, or as the leader's proxy, it uses them without a TCP or TLS handshake.
+ * Thread-safe.
  */
 final class SpareConnections {
-    private static final int MAX_NOTICE_BYTES = 1024;
-
-    /** Between two calls of {@link #openSpare} for one peer. Each notice costs a message to every other replica. */
-    private static final int MAX_NOTICE_COUNT = 64;
-
     private final Network network;
     private final Map<String, Spare> sparesByOrganization = new HashMap<>();
-    private volatile Consumer<MemberNotice> noticeListener = _ -> {};
 
     SpareConnections(Network network) {
         this.network = network;
-    }
-
-    /** {@code listener} is called on an I/O thread. */
-    void setNoticeListener(Consumer<MemberNotice> listener) {
-        noticeListener = listener;
     }
 
     /** Opens a spare connection to {@code member} unless there is one, and closes any to another member. */
@@ -45,8 +28,6 @@ final class SpareConnections {
             if (spare != null) {
                 spare.connection.close();
             }
-        } else {
-            spare.noticeCount.set(0);
         }
     }
 
@@ -78,7 +59,6 @@ final class SpareConnections {
     private final class Spare implements Connection.Listener {
         final Member member;
         final Connection connection;
-        final AtomicInteger noticeCount = new AtomicInteger();
         volatile boolean opened;
         volatile Connection.@Nullable Listener delegate;
 
@@ -89,35 +69,17 @@ final class SpareConnections {
 
         @Override
         public void onOpened(Connection source) {
-            source.send(StreamRequest.newBuilder().setWatchMembers(true).build().toByteString());
             opened = true;
         }
 
         @Override
         public void onFrame(Connection source, ByteString frame) {
             Connection.Listener listener = delegate;
-            if (listener != null) {
-                listener.onFrame(source, frame);
-            } else if (!acceptNotice(source, frame)) {
+            if (listener == null) {
+                // A correct peer sends nothing before a subscription.
                 source.close();
-            }
-        }
-
-        /** A correct peer sends nothing else before a subscription. */
-        private boolean acceptNotice(Connection source, ByteString frame) {
-            if (frame.size() > MAX_NOTICE_BYTES || noticeCount.incrementAndGet() > MAX_NOTICE_COUNT) {
-                return false;
-            }
-            try {
-                StreamResponse response = StreamResponse.parseFrom(frame);
-                if (response.hasMemberNotice()) {
-                    noticeListener.accept(response.getMemberNotice().toBuilder()
-                            .setOrganizationId(source.getRemoteOrganizationId())
-                            .build());
-                }
-                return response.hasMemberNotice();
-            } catch (InvalidProtocolBufferException _) {
-                return false;
+            } else {
+                listener.onFrame(source, frame);
             }
         }
 

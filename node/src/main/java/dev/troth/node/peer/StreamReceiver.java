@@ -5,20 +5,17 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ConflictEvidence;
-import dev.troth.proto.ImportSliceRequest;
-import dev.troth.proto.MemberNotice;
 import dev.troth.proto.Organization;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.RelayedResponse;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamResponse;
-import dev.troth.protocol.json.InputErrors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -30,9 +27,7 @@ import org.slf4j.LoggerFactory;
  * thread; everything else runs on the receiving executor.
  */
 final class StreamReceiver {
-    private static final long TICK_MILLIS = 25;
-    private static final long MAX_PUNCTUAL_TICK_NANOS =
-            Duration.ofMillis(TICK_MILLIS + 5).toNanos();
+    private static final long TICK_MILLIS = 50;
     private static final long REPORT_INTERVAL_MILLIS = 1_000;
     private static final Logger LOGGER = LoggerFactory.getLogger(StreamReceiver.class);
 
@@ -44,13 +39,10 @@ final class StreamReceiver {
     private final Consumer<List<PeerStatus>> statusListener;
     private final Consumer<Slice> onSliceQueued;
     private final SliceQueue slices;
-    private final SliceAssembler importedSlice = new SliceAssembler();
-    private final NavigableMap<String, ReceivedStream> streams = new TreeMap<>();
+    private final SortedMap<String, ReceivedStream> streams = new TreeMap<>();
     private List<Reachability> reportedReachability = List.of();
     private long reportAgeMillis;
     private long lastSubscriptionId;
-    private long lastTickNanos;
-    private boolean lastTickPunctual;
     private volatile boolean stopped;
 
     StreamReceiver(
@@ -74,7 +66,7 @@ final class StreamReceiver {
     }
 
     void start(InboxState state) {
-        updateStreams(state);
+        addStreams(state);
         executor.schedule(Duration.ofMillis(TICK_MILLIS), this::onTick);
     }
 
@@ -131,10 +123,6 @@ final class StreamReceiver {
     }
 
     void onResponse(ReplicaLink link, StreamResponse response) {
-        if (response.hasMemberNotice()) {
-            onMemberNotice(link.getOrganizationId(), response.getMemberNotice());
-            return;
-        }
         if (!response.hasRelayed()) {
             dispatchResponse(link.getOrganizationId(), link, response);
             return;
@@ -151,37 +139,10 @@ final class StreamReceiver {
         }
     }
 
-    void onMemberNotice(String sender, MemberNotice notice) {
-        ReceivedStream stream = streams.get(sender);
-        if (stream != null && !stopped) {
-            stream.getRoutes().avoidMembers(notice.getUnavailableIdsList());
-        }
-    }
-
-    /** Returns whether this executor has run on time, so that a frame which is late at {@code nowNanos} was delayed elsewhere. */
-    boolean isPunctual(long nowNanos) {
-        return lastTickPunctual && nowNanos - lastTickNanos <= MAX_PUNCTUAL_TICK_NANOS;
-    }
-
     void requestFlush(String sender) {
         ReceivedStream stream = streams.get(sender);
         if (stream != null && !stopped) {
             stream.requestFlush();
-        }
-    }
-
-    void importSlice(ImportSliceRequest part) {
-        ReceivedStream stream = streams.get(part.getId());
-        if (stream == null) {
-            throw InputErrors.createMismatch("id", "a peer that is not retired", part.getId());
-        }
-        try {
-            Slice slice = importedSlice.addPart(part);
-            if (slice != null) {
-                stream.importSlice(slice);
-            }
-        } catch (VerificationException exception) {
-            throw InputErrors.create("the slice is invalid: " + exception.getMessage());
         }
     }
 
@@ -214,11 +175,8 @@ final class StreamReceiver {
         if (stopped) {
             return;
         }
-        long nowNanos = context.getEnvironment().getMonotonicNanos();
-        lastTickPunctual = nowNanos - lastTickNanos <= MAX_PUNCTUAL_TICK_NANOS;
-        lastTickNanos = nowNanos;
         // A stream that is new in the certified state is empty, because only this receiver proposes slices.
-        updateStreams(context.getInboxState());
+        addStreams(context.getInboxState());
         streams.values().forEach(stream -> stream.onTick(TICK_MILLIS));
         reportAgeMillis += TICK_MILLIS;
         if (reportAgeMillis >= REPORT_INTERVAL_MILLIS || !listReachability().equals(reportedReachability)) {
@@ -228,19 +186,14 @@ final class StreamReceiver {
         executor.schedule(Duration.ofMillis(TICK_MILLIS), this::onTick);
     }
 
-    private void updateStreams(InboxState state) {
+    private void addStreams(InboxState state) {
         List<Organization> organizations = state.getFederation().getOrganizationsList();
-        List<String> retiredIds = context.getRetiredPeers().listIds();
-        retiredIds.stream()
-                .map(streams::remove)
-                .filter(Objects::nonNull)
-                .forEach(stream -> stream.getRoutes().close());
-        if (streams.size() + retiredIds.size() + 1 >= organizations.size()) {
+        if (streams.size() + 1 >= organizations.size()) {
             return;
         }
         for (Organization organization : organizations) {
             String sender = organization.getId();
-            if (state.hasPeer(sender) && !streams.containsKey(sender) && !retiredIds.contains(sender)) {
+            if (state.hasPeer(sender) && !streams.containsKey(sender)) {
                 var stream = new ReceivedStream(this, state, sender);
                 streams.put(sender, stream);
                 stream.getRoutes().start();

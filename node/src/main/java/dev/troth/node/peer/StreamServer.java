@@ -8,12 +8,11 @@ import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Member;
-import dev.troth.proto.MemberNotice;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.StreamRequest;
-import dev.troth.proto.StreamResponse;
 import dev.troth.protocol.json.InputErrors;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,13 +44,11 @@ final class StreamServer {
     private final RollbackDetector rollbackDetector;
     private final RecentBatches recent = new RecentBatches();
     /** By remote organization, least recently used first. */
-    private final Map<String, SequencedSet<Client>> clients = new TreeMap<>();
+    private final Map<String, SequencedSet<Client>> clients = new HashMap<>();
 
     private final SortedMap<String, List<Session>> sessionsByReceiver = new TreeMap<>();
     /** The state after the last block in {@link #recent}, which the context's may be ahead of. */
     private @Nullable ChainState state;
-
-    private List<String> unavailableIds = List.of();
 
     StreamServer(
             PeerContext context,
@@ -99,15 +96,6 @@ final class StreamServer {
                     session.stream.onTick();
                 }
             }
-        }
-    }
-
-    /** Tells the other organizations of a replica that has become silent or degraded, sooner than its heartbeats would. */
-    void setUnavailableReplicas(List<String> replicaIds) {
-        boolean added = !unavailableIds.containsAll(replicaIds);
-        unavailableIds = replicaIds;
-        if (added) {
-            clients.values().forEach(siblings -> siblings.forEach(Client::sendNotice));
         }
     }
 
@@ -178,7 +166,6 @@ final class StreamServer {
         final String remoteId;
         final Map<StreamId, Session> sessions = new LinkedHashMap<>();
         boolean reportedOtherFederation;
-        boolean watchingMembers;
 
         Client(Connection connection) {
             this.connection = connection;
@@ -196,7 +183,6 @@ final class StreamServer {
 
         @Override
         public void onMessage(StreamRequest request) {
-            watchingMembers |= request.getWatchMembers();
             if (!getSiblings().contains(this) || !isSameFederation(request) || !isAllowed(request)) {
                 return;
             }
@@ -229,21 +215,7 @@ final class StreamServer {
                 session.open();
             }
             session.idleMillis = 0;
-            if (unavailableIds.contains(context.getReplicaId())) {
-                sendNotice();
-            }
             session.stream.onRequest(request);
-        }
-
-        /** An idle connection of release 0.1.0 does not watch, and would close on any frame. */
-        void sendNotice() {
-            if ((watchingMembers || !sessions.isEmpty())
-                    && connection.getQueuedBytes() < context.getSettings().getWindowBytes()) {
-                connection.send(StreamResponse.newBuilder()
-                        .setMemberNotice(MemberNotice.newBuilder().addAllUnavailableIds(unavailableIds))
-                        .build()
-                        .toByteString());
-            }
         }
 
         @Override
@@ -287,11 +259,8 @@ final class StreamServer {
         private StreamSession createRelay(StreamRequest request) {
             List<Member> members =
                     context.getInboxState().getKeySet(request.getSender()).getMembersList();
-            // A receiver's first attempt has index 0, and gets the idle connection.
-            long index = (long) context.getFirstMemberIndex(context.getReplicaId())
-                    + request.getRelay().getReplicaIndex();
-            Member replica = members.get(Math.floorMod(index, members.size()));
-            return new RelayedStream(context.getSpareConnections(), connection, request.getSender(), replica);
+            Member replica = members.get(Math.floorMod(request.getRelay().getReplicaIndex(), members.size()));
+            return new RelayedStream(context.getEnvironment().getNetwork(), connection, request.getSender(), replica);
         }
 
         private SequencedSet<Client> getSiblings() {

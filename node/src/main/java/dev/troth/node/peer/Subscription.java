@@ -18,16 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** The receiver's side of one subscription: its liveness, its byte counts and the slice that is being assembled. */
 final class Subscription {
     /** Leaves room for the rest of a block in a frame between replicas. */
-    static final int MAX_SLICE_BYTES = Network.MAX_FRAME_BYTES - (8 << 20);
+    private static final int MAX_SLICE_BYTES = Network.MAX_FRAME_BYTES - (8 << 20);
 
     /** An empty message takes one byte to send and over 40 to verify. A block sends far fewer than this. */
     private static final int MAX_SLICE_MESSAGE_COUNT = 1 << 21;
 
     /** Bytes outside the schema are not signed, so a relay could use them to pad the receiver's log. */
     private static final Parser<Slice> SLICE_PARSER = DiscardUnknownFieldsParser.wrap(Slice.parser());
-
-    /** Exceeds the drift between two clocks, and in time accepts a longer path as normal. */
-    private static final long BASELINE_RISE_NANOS_PER_MILLI = 1_000;
 
     /** In order of preference. */
     enum RouteKind {
@@ -50,9 +47,6 @@ final class Subscription {
 
     long heartbeatCount;
     long silentMillis;
-
-    /** The time since the first heartbeat or the last periodic one. */
-    long heartbeatAgeMillis;
     /** The time since the subscription started or last delivered new messages. */
     long unproductiveMillis;
 
@@ -76,11 +70,6 @@ final class Subscription {
 
     private ByteString partialSlice = ByteString.EMPTY;
 
-    /** The least recent one-way delay, plus the unknown difference between the monotonic clocks. */
-    private long baselineNanos;
-
-    private boolean hasBaseline;
-
     Subscription(long id, ReplicaLink link, @Nullable RelayRoute relay) {
         this.id = id;
         this.link = link;
@@ -89,21 +78,10 @@ final class Subscription {
     }
 
     void onTick(long elapsedMillis) {
-        baselineNanos += elapsedMillis * BASELINE_RISE_NANOS_PER_MILLI;
         silentMillis += elapsedMillis;
-        heartbeatAgeMillis += elapsedMillis;
         unproductiveMillis += elapsedMillis;
         requestAgeMillis += elapsedMillis;
         unansweredMillis = awaitingAnswer ? unansweredMillis + elapsedMillis : 0;
-    }
-
-    /** Takes a frame's arrival time minus the time on the sender's clock. Returns how late the frame was. */
-    long recordTransit(long transitNanos) {
-        if (!hasBaseline || transitNanos - baselineNanos < 0) {
-            baselineNanos = transitNanos;
-            hasBaseline = true;
-        }
-        return transitNanos - baselineNanos;
     }
 
     RouteKind getKind() {
@@ -156,7 +134,7 @@ final class Subscription {
         return fragment.getLast() ? parseSlice(bytes) : null;
     }
 
-    static Slice parseSlice(ByteString bytes) throws VerificationException {
+    private static Slice parseSlice(ByteString bytes) throws VerificationException {
         Slice slice = Protobufs.parse(SLICE_PARSER, bytes, "a slice");
         if (Slices.getEndSequence(slice) - slice.getFirstSequence() > MAX_SLICE_MESSAGE_COUNT) {
             throw new VerificationException("a slice has more than " + MAX_SLICE_MESSAGE_COUNT + " messages");

@@ -1,8 +1,8 @@
 package dev.troth.node.peer;
 
 import dev.troth.core.view.BlockOutput;
+import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundUpdate;
-import dev.troth.proto.RoundUpdateKind;
 import dev.troth.protocol.Identifiers;
 
 /**
@@ -32,7 +32,7 @@ final class UrgentAnnouncements {
         if (refilledAtMillis - nowMillis > (MAX_BURST_COUNT - 1) * REFILL_INTERVAL_MILLIS) {
             return false;
         }
-        for (RoundUpdate update : output.rounds().updates()) {
+        for (RoundUpdate update : output.roundUpdates()) {
             if (opensShortRound(update, nowMillis)) {
                 refilledAtMillis = Math.max(refilledAtMillis, nowMillis) + REFILL_INTERVAL_MILLIS;
                 return true;
@@ -42,7 +42,7 @@ final class UrgentAnnouncements {
     }
 
     private boolean opensShortRound(RoundUpdate update, long nowMillis) {
-        return update.getKind() == RoundUpdateKind.ROUND_UPDATE_KIND_OPENING
+        return update.getStatus() == RoundStatus.ROUND_STATUS_OPEN
                 && update.getTerms().getDeadlineMillis() - nowMillis <= MAX_SHORT_ROUND_MILLIS
                 && Identifiers.getOrganizationId(update.getId()).equals(organizationId);
     }

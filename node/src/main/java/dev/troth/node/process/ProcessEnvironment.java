@@ -9,7 +9,6 @@ import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.runtime.SerialExecutor;
-import dev.troth.node.runtime.StateCopies;
 import dev.troth.node.store.RocksStateStore;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.protocol.json.InputErrors;
@@ -18,12 +17,10 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,25 +45,23 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     private final Path dataDirectory;
     private final Path hostDirectory;
-    private final Supplier<TlsNetwork> networkFactory;
+    private final TlsNetwork network;
     private final FileChannel lockFile;
     private final SecureRandom random = new SecureRandom();
     private final WorkerPool workers;
-    private final StateDirectories state;
-    private @Nullable TlsNetwork network;
+    private @Nullable RocksStateStore stateStore;
 
-    public ProcessEnvironment(
-            Path dataDirectory, Path hostDirectory, Supplier<TlsIdentity> identity, String peerListenAddress) {
+    public ProcessEnvironment(Path dataDirectory, Path hostDirectory, TlsIdentity identity, String peerListenAddress) {
         this.dataDirectory = dataDirectory.toAbsolutePath();
         this.hostDirectory = hostDirectory.toAbsolutePath();
-        this.networkFactory = () -> new TlsNetwork(identity.get(), peerListenAddress, this::halt);
+        this.network = new TlsNetwork(identity, peerListenAddress, this::halt);
         try {
             this.lockFile = lockDirectory(this.dataDirectory);
         } catch (IOException e) {
+            network.close();
             throw new UncheckedIOException(
                     "cannot lock data_directory=" + dataDirectory + ": " + InputErrors.describeFileFailure(e), e);
         }
-        this.state = new StateDirectories(this.dataDirectory);
         this.workers = new WorkerPool(this::halt);
     }
 
@@ -92,7 +87,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     @Override
     public SerialExecutor createGroupIoExecutor(String name) {
-        return openNetwork().getGroupExecutor();
+        return network.getGroupExecutor();
     }
 
     @Override
@@ -106,18 +101,16 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
-    public RocksStateStore openStateStore() {
-        return state.openStore();
-    }
-
-    @Override
-    public StateCopies getStateCopies() {
-        return state;
+    public synchronized RocksStateStore openStateStore() {
+        if (stateStore == null) {
+            stateStore = new RocksStateStore(createDirectory(dataDirectory.resolve("state")));
+        }
+        return stateStore;
     }
 
     @Override
     public Network getNetwork() {
-        return openNetwork();
+        return network;
     }
 
     /** Runs no shutdown hook: a replica whose invariant is broken must not write or send anything more. */
@@ -129,19 +122,18 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
                 discardLogsOfOtherThreads();
                 LOG.error("halting the replica: {}", cause.toString(), cause);
             } finally {
-                Runtime.getRuntime()
-                        .halt(isRestartable(cause) || isDeletedFile(cause) ? RESTART_EXIT_STATUS : HALT_EXIT_STATUS);
+                Runtime.getRuntime().halt(isRestartable(cause) ? RESTART_EXIT_STATUS : HALT_EXIT_STATUS);
             }
         }
     }
 
     /**
-     * Blocks until the replica asks for a restart, and then stops its tasks. Meanwhile it halts on a storage fault that makes
-     * no task throw. Writes to the open files of a
+     * Blocks until the process ends, and halts it on a storage fault that makes no task throw. Writes to the open files of a
      * deleted directory succeed, so the replica would count toward a majority with data that no restart can find.
      */
     public void monitorStorage() throws InterruptedException {
-        while (!state.awaitRestartRequest(POLL_INTERVAL)) {
+        while (true) {
+            Thread.sleep(POLL_INTERVAL);
             RuntimeException corruption = openStateStore().getCorruption();
             if (corruption != null) {
                 halt(corruption);
@@ -149,15 +141,18 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
                 halt(new IOException("data_directory=" + dataDirectory + " or its lock file was deleted or moved"));
             }
         }
-        workers.close();
     }
 
     /** Waits for running tasks and discards queued ones. Must not be called from one of this environment's threads. */
     @Override
     public void close() {
         workers.close();
-        openNetwork().close();
-        state.close();
+        network.close();
+        synchronized (this) {
+            if (stateStore != null) {
+                stateStore.close();
+            }
+        }
         try {
             lockFile.close();
         } catch (IOException e) {
@@ -180,14 +175,6 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
         return file;
     }
 
-    /** Setting up TLS takes 0.5 s in a new JVM, so it waits until another thread can load the state meanwhile. */
-    private synchronized TlsNetwork openNetwork() {
-        if (network == null) {
-            network = networkFactory.get();
-        }
-        return network;
-    }
-
     /** Keeps the cause of a halt on the log's last line. */
     private static void discardLogsOfOtherThreads() {
         Thread haltingThread = Thread.currentThread();
@@ -206,13 +193,6 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
         return cause instanceof RecoverableCorruptionException
                 || cause instanceof OutOfMemoryError
                 || (cause != null && isRestartable(cause.getCause()));
-    }
-
-    /** A start recovers from the loss of any file or subdirectory. The loss of the data directory itself may be a mistake. */
-    private boolean isDeletedFile(@Nullable Throwable cause) {
-        return cause instanceof NoSuchFileException
-                ? Files.exists(dataDirectory.resolve(LOCK_FILE))
-                : cause != null && isDeletedFile(cause.getCause());
     }
 
     /** Syncs the parent too: without its directory entry, power loss would drop a directory's synced files. */

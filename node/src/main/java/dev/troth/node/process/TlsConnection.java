@@ -63,22 +63,16 @@ final class TlsConnection implements Connection {
         if (closed) {
             return;
         }
-        enqueueFrame(frame);
+        queuedBytes.addAndGet(LENGTH_BYTES + frame.size());
+        queuedFrames.add(frame);
         if (eventLoop.isCurrentThread()) {
+            // The caller's next task may sync a disk, and the frame should travel meanwhile.
             flushFrames();
         } else if (!flushScheduled.getAndSet(true)) {
             eventLoop.execute(() -> {
                 flushScheduled.set(false);
                 flushFrames();
             });
-        }
-    }
-
-    @Override
-    public void send(ByteString first, ByteString second) {
-        if (!closed) {
-            enqueueFrame(first);
-            send(second);
         }
     }
 
@@ -117,11 +111,6 @@ final class TlsConnection implements Connection {
         }
         attachChannel(authenticated);
         notifyListener(current -> current.onOpened(this));
-    }
-
-    private void enqueueFrame(ByteString frame) {
-        queuedBytes.addAndGet(LENGTH_BYTES + frame.size());
-        queuedFrames.add(frame);
     }
 
     private void attachChannel(Channel authenticated) {

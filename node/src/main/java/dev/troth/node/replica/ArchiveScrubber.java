@@ -84,11 +84,10 @@ final class ArchiveScrubber {
                 return;
             }
             for (long readBytes = 0; readBytes < STEP_BYTES && scrubbedHeight < archive.getHeight(); ) {
-                ArchivedBlock block =
-                        archive.isMissing(scrubbedHeight + 1) ? null : repair.readOrReport(scrubbedHeight + 1);
+                ArchivedBlock block = repair.readOrReport(scrubbedHeight + 1);
                 readBytes += block == null ? STEP_BYTES : block.getSerializedSize();
-                // The pass waits for a missing block, and while the list of damaged blocks is full.
-                if (block != null || repair.isDamaged(scrubbedHeight + 1)) {
+                // While the list of damaged blocks is full, the pass waits, so that it skips none.
+                if (block != null || repair.isReported(scrubbedHeight + 1)) {
                     scrubbedHeight++;
                 }
             }

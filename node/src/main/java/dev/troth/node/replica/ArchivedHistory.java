@@ -2,7 +2,6 @@ package dev.troth.node.replica;
 
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.archive.BlockArchive;
-import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.runtime.SerialExecutor;
@@ -14,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +56,12 @@ final class ArchivedHistory implements BlockHistory {
     }
 
     void start() {
-        archive.advanceTo(getCertifiedHeight());
+        long lastArchivedHeight = archive.getHeight();
+        if (lastArchivedHeight < getCertifiedHeight()) {
+            // The archive has lost blocks that the checkpoint covers. Reading the first one starts their repair.
+            archive.advanceTo(getCertifiedHeight());
+            repair.readOrReport(lastArchivedHeight + 1);
+        }
         executor.repeat(SYNC_INTERVAL, this::sync);
     }
 
@@ -92,8 +95,8 @@ final class ArchivedHistory implements BlockHistory {
         if (height > durableHeight) {
             archive.sync();
             durableHeight = height;
+            onDurable.accept(height);
         }
-        onDurable.accept(height);
     }
 
     /** Loads the organization's own key history, which every receipt needs. Returns false while a part is damaged. */
@@ -101,17 +104,6 @@ final class ArchivedHistory implements BlockHistory {
         ChainState state = chainState;
         return state == null
                 || state.getEpochEndHeights().stream().allMatch(height -> findEpochEndCertificate(height) != null);
-    }
-
-    /** Returns the longest prefix of the organization's own key history that is in memory. */
-    List<Certificate> listKnownEpochEnds() {
-        ChainState state = chainState;
-        return state == null
-                ? List.of()
-                : state.getEpochEndHeights().stream()
-                        .map(epochEndCertificates::get)
-                        .takeWhile(Objects::nonNull)
-                        .toList();
     }
 
     boolean hasBlock(long height) {
@@ -141,19 +133,6 @@ final class ArchivedHistory implements BlockHistory {
             throw createUnavailableError(height);
         }
         return block;
-    }
-
-    @Override
-    public List<Long> searchBlocks(long firstHeight, long lastHeight, String text) {
-        long writtenHeight = Math.clamp(archive.getHeight(), firstHeight - 1, lastHeight);
-        try {
-            List<Long> heights = new ArrayList<>(archive.searchBlocks(firstHeight, writtenHeight, text));
-            heights.addAll(BlockHistory.super.searchBlocks(writtenHeight + 1, lastHeight, text));
-            return heights;
-        } catch (CorruptBlockException _) {
-            // Reading the damaged block starts its repair.
-            return BlockHistory.super.searchBlocks(firstHeight, lastHeight, text);
-        }
     }
 
     @Override

@@ -26,21 +26,11 @@ final class BlockPacer {
     private static final long MAX_LATENCY_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
 
     private static final long BACKGROUND_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
-    /**
-     * At this rate of immediate slices they wait as long as other inputs, because a block for each would saturate the
-     * replicas. Up to half of it they do not wait.
-     */
-    private static final long FULL_IMMEDIATE_PER_SECOND = 700;
-
-    /** Longer than the burst of a common deadline. */
-    private static final double IMMEDIATE_DECAY_SECONDS = 2;
-
     /** One pause delays all uncertified blocks, and must not move the median. */
     private static final int LATENCY_SAMPLE_COUNT = 2 * MAX_UNCERTIFIED_COUNT + 1;
 
     private final long minIntervalNanos;
     private final LoadMeter meter;
-    private final LoadMeter immediateMeter;
     private final Deque<Long> proposalTimesNanos = new ArrayDeque<>();
     private final long[] latenciesNanos = new long[LATENCY_SAMPLE_COUNT];
     private int nextLatencyIndex;
@@ -54,13 +44,9 @@ final class BlockPacer {
 
     private double load;
 
-    /** The share of the latency that even an immediate input waits, from 0 to 1. */
-    private double minLatencyShare;
-
     BlockPacer(Duration minInterval, long nowNanos) {
         this.minIntervalNanos = minInterval.toNanos();
         this.meter = new LoadMeter(FULL_LOAD_BYTES_PER_SECOND, nowNanos);
-        this.immediateMeter = new LoadMeter(FULL_IMMEDIATE_PER_SECOND, IMMEDIATE_DECAY_SECONDS, nowNanos);
     }
 
     boolean isPipelineFull() {
@@ -84,10 +70,6 @@ final class BlockPacer {
         pacing = !full;
     }
 
-    void recordImmediateInputs(long nowNanos, int count) {
-        minLatencyShare = Math.max(0, 2 * immediateMeter.recordBatch(nowNanos, count) - 1);
-    }
-
     /** Reports that all but the last {@code count} proposed blocks were certified by {@code certifiedNanos}. */
     void setUncertifiedCount(long count, long certifiedNanos) {
         while (proposalTimesNanos.size() > count) {
@@ -103,8 +85,8 @@ final class BlockPacer {
     private long computeIntervalNanos(InputPriority priority) {
         double maxNanos = Math.min((double) MAX_LATENCY_INTERVAL_NANOS, FULL_LOAD_INTERVAL_NANOS / load);
         double intervalNanos = switch (priority) {
-            case IMMEDIATE -> Math.min(latencyNanos * minLatencyShare, maxNanos);
-            case CLOSING -> Math.min(latencyNanos * Math.max(0.5, minLatencyShare), maxNanos);
+            case IMMEDIATE -> 0;
+            case CLOSING -> Math.min(latencyNanos / 2.0, maxNanos);
             case NORMAL -> Math.min((double) latencyNanos, maxNanos);
             case BACKGROUND -> Math.max(Math.min((double) latencyNanos, maxNanos), (double) BACKGROUND_INTERVAL_NANOS);
         };

@@ -62,7 +62,6 @@ final class BlockProposer {
 
     private volatile Sealed sealed;
 
-    private final BurstDetector bursts = new BurstDetector();
     private final WaitingInputs inputs = new WaitingInputs();
     /** Set before the certified height is read, so a certificate that arrives in between wakes the proposer. */
     private final AtomicBoolean awaitingCertificate = new AtomicBoolean();
@@ -73,7 +72,7 @@ final class BlockProposer {
 
     private record Certified(@Nullable ChainState state, long timeNanos) {}
 
-    private record Sealed(long height, long leaderTerm, TimerSchedule timers) {}
+    private record Sealed(long height, long leaderTerm, long nextTimerMillis) {}
 
     /** The state of one term as leader. */
     private static final class Leadership {
@@ -123,11 +122,8 @@ final class BlockProposer {
         this.activator = activator;
         this.timer = timer;
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
-        this.sealed = new Sealed(
-                loadedState.getLoadedHeight(),
-                /* leaderTerm= */ 0,
-                // A term starts with a block, which supplies the timers.
-                new TimerSchedule(Long.MAX_VALUE));
+        this.sealed =
+                new Sealed(loadedState.getLoadedHeight(), /* leaderTerm= */ 0, loadedState.getLoadedNextTimerMillis());
     }
 
     /** Returns false if the batches are refused because too many are waiting. Any thread may call this. */
@@ -163,30 +159,15 @@ final class BlockProposer {
         proposeWhenDue();
     }
 
-    /** Makes a leader propose a checkpoint block above {@code afterHeight}, unless it has. Thread-safe. */
-    void requestCheckpoint(long afterHeight) {
-        executor.execute(() -> {
-            Leadership current = leadership;
-            if (current != null) {
-                current.checkpointPacer.requestCheckpoint(afterHeight);
-                proposeWhenDue();
-            }
-        });
-    }
-
     /** Called on the seal executor. */
-    void onSealed(SealedBlock block, TimerSchedule timers) {
-        long previousTimerMillis = sealed.timers().getNextMillis();
-        long nextTimerMillis = timers.getNextMillis();
-        sealed = new Sealed(block.getHeight(), block.getBlock().getLeaderTerm(), timers);
+    void onSealed(SealedBlock block) {
+        long previousTimerMillis = sealed.nextTimerMillis();
+        long nextTimerMillis = block.getOutput().nextTimerMillis();
+        sealed = new Sealed(block.getHeight(), block.getBlock().getLeaderTerm(), nextTimerMillis);
         if (nextTimerMillis != previousTimerMillis
                 || nextTimerMillis <= block.getHeader().getTimeMillis()) {
             wakeIfLeading();
         }
-        bursts.recordBlock(
-                block.getOutput().timeMillis(),
-                block.getOutput().rounds().outcomes().size(),
-                nextTimerMillis);
     }
 
     /** Called on the publish executor. */
@@ -263,9 +244,8 @@ final class BlockProposer {
 
     /** Returns the time until the next block, as far as is known now. */
     private long getDelayNanos(Leadership current, long timeMillis, long nowNanos) {
-        boolean needsBlock = current.checkpointPacer.isRequested()
-                || current.proposedHeight == current.inheritedHeight
-                || selectNextRules(current) != getLastRules(current);
+        boolean needsBlock =
+                current.proposedHeight == current.inheritedHeight || selectNextRules(current) != getLastRules(current);
         long delayNanos = Math.max(
                 needsBlock ? 0 : getTimerDelayNanos(current, timeMillis),
                 current.pacer.getDelayNanos(nowNanos, InputPriority.IMMEDIATE));
@@ -275,10 +255,9 @@ final class BlockProposer {
 
     private long getTimerDelayNanos(Leadership current, long timeMillis) {
         Sealed last = sealed;
-        long dueMillis = last.height() < current.proposedHeight
-                ? last.timers().findFirstAfter(current.proposedTimeMillis)
-                : last.timers().getNextMillis();
-        long remainingMillis = dueMillis - timeMillis;
+        boolean timerInFlight =
+                last.height() < current.proposedHeight && current.proposedTimeMillis >= last.nextTimerMillis();
+        long remainingMillis = timerInFlight ? Long.MAX_VALUE : last.nextTimerMillis() - timeMillis;
         if (remainingMillis <= 0) {
             return 0;
         }
@@ -299,13 +278,12 @@ final class BlockProposer {
                 .setLeaderTerm(current.term)
                 .setRulesVersion(rules.getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed));
-        current.checkpointPacer.setInBurst(bursts.isActive(timeMillis));
         if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())) {
             current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
             block.setCheckpoint(true);
         }
         timer.onProposing(current.proposedHeight + 1);
-        current.pacer.recordImmediateInputs(nowNanos, inputs.clearPriority());
+        inputs.clearPriority();
         List<ByteString> batches = List.of();
         if (current.proposedHeight == 0) {
             block.setGenesis(Genesis.newBuilder()

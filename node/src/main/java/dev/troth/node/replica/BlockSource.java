@@ -8,7 +8,6 @@ import dev.troth.proto.TransferPurpose;
 import dev.troth.proto.TransferResponse;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,6 @@ final class BlockSource {
     private final ArchivedHistory history;
     private final ReplicatedLog log;
     private final BlockTransferClient transfers;
-    private final BooleanSupplier isSuspended;
     private final NavigableMap<Long, ArchivedBlock> fetchedBlocks = new TreeMap<>();
     private long nextHeight;
     private long committedHeight;
@@ -31,9 +29,7 @@ final class BlockSource {
     record CommittedBlock(
             long height, ByteString inputs, @Nullable Certificate certificate) {}
 
-    BlockSource(
-            ArchivedHistory history, ReplicatedLog log, BlockTransferClient transfers, BooleanSupplier isSuspended) {
-        this.isSuspended = isSuspended;
+    BlockSource(ArchivedHistory history, ReplicatedLog log, BlockTransferClient transfers) {
         this.history = history;
         this.log = log;
         this.transfers = transfers;
@@ -58,7 +54,7 @@ final class BlockSource {
     @Nullable
     CommittedBlock takeNextBlock() {
         keyHistoryLoaded = keyHistoryLoaded || history.loadKeyHistory();
-        CommittedBlock block = keyHistoryLoaded && !isSuspended.getAsBoolean() ? findBlock(nextHeight) : null;
+        CommittedBlock block = keyHistoryLoaded ? findBlock(nextHeight) : null;
         if (block != null) {
             nextHeight++;
         }

@@ -5,6 +5,7 @@ import dev.troth.node.group.GroupLinks;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.TransferPurpose;
 import dev.troth.proto.TransferRequest;
+import dev.troth.proto.TransferResponse;
 import dev.troth.proto.TransferTraffic;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -57,11 +58,11 @@ final class BlockTransferClient {
     }
 
     /** Allows the next request: at once and to the same replica if this one helped, otherwise soon and to the next. */
-    synchronized void onResponse(TransferPurpose purpose, boolean useful) {
+    synchronized void onResponse(TransferResponse response) {
         long nowNanos = environment.getMonotonicNanos();
         lastAttempts.computeIfPresent(
-                purpose,
-                (_, last) -> useful
+                response.getRequest().getPurpose(),
+                (_, last) -> response.getBlocksCount() > 0
                         ? new Attempt(last.peerIndex(), last.peerIndex(), nowNanos)
                         : new Attempt(
                                 last.peerIndex(),

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class BlockTransferServer {
     /** Bounds the bytes that one request makes this replica read, and so the size of the response. */
     private static final long MAX_READ_BYTES = 8 << 20;
-    /** A repair can be the whole archive. Encrypting one response occupies the thread of Raft for under a millisecond. */
-    private static final long MAX_REPAIR_BYTES = 1 << 20;
 
     private final GroupLinks links;
     private final ArchivedHistory history;
@@ -32,10 +30,8 @@ final class BlockTransferServer {
 
     void serve(String replicaId, TransferRequest request) {
         TransferResponse.Builder response = TransferResponse.newBuilder().setRequest(request);
-        long maxBytes =
-                request.getPurpose() == TransferPurpose.TRANSFER_PURPOSE_REPAIR ? MAX_REPAIR_BYTES : MAX_READ_BYTES;
         long readBytes = 0;
-        while (response.getBlocksCount() < request.getMaxBlockCount() && readBytes < maxBytes) {
+        while (response.getBlocksCount() < request.getMaxBlockCount() && readBytes < MAX_READ_BYTES) {
             ArchivedBlock block = findBlock(request.getFirstHeight() + response.getBlocksCount(), request.getPurpose());
             if (block == null) {
                 break;

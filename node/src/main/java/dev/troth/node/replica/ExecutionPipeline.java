@@ -11,7 +11,7 @@ import dev.troth.proto.TransferResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Moves committed blocks through the prepare, fold and seal stages to the certifier. Under load the stages overlap, each
@@ -31,7 +31,7 @@ final class ExecutionPipeline {
     private final Certifier certifier;
     private final CheckpointWriter checkpoints;
     private final StageTimer timer;
-    private final BiConsumer<SealedBlock, TimerSchedule> onSealed;
+    private final Consumer<SealedBlock> onSealed;
 
     // Guarded by this.
     private final Deque<Integer> inputSizes = new ArrayDeque<>();
@@ -48,7 +48,7 @@ final class ExecutionPipeline {
             Certifier certifier,
             CheckpointWriter checkpoints,
             StageTimer timer,
-            BiConsumer<SealedBlock, TimerSchedule> onSealed) {
+            Consumer<SealedBlock> onSealed) {
         this.stages = stages;
         this.source = source;
         this.executor = executor;
@@ -118,16 +118,15 @@ final class ExecutionPipeline {
         ExecutedBlock executed = executor.execute(prepared);
         executedHeight = block.height();
 
-        long[] roundTimerMillis = executor.listRoundTimerMillis(TimerSchedule.ROUND_TIMER_COUNT);
-        stages.seal().execute(() -> sealBlock(block, executed, roundTimerMillis));
+        stages.seal().execute(() -> sealBlock(block, executed));
     }
 
-    private void sealBlock(CommittedBlock block, ExecutedBlock executed, long[] roundTimerMillis) {
+    private void sealBlock(CommittedBlock block, ExecutedBlock executed) {
         SealedBlock sealed = executor.seal(executed);
         timer.startStage(block.height(), StageTimer.Stage.CERTIFY);
         Certificate certificate = block.certificate();
         ReplicaSignature signature = certificate == null ? certifier.signAndBroadcast(sealed) : null;
-        onSealed.accept(sealed, new TimerSchedule(sealed.getOutput().nextTimerMillis(), roundTimerMillis));
+        onSealed.accept(sealed);
         stages.publish().execute(() -> {
             if (certificate != null) {
                 certifier.offerCertificate(block.height(), certificate);

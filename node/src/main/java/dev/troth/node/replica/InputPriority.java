@@ -10,7 +10,7 @@ import java.io.IOException;
 
 /** How soon an input starts a block, in ascending order. It changes no result: a block takes every waiting input. */
 enum InputPriority {
-    /** Nothing waits for it: an acknowledgement, a total, or the outcome of a round in which this organization has no pledge. */
+    /** Nothing waits for it: an acknowledgement, or the outcome of a round in which this organization has no pledge. */
     BACKGROUND,
     /** Commands, and the messages of an open round. */
     NORMAL,
@@ -50,7 +50,7 @@ enum InputPriority {
         input.skipField(tag);
         return switch (kind) {
             case null -> BACKGROUND;
-            case CONTROL, TOTAL -> BACKGROUND;
+            case CONTROL -> BACKGROUND;
             case PREPARE, CONFIRM, PRECOMMIT, RELEASE_LOCKS, ACTIVATE, NOTICE -> IMMEDIATE;
             case VOTES, CONFIRMED, RECALL -> CLOSING;
             default -> NORMAL;

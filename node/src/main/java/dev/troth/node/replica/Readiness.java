@@ -6,16 +6,12 @@ import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replication.LogStatus;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.SerialExecutor;
-import dev.troth.node.transfer.StateTransfer;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * Tracks whether a replica may answer, and explains why not. A replica cannot tell that its disk is old, so after every
@@ -25,9 +21,6 @@ final class Readiness {
     /** A replica that is further behind the log would only make its clients wait for a timeout. */
     private static final long MAX_LAG_BLOCKS = 256;
 
-    /** Clients and subscribers leave a stopping replica within this time, and its last requests end within as much again. */
-    private static final Duration DRAIN_PHASE_DURATION = Duration.ofMillis(300);
-
     private final ReplicaConfig config;
     private final SerialExecutor executor;
     private final ReplicatedLog log;
@@ -35,11 +28,8 @@ final class Readiness {
     private final BlockHistory history;
     private final BlockSigner signer;
     private final ArchiveRepair repair;
-    private final StateTransfer stateTransfer;
-    private final BooleanSupplier isStateLoaded;
     private volatile long requiredHeight = Long.MAX_VALUE;
     private volatile long publishedHeight;
-    private volatile boolean refusing;
     private boolean probing;
 
     Readiness(
@@ -49,9 +39,7 @@ final class Readiness {
             GroupClock clock,
             BlockHistory history,
             BlockSigner signer,
-            ArchiveRepair repair,
-            StateTransfer stateTransfer,
-            BooleanSupplier isStateLoaded) {
+            ArchiveRepair repair) {
         this.config = config;
         this.executor = executor;
         this.log = log;
@@ -59,8 +47,6 @@ final class Readiness {
         this.history = history;
         this.signer = signer;
         this.repair = repair;
-        this.isStateLoaded = isStateLoaded;
-        this.stateTransfer = stateTransfer;
         this.publishedHeight = history.getCertifiedHeight();
     }
 
@@ -85,23 +71,11 @@ final class Readiness {
         publishedHeight = height;
     }
 
-    CompletableFuture<Void> drain() {
-        log.getHealth().markStopping();
-        CompletableFuture<Void> drained = new CompletableFuture<>();
-        executor.schedule(DRAIN_PHASE_DURATION, () -> {
-            refusing = true;
-            executor.schedule(DRAIN_PHASE_DURATION, () -> drained.complete(null));
-        });
-        return drained;
-    }
-
     boolean isCaughtUp() {
-        return !refusing
-                && isStateLoaded.getAsBoolean()
-                && publishedHeight >= Math.max(requiredHeight, log.getStatus().committedHeight() - MAX_LAG_BLOCKS);
+        return publishedHeight >= Math.max(requiredHeight, log.getStatus().committedHeight() - MAX_LAG_BLOCKS);
     }
 
-    /** Returns whether clients should use this replica. One with an incomplete archive is not ready, but it still serves. */
+    /** Returns whether clients should use this replica. One with a damaged archive is not ready, but it still serves. */
     boolean isServing() {
         return getWaitReason(log.getStatus()).isEmpty();
     }
@@ -116,10 +90,10 @@ final class Readiness {
         LogStatus logStatus = log.getStatus();
         ChainState state = history.getChainState();
         String waitReason = getWaitReason(logStatus);
-        boolean serving = waitReason.isEmpty();
-        long missingCount = repair.getMissingCount();
-        if (serving) {
-            waitReason = describeArchiveWait(missingCount);
+        Long damagedHeight = repair.findFirstDamagedHeight();
+        if (waitReason.isEmpty() && damagedHeight != null) {
+            waitReason = "its archive is damaged at height=" + damagedHeight + ", and it waits for another replica's"
+                    + " copy; it serves meanwhile, but erase no other disk";
         }
         String leaderId = logStatus.leaderId();
         return ReplicaStatus.newBuilder()
@@ -128,17 +102,12 @@ final class Readiness {
                 .setRole(logStatus.role())
                 .setReady(waitReason.isEmpty())
                 .setWaitReason(waitReason)
-                .setServing(serving)
-                .setMissingBlockCount(missingCount)
-                .setDamagedBlockCount(repair.getDamagedCount())
                 .setLeaderId(leaderId == null ? "" : leaderId)
                 .setTerm(logStatus.term())
                 .setCommittedHeight(logStatus.committedHeight())
                 .setCertifiedHeight(publishedHeight)
                 .setBlockTimeMillis(state == null ? 0 : state.getTimeMillis())
                 .setClockSkewMillis(clock.getSkewMillis())
-                .setDegraded(log.getHealth().isDegraded())
-                .setHealthLatencyMillis(log.getHealth().getLatency().toMillis())
                 .setKeySet(getKeySet())
                 .addAllVoterIds(logStatus.voterIds());
     }
@@ -148,34 +117,16 @@ final class Readiness {
         return state == null ? config.getInitialKeySet() : state.getKeySet();
     }
 
-    private String describeArchiveWait(long missingCount) {
-        Long damagedHeight = repair.findFirstDamagedHeight();
-        if (damagedHeight == null && missingCount == 0) {
-            return "";
-        }
-        String problem =
-                damagedHeight == null ? "lacks " + missingCount + " blocks" : "is damaged at height=" + damagedHeight;
-        return "its archive " + problem
-                + ", and it waits for another replica's copy; it serves meanwhile, but erase no other disk";
-    }
-
     private String getWaitReason(LogStatus logStatus) {
-        if (log.getHealth().isStopping()) {
-            return "it is stopping";
-        }
         if (logStatus.role() == ReplicaRole.REPLICA_ROLE_RECOVERING) {
             return logStatus.waitReason().isEmpty() ? "it is recovering its log" : logStatus.waitReason();
         }
         if (logStatus.leaderId() == null) {
             return "it knows of no leader, and waits for a majority of the replicas";
         }
-        if (!isStateLoaded.getAsBoolean()) {
-            return "it is loading its state";
-        }
         if (!isCaughtUp()) {
-            String transfer = stateTransfer.describeProgress();
             return "it is catching up: certified_height=" + publishedHeight + " committed_height="
-                    + logStatus.committedHeight() + (transfer.isEmpty() ? "" : "; it is " + transfer);
+                    + logStatus.committedHeight();
         }
         KeySet keySet = getKeySet();
         if (!signer.canSign(keySet.getMembersList())) {

@@ -1,6 +1,7 @@
 package dev.troth.node.replica;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.block.Checkpoint;
@@ -9,6 +10,8 @@ import dev.troth.core.store.StateReader;
 import dev.troth.core.store.StateStore;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.key.KeySets;
 import dev.troth.node.clock.GroupClock;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
@@ -22,13 +25,14 @@ import dev.troth.node.replication.RaftReplicatedLog;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
-import dev.troth.node.transfer.StateTransfer;
 import dev.troth.proto.ArchiveStatus;
 import dev.troth.proto.BlockSignature;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Command;
-import dev.troth.proto.ImportSliceRequest;
+import dev.troth.proto.CommandTraffic;
+import dev.troth.proto.Federation;
+import dev.troth.proto.ForwardedBatches;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.KeySetTraffic;
 import dev.troth.proto.OperatorAction;
@@ -39,12 +43,20 @@ import dev.troth.proto.TransferResponse;
 import dev.troth.proto.TransferTraffic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Connects the parts of one replica. A block's results leave the pipeline only in {@link #publishBlock}. */
+/**
+ * One replica of an organization. This class connects the parts and routes their messages; {@link #publishBlock} is the
+ * only point at which a block's results leave the pipeline.
+ */
 public final class Replica implements ReplicaService {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
@@ -57,9 +69,9 @@ public final class Replica implements ReplicaService {
     private final ReplicatedLog log;
     private final GroupClock clock;
     private final BlockTransferClient transfers;
-    private final BlockStorage blocks;
+    private final ArchiveRepair repair;
+    private final ArchiveScrubber scrubber;
     private final ArchivedHistory history;
-    private final MembershipTracker membership;
     private final CheckpointWriter checkpoints;
     private final PeerStreams peers;
     private final Certifier certifier;
@@ -67,16 +79,14 @@ public final class Replica implements ReplicaService {
     private final RulesActivator activator;
     private final StageTimer timer;
     private final BlockProposer proposer;
-    private final StateTransfer stateTransfer;
     private final ExecutionPipeline pipeline;
     private final CommandRouter router;
     private final HeightWaiters waiters;
-    private final CertifiedReads reads;
     private final Readiness readiness;
     private final KeySetGuard keySetGuard;
     private final List<BlockListener> listeners = new ArrayList<>();
 
-    /** Begins to load the last checkpoint. Nothing else runs until {@link #start}. */
+    /** Loads the last checkpoint. Nothing runs until {@link #start}. */
     public Replica(Environment environment, ReplicaConfig config) {
         this.environment = environment;
         this.config = config;
@@ -84,15 +94,16 @@ public final class Replica implements ReplicaService {
         KeySet initialKeySet = config.getInitialKeySet();
         stages = Stages.create(environment);
         store = environment.openStateStore();
-        executor = BlockExecutor.open(store, environment.createExecutor("home"));
-        stages.prepare().execute(executor::loadActors);
+        executor = BlockExecutor.load(store);
         links = new GroupMesh(environment, config.organizationId(), replicaId, initialKeySet);
         log = new RaftReplicatedLog(environment, links, replicaId, initialKeySet, config.logOptions());
         clock = new GroupClock(environment, links, replicaId, initialKeySet);
         transfers = new BlockTransferClient(environment, links, links::getConnectedReplicaIds);
-        blocks = BlockStorage.open(environment, config, stages.archive(), links, log, executor.getLoadedChainState());
-        history = blocks.history();
-        membership = new MembershipTracker(config, environment.getNetwork(), links, log, clock, history);
+        BlockArchive archive = BlockArchive.open(environment.openDisk(BlockArchive.DIRECTORY_NAME));
+        repair = new ArchiveRepair(archive, stages.archive(), transfers);
+        scrubber = new ArchiveScrubber(environment, archive, stages.archive(), repair);
+        history = new ArchivedHistory(
+                archive, stages.archive(), repair, executor.getLoadedChainState(), log::setArchivedHeight);
         checkpoints = new CheckpointWriter(stages, store, history);
         peers = new PeerStreams(
                 environment,
@@ -107,7 +118,7 @@ public final class Replica implements ReplicaService {
         certifier = new Certifier(stages.publish(), links, signer, executor.getLoadedHeight(), this::publishBlock);
         certificates = new CertificateFetcher(certifier, transfers, history);
         activator = new RulesActivator(
-                replicaId, config.maxRules(), links, environment::getMonotonicNanos, membership::listMemberIds);
+                replicaId, config.maxRules(), links, environment::getMonotonicNanos, this::listMemberIds);
         timer = new StageTimer(environment::getMonotonicNanos);
         proposer = new BlockProposer(
                 environment,
@@ -120,42 +131,25 @@ public final class Replica implements ReplicaService {
                 activator,
                 timer,
                 executor,
-                blocks.archive().getHeight());
-        stateTransfer = new StateTransfer(environment, links, createTransferHost());
+                archive.getHeight());
         pipeline = new ExecutionPipeline(
                 stages,
-                new BlockSource(history, log, transfers, stateTransfer::isReplacingExecution),
+                new BlockSource(history, log, transfers),
                 executor,
                 certifier,
                 checkpoints,
                 timer,
-                (block, timers) -> {
-                    log.setExecutedHeight(block.getHeight());
-                    proposer.onSealed(block, timers);
-                });
-        var forwarder = new CommandForwarder(replicaId, links, proposer, this::onCommandsRefused);
+                proposer::onSealed);
         router = new CommandRouter(
                 environment::getMonotonicNanos,
                 environment.getRandom().nextLong(),
                 stages.publish(),
                 replicaId,
-                forwarder::forwardCommands);
+                this::forwardCommands);
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
-        reads = new CertifiedReads(stages, log, executor, pipeline, waiters);
-        readiness = new Readiness(
-                config,
-                stages.publish(),
-                log,
-                clock,
-                history,
-                signer,
-                blocks.repair(),
-                stateTransfer,
-                executor::hasLoadedActors);
+        readiness = new Readiness(config, stages.publish(), log, clock, history, signer, repair);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, readiness::isCaughtUp);
         addListener(peers);
-        addListener(stateTransfer);
-        log.getHealth().setListener(peers::setUnavailableReplicas);
     }
 
     public ReplicaConfig getConfig() {
@@ -181,18 +175,16 @@ public final class Replica implements ReplicaService {
     public void start() {
         SerialExecutor transferExecutor = environment.createExecutor("transfer");
         BlockTransferServer transferServer = new BlockTransferServer(links, history, log);
-        GroupMessages.registerHandler(
-                links,
+        registerHandler(
                 GroupChannel.CERTIFICATION,
                 BlockSignature.parser(),
                 Runnable::run,
                 (_, signature) -> certifier.onSignature(signature));
-        GroupMessages.registerHandler(
-                links, GroupChannel.KEY_SET, KeySetTraffic.parser(), stages.publish(), keySetGuard::onTraffic);
-        GroupMessages.registerHandler(
-                links, GroupChannel.RULES, RulesTraffic.parser(), stages.propose(), activator::onTraffic);
-        GroupMessages.registerHandler(
-                links, GroupChannel.BLOCK_TRANSFER, TransferTraffic.parser(), transferExecutor, (senderId, traffic) -> {
+        registerHandler(GroupChannel.KEY_SET, KeySetTraffic.parser(), stages.publish(), keySetGuard::onTraffic);
+        registerHandler(GroupChannel.RULES, RulesTraffic.parser(), stages.propose(), activator::onTraffic);
+        registerHandler(GroupChannel.COMMANDS, CommandTraffic.parser(), Runnable::run, this::onCommandTraffic);
+        registerHandler(
+                GroupChannel.BLOCK_TRANSFER, TransferTraffic.parser(), transferExecutor, (senderId, traffic) -> {
                     if (traffic.hasRequest()) {
                         transferServer.serve(senderId, traffic.getRequest());
                     } else {
@@ -200,11 +192,15 @@ public final class Replica implements ReplicaService {
                     }
                 });
 
-        membership.applyLoadedState();
-        log.setExecutedHeight(executor.getLoadedHeight());
-        log.start(new LogListener(), executor.getLoadedHeight() > 0 || history.hasBlock(1));
-        blocks.start();
-        stateTransfer.start();
+        ChainState loadedState = executor.getLoadedChainState();
+        trustOrganizations(loadedState == null ? config.federation() : getFederation(loadedState));
+        if (loadedState != null) {
+            applyKeySet(loadedState.getKeySet());
+        }
+        log.start(new LogListener(), loadedState != null || history.hasBlock(1));
+        history.start();
+        repair.start();
+        scrubber.start();
         clock.start();
         peers.start();
         pipeline.start();
@@ -217,11 +213,6 @@ public final class Replica implements ReplicaService {
         links.start();
         stages.publish().repeat(TICK_INTERVAL, formerMembers::closeRevokedConnections);
         stages.publish().repeat(TICK_INTERVAL, this::onTick);
-    }
-
-    /** Hands all work to the other replicas and stores nothing. End the process once the result completes. */
-    public CompletableFuture<Void> drain() {
-        return readiness.drain();
     }
 
     @Override
@@ -243,13 +234,23 @@ public final class Replica implements ReplicaService {
         if (!readiness.isCaughtUp()) {
             return CompletableFuture.failedFuture(readiness.createRefusal());
         }
-        return reads.read(stale, query);
+        record Observation<T>(T result, long height) {}
+        // The fold runs ahead of certification, so the result is held until the state that it observed is certified.
+        return (stale ? CompletableFuture.completedFuture(0L) : log.getReadHeight())
+                .thenComposeAsync(waiters::waitForHeight, stages.publish())
+                .thenApplyAsync(
+                        _ -> new Observation<>(query.apply(executor.getQueries()), pipeline.getExecutedHeight()),
+                        stages.fold())
+                .thenComposeAsync(
+                        observation ->
+                                waiters.waitForHeight(observation.height()).thenApply(_ -> observation.result()),
+                        stages.publish());
     }
 
     @Override
     public CompletableFuture<Void> checkKeySet(KeySet next) {
         return read(/* stale= */ false, _ -> next)
-                .thenComposeAsync(_ -> keySetGuard.checkKeySet(membership.listKeyEpochs(), next), stages.publish());
+                .thenComposeAsync(_ -> keySetGuard.checkKeySet(listKeyEpochs(), next), stages.publish());
     }
 
     @Override
@@ -257,15 +258,15 @@ public final class Replica implements ReplicaService {
         ReplicaStatus.Builder status = readiness
                 .describe()
                 .addAllPeers(peers.getPeerStatuses())
-                .addAllRetiredPeerIds(peers.getRetiredIds())
-                .addAllMembers(peers.getMemberStatuses());
+                .addAllMembers(peers.getMemberStatuses())
+                .setDamagedBlockCount(repair.getDamagedCount());
         return VersionStatus.addVersions(status, config, history.getChainState())
                 .build();
     }
 
     @Override
     public CompletableFuture<ArchiveStatus> scrubArchive(Duration maxAge) {
-        return blocks.scrubber().scrubArchive(maxAge).thenApplyAsync(Function.identity(), stages.publish());
+        return scrubber.scrubArchive(maxAge).thenApplyAsync(Function.identity(), stages.publish());
     }
 
     @Override
@@ -281,11 +282,6 @@ public final class Replica implements ReplicaService {
     @Override
     public boolean isReachable(String organizationId) {
         return organizationId.equals(config.organizationId()) || peers.isReachable(organizationId);
-    }
-
-    @Override
-    public CompletableFuture<Void> importSlice(ImportSliceRequest part) {
-        return peers.importSlice(part);
     }
 
     @Override
@@ -314,17 +310,14 @@ public final class Replica implements ReplicaService {
         return history;
     }
 
-    private StateTransfer.Host createTransferHost() {
-        return new StateTransfer.Host(
-                config.federation(),
-                config.organizationId(),
-                config.logOptions(),
-                history,
-                log::getStatus,
-                membership::listOtherMemberIds,
-                stages.checkpoint(),
-                checkpoints::getStoredHeight,
-                proposer::requestCheckpoint);
+    private <T> void registerHandler(
+            GroupChannel channel, Parser<T> parser, Executor handlerExecutor, BiConsumer<String, T> handler) {
+        links.register(channel, (senderId, bytes) -> {
+            T message = GroupMessages.parse(parser, senderId, bytes);
+            if (message != null) {
+                handlerExecutor.execute(() -> handler.accept(senderId, message));
+            }
+        });
     }
 
     private void publishBlock(SealedBlock sealed, Certificate certificate) {
@@ -337,7 +330,14 @@ public final class Replica implements ReplicaService {
                 sealed.toArchived(certificate),
                 sealed.createProofs(certificate, history.getKeyHistory(config.organizationId())));
         history.append(block, pipeline::onArchived);
-        membership.onPublished(previousState, sealed);
+        if (sealed.getHeader().hasNextKeySet()) {
+            applyKeySet(state.getKeySet());
+        }
+        if (previousState == null
+                || getFederation(previousState).getOrganizationsCount()
+                        != getFederation(state).getOrganizationsCount()) {
+            trustOrganizations(getFederation(state));
+        }
         router.onCertified(block);
         listeners.forEach(listener -> listener.onCertified(block));
         proposer.onCertified(state);
@@ -349,6 +349,31 @@ public final class Replica implements ReplicaService {
         readiness.onPublished(block.height());
     }
 
+    private void trustOrganizations(Federation admitted) {
+        environment.getNetwork().setFederation(config.applyConfiguredCas(admitted));
+    }
+
+    private static Federation getFederation(ChainState state) {
+        return state.getInboxState().getFederation();
+    }
+
+    private List<KeySet> listKeyEpochs() {
+        return KeySets.listEpochs(config.getInitialKeySet(), history.getKeyHistory(config.organizationId()));
+    }
+
+    /** A learner is in the key set before it votes, and a former member votes for a while after it has left. */
+    private Collection<String> listMemberIds() {
+        Set<String> ids = new HashSet<>(log.getStatus().voterIds());
+        readiness.getKeySet().getMembersList().forEach(member -> ids.add(member.getId()));
+        return ids;
+    }
+
+    private void applyKeySet(KeySet keySet) {
+        links.setKeySet(keySet);
+        log.setKeySet(keySet);
+        clock.setKeySet(keySet);
+    }
+
     private void onTick() {
         router.expireRequests();
         waiters.expireWaiters();
@@ -357,17 +382,40 @@ public final class Replica implements ReplicaService {
     }
 
     private void onTransferResponse(TransferResponse response) {
-        transfers.onResponse(response.getRequest().getPurpose(), response.getBlocksCount() > 0);
+        transfers.onResponse(response);
         switch (response.getRequest().getPurpose()) {
             case TRANSFER_PURPOSE_CERTIFY -> stages.publish().execute(() -> certificates.onResponse(response));
             case TRANSFER_PURPOSE_EXECUTE -> pipeline.onFetchResponse(response);
-            case TRANSFER_PURPOSE_REPAIR -> blocks.repair().onResponse(response);
+            case TRANSFER_PURPOSE_REPAIR -> repair.onResponse(response);
             case TRANSFER_PURPOSE_UNSPECIFIED, UNRECOGNIZED -> {}
         }
     }
 
-    private void onCommandsRefused(RefusedBatches refused) {
-        stages.publish().execute(() -> router.onRefused(refused));
+    private void forwardCommands(String leaderId, ForwardedBatches batches) {
+        sendCommandTraffic(
+                leaderId, CommandTraffic.newBuilder().setForwarded(batches).build());
+    }
+
+    private void sendCommandTraffic(String replicaId, CommandTraffic traffic) {
+        if (replicaId.equals(config.replicaId())) {
+            onCommandTraffic(replicaId, traffic);
+        } else {
+            links.send(replicaId, GroupChannel.COMMANDS, traffic.toByteString());
+        }
+    }
+
+    /** Any thread may call this. */
+    private void onCommandTraffic(String senderId, CommandTraffic traffic) {
+        if (traffic.hasRefused()) {
+            stages.publish().execute(() -> router.onRefused(traffic.getRefused()));
+        } else if (!proposer.offerCommands(traffic.getForwarded())) {
+            RefusedBatches refused = RefusedBatches.newBuilder()
+                    .setOrigin(traffic.getForwarded().getOrigin())
+                    .addAllRequestNumbers(traffic.getForwarded().getRequestNumbersList())
+                    .build();
+            sendCommandTraffic(
+                    senderId, CommandTraffic.newBuilder().setRefused(refused).build());
+        }
     }
 
     private final class LogListener implements ReplicatedLog.Listener {

@@ -6,7 +6,6 @@ import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.ArchiveStatus;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
-import dev.troth.proto.ImportSliceRequest;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ReplicaStatus;
 import java.time.Duration;
@@ -62,9 +61,6 @@ public interface ReplicaService {
 
     /** Asks {@code homeId} to send the announcements that it is batching. It ignores an id that is not a peer's. */
     void requestAnnouncements(String homeId);
-
-    /** Takes a part of a slice that an admin supplies. It can also fail with {@code INVALID_ARGUMENT}. */
-    CompletableFuture<Void> importSlice(ImportSliceRequest part);
 
     /** Ends this replica's recovery wait. The future completes when the decision is in the organization's log. */
     CompletableFuture<Void> declareDiskIntact(Caller caller, String reason);

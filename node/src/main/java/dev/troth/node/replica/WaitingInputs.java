@@ -9,11 +9,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WaitingInputs {
     private @Nullable InputPriority priority;
-    private int immediateCount;
 
     /** Returns whether the priority rose, so that the proposer must be woken. */
     synchronized boolean raisePriority(InputPriority queued) {
-        immediateCount += queued == InputPriority.IMMEDIATE ? 1 : 0;
         if (priority != null && !queued.exceeds(priority)) {
             return false;
         }
@@ -21,12 +19,8 @@ final class WaitingInputs {
         return true;
     }
 
-    /** Returns the number of {@link InputPriority#IMMEDIATE} inputs since the previous call. */
-    synchronized int clearPriority() {
-        int count = immediateCount;
-        immediateCount = 0;
+    synchronized void clearPriority() {
         priority = null;
-        return count;
     }
 
     /** Returns null if nothing waits. The input that raised the priority may be in a block already. */

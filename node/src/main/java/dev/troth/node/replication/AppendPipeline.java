@@ -23,37 +23,22 @@ import org.jspecify.annotations.Nullable;
  * leader's progress instead.
  */
 final class AppendPipeline {
-    /** A follower with a slow disk receives this many entries ahead of its syncs, and executes those that others commit. */
-    private static final int MAX_PIPELINED_ENTRY_COUNT = 128;
-
-    /** A follower whose syncs take longer learns of a commit sooner from the leader than by counting its own. */
-    private static final long SLOW_SYNC_MICROS = 10_000;
+    /** A follower syncs once for each append, so one that is further behind gets a batch after its acknowledgement. */
+    private static final int MAX_PIPELINED_ENTRY_COUNT = 3;
 
     private final Supplier<RaftNodeImpl> node;
     private final QuorumGate gate;
-    private final LogWriter writer;
     private final BiConsumer<String, RaftEnvelope.Builder> sender;
     /** The followers whose last acknowledgement had {@code learns_commits}. */
     private final Set<String> learnerIds = new HashSet<>();
 
-    private final Set<String> slowDiskIds = new HashSet<>();
-
-    /** The followers that were sent entries since the last call of {@link #sendHeartbeats}. */
-    private final Set<String> appendedIds = new HashSet<>();
-
-    private LogPosition submittedPosition = LogPosition.EMPTY;
     private long reportedIndex;
     private long reportedSession;
     private boolean committing;
 
-    AppendPipeline(
-            Supplier<RaftNodeImpl> node,
-            QuorumGate gate,
-            LogWriter writer,
-            BiConsumer<String, RaftEnvelope.Builder> sender) {
+    AppendPipeline(Supplier<RaftNodeImpl> node, QuorumGate gate, BiConsumer<String, RaftEnvelope.Builder> sender) {
         this.node = node;
         this.gate = gate;
-        this.writer = writer;
         this.sender = sender;
     }
 
@@ -75,29 +60,13 @@ final class AppendPipeline {
                 && follower.matchIndex() > 0
                 && lastIndex == node.get().state().log().lastLogOrSnapshotIndex()
                 && lastIndex - follower.matchIndex() <= MAX_PIPELINED_ENTRY_COUNT) {
-            appendedIds.add(targetId);
             follower.nextIndex(lastIndex + 1);
             follower.resetRequestBackoff();
         }
     }
 
-    /** Sends an empty append to each follower, except the learners for which a recent append has served as one. */
-    void sendHeartbeats() {
-        for (RaftEndpoint follower : node.get().state().remoteMembers()) {
-            String followerId = ReplicaEndpoint.toId(follower);
-            if (!appendedIds.remove(followerId) || !learnerIds.contains(followerId)) {
-                node.get().sendAppendEntriesRequest(follower);
-            }
-        }
-    }
-
     /** Takes an acknowledgement as it arrives, before the gate has released it. */
     void observeAcknowledgement(String senderId, RaftEnvelope envelope) {
-        if (envelope.getSyncMicros() > SLOW_SYNC_MICROS) {
-            slowDiskIds.add(senderId);
-        } else {
-            slowDiskIds.remove(senderId);
-        }
         if (!envelope.getLearnsCommits()) {
             learnerIds.remove(senderId);
         } else if (learnerIds.add(senderId)) {
@@ -123,8 +92,9 @@ final class AppendPipeline {
         committing = true;
         boolean committed = node.get().tryAdvanceCommitIndex();
         committing = false;
-        if (committed) {
-            announceCommit(state);
+        // With a later entry in flight, a later report carries the commit index.
+        if (committed && state.commitIndex() == state.log().lastLogOrSnapshotIndex() && !isCommitEvident(state)) {
+            sendProgress(state);
         }
         boolean missedNotice = !committed && state.commitIndex() == index && !learnerIds.contains(senderId);
         if (missedNotice || follower.nextIndex() <= state.log().lastLogOrSnapshotIndex()) {
@@ -156,15 +126,8 @@ final class AppendPipeline {
     void reportSync() {
         RaftState state = node.get().state();
         LeaderState leader = state.leaderState();
-        if (leader == null) {
-            return;
-        }
-        LogPosition position = LogPosition.of(state.log().lastLogOrSnapshotEntry());
-        if (!position.equals(submittedPosition)) {
-            submittedPosition = position;
-            writer.runWhenDurable(writer.getLastSequence(), () -> leader.flushedLogIndex(position.index()));
-        }
-        if (leader.flushedLogIndex() > state.commitIndex()
+        if (leader != null
+                && leader.flushedLogIndex() > state.commitIndex()
                 && (leader.flushedLogIndex() != reportedIndex || gate.getSession() != reportedSession)) {
             sendProgress(state);
         }
@@ -174,22 +137,6 @@ final class AppendPipeline {
     FollowerState findFollower(String replicaId) {
         LeaderState leader = node.get().state().leaderState();
         return leader == null ? null : leader.getFollowerStateOrNull(new ReplicaEndpoint(replicaId));
-    }
-
-    private void announceCommit(RaftState state) {
-        // With a later entry in flight, the report of its sync carries the commit index, unless this disk is behind.
-        if (state.commitIndex() > state.leaderState().flushedLogIndex()
-                || (state.commitIndex() == state.log().lastLogOrSnapshotIndex() && !isCommitEvident(state))) {
-            sendProgress(state);
-            return;
-        }
-        for (RaftEndpoint follower : state.remoteMembers()) {
-            long lag = state.commitIndex()
-                    - state.leaderState().getFollowerState(follower).matchIndex();
-            if (lag > 1 || (lag == 1 && slowDiskIds.contains(ReplicaEndpoint.toId(follower)))) {
-                sendProgress(state, follower);
-            }
-        }
     }
 
     /** Returns whether the leader's report of its sync suffices for each learner to commit up to the commit index. */
@@ -203,21 +150,20 @@ final class AppendPipeline {
     private void sendProgress(RaftState state) {
         reportedIndex = state.leaderState().flushedLogIndex();
         reportedSession = gate.getSession();
-        state.remoteMembers().forEach(follower -> sendProgress(state, follower));
-    }
-
-    private void sendProgress(RaftState state, RaftEndpoint follower) {
-        String followerId = ReplicaEndpoint.toId(follower);
-        if (learnerIds.contains(followerId)) {
-            RaftProgress.Builder progress = RaftProgress.newBuilder()
-                    .setSyncedIndex(state.leaderState().flushedLogIndex())
-                    .setCommitIndex(state.commitIndex());
-            sender.accept(
-                    followerId,
-                    RaftEnvelope.newBuilder()
-                            .setTerm(state.term())
-                            .setSession(gate.getSession())
-                            .setProgress(progress));
+        RaftProgress progress = RaftProgress.newBuilder()
+                .setSyncedIndex(reportedIndex)
+                .setCommitIndex(state.commitIndex())
+                .build();
+        for (RaftEndpoint follower : state.remoteMembers()) {
+            String followerId = ReplicaEndpoint.toId(follower);
+            if (learnerIds.contains(followerId)) {
+                sender.accept(
+                        followerId,
+                        RaftEnvelope.newBuilder()
+                                .setTerm(state.term())
+                                .setSession(reportedSession)
+                                .setProgress(progress));
+            }
         }
     }
 }

@@ -29,9 +29,6 @@ final class CommitLearner {
 
     private @Nullable RaftEnvelope ownReport;
 
-    /** How far the log matches that of this term's leader, whether or not it is synced. */
-    private LogPosition matchedPosition = LogPosition.EMPTY;
-
     CommitLearner(Supplier<RaftNodeImpl> node) {
         this.node = node;
     }
@@ -55,13 +52,6 @@ final class CommitLearner {
         }
         ownReport = report;
         return report;
-    }
-
-    void recordMatch(int term, long index) {
-        LogPosition position = new LogPosition(term, index);
-        if (matchedPosition.isBefore(position)) {
-            matchedPosition = position;
-        }
     }
 
     void receiveReport(String senderId, RaftEnvelope report) {
@@ -90,19 +80,20 @@ final class CommitLearner {
     /** Commits the entries that the reports show to be committed, as far as this log is known to match the leader's. */
     void advanceCommitIndex() {
         RaftState state = node.get().state();
-        if (matchedPosition.index() <= state.commitIndex()
-                || matchedPosition.term() != state.term()
+        RaftEnvelope own = ownReport;
+        if (own == null
+                || own.getProgress().getSyncedIndex() <= state.commitIndex()
+                || own.getTerm() != state.term()
                 || state.role() != RaftRole.FOLLOWER) {
             return;
         }
-        long commitIndex =
-                ownReport != null && ownReport.getTerm() == state.term() ? findQuorumIndex(state, ownReport) : 0;
+        long commitIndex = findQuorumIndex(state, own);
         for (RaftEnvelope report : reports.values()) {
-            if (report.getTerm() == state.term()) {
+            if (report.getTerm() == own.getTerm()) {
                 commitIndex = Math.max(commitIndex, report.getProgress().getCommitIndex());
             }
         }
-        commitIndex = Math.min(commitIndex, matchedPosition.index());
+        commitIndex = Math.min(commitIndex, own.getProgress().getSyncedIndex());
         if (commitIndex > state.commitIndex()) {
             state.commitIndex(commitIndex);
             node.get().applyLogEntries();

@@ -1,9 +1,7 @@
 package dev.troth.node.replication;
 
-import com.google.protobuf.ByteString;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
-import dev.troth.node.health.HealthMonitor;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.KeySet;
@@ -26,7 +24,6 @@ final class GroupMember {
     private final Environment environment;
     private final SerialExecutor executor;
     private final GroupMesh mesh;
-    private final HealthMonitor health;
     private final String replicaId;
     private final KeySet initialKeySet;
     private final RestoredLog restored = new RestoredLog();
@@ -37,30 +34,26 @@ final class GroupMember {
     private final boolean hasArchive;
     private final Map<String, Long> answeredIncarnations = new TreeMap<>();
     private @Nullable RaftParticipant participant;
-    private @Nullable LogPosition observedPosition;
-    private @Nullable LogPosition durablePosition;
 
     GroupMember(
             Environment environment,
             SerialExecutor executor,
             GroupMesh mesh,
-            HealthMonitor health,
             String replicaId,
             KeySet initialKeySet,
             LogOptions options,
             CommittedBlocks blocks,
-            LogWriter writer,
             MembershipStore membership,
             boolean hasArchive) {
         this.environment = environment;
         this.executor = executor;
         this.mesh = mesh;
-        this.health = health;
         this.replicaId = replicaId;
         this.initialKeySet = initialKeySet;
         this.hasArchive = hasArchive;
-        LogStore store = new LogStore(environment, options, writer, restored);
-        local = new LocalLog(options, writer, store, membership, blocks, new FailureLatch());
+        FailureLatch failures = new FailureLatch();
+        local = new LocalLog(
+                options, new LogStore(environment, options, failures, restored), membership, blocks, failures);
         mesh.setKeySet(initialKeySet);
         restored.getKeySets().forEach(mesh::setKeySet);
         recovery = new Recovery(replicaId, describeState().build());
@@ -105,9 +98,8 @@ final class GroupMember {
         }
         if (participant != null) {
             participant.advance();
-            observePosition(participant.getLastPosition());
+            recovery.observeOwnPosition(participant.getLastPosition());
         }
-        local.store().startWrites();
     }
 
     LogStatus getStatus() {
@@ -132,17 +124,6 @@ final class GroupMember {
                 participant == null ? List.of() : participant.getCommittedVoterIds());
     }
 
-    /** A replica has recovered only once a power loss cannot take its position back. */
-    private void observePosition(LogPosition position) {
-        if (!recovery.isRecovered() && !position.equals(observedPosition)) {
-            observedPosition = position;
-            local.writer().runWhenDurable(local.writer().getLastSequence(), () -> durablePosition = position);
-        }
-        if (durablePosition != null) {
-            recovery.observeOwnPosition(durablePosition);
-        }
-    }
-
     /** Keeps asking after the handshake has ended, because later answers can lower an unreachable minimum position. */
     private void requestAnswers() {
         if (recovery.isRecovered()) {
@@ -163,13 +144,13 @@ final class GroupMember {
                 participant.repeatRequests();
             }
         }
-        RaftReplicaState.Builder state = describeState().setRecovered(recovery.isRecovered());
-        ByteString answer = request.toBuilder().setState(state).build().toByteString();
         // The requester will wait for the reported position, so it must not be one that a power loss takes back.
-        LogWriter writer = local.writer();
-        if (!writer.isBacklogged()) {
-            writer.runWhenDurable(writer.getLastSequence(), () -> mesh.send(senderId, GroupChannel.RECOVERY, answer));
-        }
+        local.store().flush();
+        RaftReplicaState.Builder state = describeState().setRecovered(recovery.isRecovered());
+        mesh.send(
+                senderId,
+                GroupChannel.RECOVERY,
+                request.toBuilder().setState(state).build().toByteString());
     }
 
     private RaftReplicaState.Builder describeState() {
@@ -207,6 +188,6 @@ final class GroupMember {
                 local.store().getVote(),
                 local.options().batchBytes());
         restored.clear();
-        return new RaftParticipant(environment, executor, mesh, health, local, recovery, gate, initialKeySet, state);
+        return new RaftParticipant(environment, executor, mesh, local, recovery, gate, initialKeySet, state);
     }
 }

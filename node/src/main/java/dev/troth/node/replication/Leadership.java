@@ -2,7 +2,6 @@ package dev.troth.node.replication;
 
 import com.google.protobuf.ByteString;
 import dev.troth.node.group.GroupMesh;
-import dev.troth.node.health.HealthMonitor;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.KeySet;
 import io.microraft.MembershipChangeMode;
@@ -10,7 +9,6 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One term as leader, from the commit of its first entry. It proposes blocks, changes the voters to match the key set,
- * and hands over to another replica. A leader that has resigned never proposes again in its term.
+ * and resigns in favor of a fitter replica. A leader that has resigned never proposes again in its term.
  */
 final class Leadership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
@@ -30,8 +28,7 @@ final class Leadership {
     private final Environment environment;
     private final RaftNodeImpl node;
     private final RaftState state;
-    private final FollowerResponses peers;
-    private final HealthMonitor health;
+    private final PeerHealth peers;
     private final int term;
 
     private long lastProposedHeight;
@@ -40,13 +37,7 @@ final class Leadership {
 
     private record Resignation(ReplicaEndpoint successor, long startNanos) {}
 
-    Leadership(
-            Environment environment,
-            RaftNodeImpl node,
-            FollowerResponses peers,
-            HealthMonitor health,
-            long committedHeight) {
-        this.health = health;
+    Leadership(Environment environment, RaftNodeImpl node, PeerHealth peers, long committedHeight) {
         this.environment = environment;
         this.node = node;
         this.state = node.state();
@@ -107,64 +98,39 @@ final class Leadership {
         }
     }
 
-    /** Starts a handover to a voter in {@code keySet}, if one responds. */
+    void resignIfUnfit(KeySet keySet, PeerHealth.Fitness own) {
+        Optional<PeerHealth.Fitness> best = findSuccessor(keySet).map(peers::getFitness);
+        if (best.isPresent() && own.isMuchWorseThan(best.get())) {
+            resign(keySet, "its " + own + " is much worse than " + best.get());
+        }
+    }
+
+    /** Starts a transfer to the fittest voter in {@code keySet}, if one responds. */
     void resign(KeySet keySet, String reason) {
-        findSuccessor(keySet).ifPresent(successorId -> startHandover(successorId, reason));
+        Optional<String> successorId = findSuccessor(keySet);
+        if (resignation == null && successorId.isPresent()) {
+            LOGGER.info("The leader of term {} resigns in favor of {}: {}", term, successorId.get(), reason);
+            resignation = new Resignation(new ReplicaEndpoint(successorId.get()), environment.getMonotonicNanos());
+        }
     }
 
-    /** Starts a handover unless the successor is degraded too. */
-    void resignToHealthyVoter(KeySet keySet) {
-        findSuccessor(keySet)
-                .filter(successorId -> !health.isDegraded(successorId))
-                .ifPresent(successorId ->
-                        startHandover(successorId, health.isStopping() ? "it is stopping" : "it is degraded"));
-    }
-
-    /** Repeats a handover's trigger, or steps down after its timeout. */
-    void retryHandover() {
+    /** Triggers the successor's election once the log is committed, or steps down after the transfer timeout. */
+    void advanceResignation() {
         if (resignation == null) {
             return;
         }
         if (environment.getMonotonicNanos() - resignation.startNanos() > TRANSFER_TIMEOUT_NANOS) {
             node.toFollower(term);
-        } else {
-            triggerElection(resignation.successor());
+        } else if (state.leadershipTransferState() == null
+                && state.commitIndex() == state.log().lastLogOrSnapshotIndex()) {
+            stepDownIfRefused(node.transferLeadership(resignation.successor()));
         }
-    }
-
-    private void startHandover(String successorId, String reason) {
-        if (resignation == null) {
-            LOGGER.info("The leader of term {} resigns in favor of {}: {}", term, successorId, reason);
-            resignation = new Resignation(new ReplicaEndpoint(successorId), environment.getMonotonicNanos());
-            triggerElection(resignation.successor());
-        }
-    }
-
-    /**
-     * MicroRaft's own transfer waits until the log is committed, which a leader with a bad link learns late or never. The
-     * trigger follows the last append on the same connection, and the successor ignores it unless it has that entry.
-     */
-    private void triggerElection(ReplicaEndpoint successor) {
-        LogPosition position = LogPosition.of(state.log().lastLogOrSnapshotEntry());
-        node.send(
-                successor,
-                EntryCodec.MODELS
-                        .createTriggerLeaderElectionRequestBuilder()
-                        .setGroupId(MessageCodec.GROUP_ID)
-                        .setSender(state.localEndpoint())
-                        .setTerm(term)
-                        .setLastLogTerm(position.term())
-                        .setLastLogIndex(position.index())
-                        .build());
     }
 
     private Optional<String> findSuccessor(KeySet keySet) {
-        List<String> memberIds = GroupMesh.getMemberIds(keySet);
-        return getOtherVoterIds().stream()
-                .filter(id -> memberIds.contains(id) && peers.isResponsive(id))
-                .max(Comparator.comparing((String id) -> !health.isDegraded(id))
-                        .thenComparing(id -> health.getSilenceNanos(id) < health.getTimeoutNanos(id))
-                        .thenComparingLong(peers::getArchivedHeight));
+        List<String> eligibleIds = new ArrayList<>(getOtherVoterIds());
+        eligibleIds.retainAll(GroupMesh.getMemberIds(keySet));
+        return peers.findSuccessor(eligibleIds);
     }
 
     private boolean isRemovable(String removedId) {

@@ -3,7 +3,6 @@ package dev.troth.node.replication;
 /** One replica's copy of the log. */
 record LocalLog(
         LogOptions options,
-        LogWriter writer,
         LogStore store,
         MembershipStore membership,
         CommittedBlocks blocks,

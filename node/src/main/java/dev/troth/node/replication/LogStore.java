@@ -12,9 +12,11 @@ import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,31 +24,33 @@ import org.slf4j.LoggerFactory;
  * Stores Raft state in a {@link WriteAheadLog}. A block is written once: a snapshot refers to the records of its tail,
  * which keeps their segments. Corruption needs no repair protocol of its own, because the valid prefix is an old disk,
  * and every start recovers from one.
- *
- * <p>No method waits for the disk, not even {@link #flush}. Whatever depends on a record waits in the {@link LogWriter}.
  */
 final class LogStore implements RaftStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
+    private static final int SYNC_SAMPLE_COUNT = 4;
 
+    private final Environment environment;
     private final LogOptions options;
-    private final LogWriter writer;
-    private final boolean corrupt;
-    private RaftVote vote;
-    private RaftSnapshot snapshot;
-    private long compactedIndex;
-    private boolean retirementDue = true;
-
-    // Confined to the writer's executor once the constructor has returned.
+    private final FailureLatch failures;
     private final WriteAheadLog log;
+    private final boolean corrupt;
     private final Deque<LoggedBlock> cachedBlocks = new ArrayDeque<>();
+    private final long[] recentSyncNanos = new long[SYNC_SAMPLE_COUNT];
+
+    private LongSummaryStatistics recentSyncs = Arrays.stream(recentSyncNanos).summaryStatistics();
     private long cachedBytes;
-    private RaftVote writtenVote;
+    private long syncCount;
+    private RaftVote vote;
+    private boolean voteSynced;
+    private RaftSnapshot snapshot;
     private long snapshotSegmentNumber;
+    private long compactedIndex;
 
     /** Opens the store and reads its contents into {@code restored}. They are durable when this returns. */
-    LogStore(Environment environment, LogOptions options, LogWriter writer, RestoredLog restored) {
+    LogStore(Environment environment, LogOptions options, FailureLatch failures, RestoredLog restored) {
+        this.environment = environment;
         this.options = options;
-        this.writer = writer;
+        this.failures = failures;
         log = new WriteAheadLog(environment.openDisk("raft"), restored::applyRecord);
         corrupt = log.isCorrupt() || !restored.isComplete();
         if (!restored.isComplete()) {
@@ -59,7 +63,6 @@ final class LogStore implements RaftStore {
                     restored.getLastPosition().index());
         }
         vote = restored.getVote();
-        writtenVote = vote;
         snapshot = restored.getSnapshot();
         snapshotSegmentNumber = restored.getSnapshotSegmentNumber();
         compactedIndex = snapshot.getIndex();
@@ -79,46 +82,48 @@ final class LogStore implements RaftStore {
         return snapshot;
     }
 
-    /** Call it after every task. */
-    void startWrites() {
-        writer.startWrites(this::syncLog);
+    /** Returns the shortest of the last few syncs, which one pause of the process does not affect. */
+    long getMinSyncMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(recentSyncs.getMin());
     }
 
+    /** Returns the longest of the last few syncs, which shows at once that a disk has become slow. */
+    long getMaxSyncMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(recentSyncs.getMax());
+    }
+
+    /** Writes the vote. Call {@link #syncVote} before it has any effect outside this process. */
     void writeVote(RaftVote newVote) {
+        failures.run(() -> append(RaftRecord.newBuilder().setVote(newVote)));
         vote = newVote;
-        writer.submitBarrier(() -> {
-            append(RaftRecord.newBuilder().setVote(newVote));
-            writtenVote = newVote;
-        });
+        voteSynced = false;
     }
 
-    /** Makes {@code manifest} the snapshot. If it is {@code installed}, it replaces all entries. */
+    void syncVote() {
+        if (!voteSynced) {
+            flush();
+        }
+    }
+
+    /** Makes {@code manifest} the durable snapshot. If it is {@code installed}, it replaces all entries. */
     void saveSnapshot(RaftSnapshot manifest, boolean installed) {
         RaftRecord.Builder record = installed
                 ? RaftRecord.newBuilder().setInstalledSnapshot(manifest)
                 : RaftRecord.newBuilder().setLocalSnapshot(manifest);
-        writer.submitWrite(
-                0, () -> snapshotSegmentNumber = append(record).segment().getNumber());
+        long segmentNumber = append(record).segment().getNumber();
+        flush();
         snapshot = manifest;
-        retirementDue = true;
+        snapshotSegmentNumber = segmentNumber;
     }
 
     /** Retires the segments that neither the entries in memory nor the snapshot need. */
     void retireSegments() {
-        if (!retirementDue) {
-            return;
-        }
-        retirementDue = false;
         long index = Math.min(compactedIndex, snapshot.getIndex());
-        long archivedHeight = snapshot.getArchivedHeight();
-        writer.submitWrite(0, () -> {
-            // The snapshot's record may be in the same batch.
-            syncLog();
-            log.retireSegments(segment ->
-                    segment.getNumber() < snapshotSegmentNumber && segment.isCoveredBy(index, archivedHeight));
-        });
+        log.retireSegments(segment -> segment.getNumber() < snapshotSegmentNumber
+                && segment.isCoveredBy(index, snapshot.getArchivedHeight()));
     }
 
+    /** MicroRaft stores a term and then a vote in it; syncing only before the next message saves one sync of the two. */
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
         RaftEndpoint candidate = state.getVotedFor();
@@ -130,33 +135,44 @@ final class LogStore implements RaftStore {
 
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
-        for (LogEntry entry : entries) {
-            Supplier<RaftRecord.Builder> record = () -> RaftRecord.newBuilder().setEntry(EntryCodec.encodeEntry(entry));
-            if (entry.getOperation() instanceof LoggedBlock block) {
-                writeBlock(block, record);
-            } else {
-                writer.submitWrite(0, () -> append(record.get()));
+        failures.run(() -> {
+            for (LogEntry entry : entries) {
+                Segment.Location location = append(RaftRecord.newBuilder().setEntry(EntryCodec.encodeEntry(entry)));
+                if (entry.getOperation() instanceof LoggedBlock block) {
+                    cacheBlock(block, location);
+                }
             }
-        }
+        });
     }
 
     @Override
     public void persistSnapshotChunk(SnapshotChunk chunk) {
-        for (LoggedBlock block : ((SnapshotPart) chunk.getOperation()).blocks()) {
-            if (!block.isStored()) {
-                writeBlock(block, () -> RaftRecord.newBuilder().setTailBlock(block.encode()));
+        failures.run(() -> {
+            for (LoggedBlock block : ((SnapshotPart) chunk.getOperation()).blocks()) {
+                if (!block.isStored()) {
+                    cacheBlock(block, append(RaftRecord.newBuilder().setTailBlock(block.encode())));
+                }
             }
-        }
+        });
     }
 
     @Override
     public void truncateLogEntriesUntil(long index) {
         compactedIndex = index;
-        retirementDue = true;
     }
 
     @Override
-    public void flush() {}
+    public void flush() {
+        failures.run(() -> {
+            if (!log.isSynced()) {
+                long startNanos = environment.getMonotonicNanos();
+                log.sync();
+                recentSyncNanos[(int) (syncCount++ % SYNC_SAMPLE_COUNT)] = environment.getMonotonicNanos() - startNanos;
+                recentSyncs = Arrays.stream(recentSyncNanos).summaryStatistics();
+            }
+        });
+        voteSynced = true;
+    }
 
     /** The record of the next entry or snapshot replaces the truncated entries. */
     @Override
@@ -174,17 +190,6 @@ final class LogStore implements RaftStore {
     @Override
     public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
 
-    private void writeBlock(LoggedBlock block, Supplier<RaftRecord.Builder> record) {
-        block.markSubmitted();
-        writer.submitWrite(block.getSize(), () -> cacheBlock(block, append(record.get())));
-    }
-
-    private void syncLog() {
-        if (!log.isSynced()) {
-            log.sync();
-        }
-    }
-
     private Segment.Location append(RaftRecord.Builder record) {
         if (log.getSegmentLength() >= options.segmentBytes()) {
             startSegment();
@@ -195,7 +200,7 @@ final class LogStore implements RaftStore {
     /** Every segment repeats the vote, so that no segment has to be kept for it. */
     private void startSegment() {
         log.startSegment();
-        log.append(RaftRecord.newBuilder().setVote(writtenVote));
+        log.append(RaftRecord.newBuilder().setVote(vote));
     }
 
     private void cacheBlock(LoggedBlock block, Segment.Location location) {

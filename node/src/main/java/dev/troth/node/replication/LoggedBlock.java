@@ -17,7 +17,6 @@ final class LoggedBlock {
     private final int size;
     private volatile @Nullable ByteString data;
     private volatile Segment.@Nullable Location location;
-    private boolean submitted;
 
     LoggedBlock(long height, ByteString data) {
         this.height = height;
@@ -51,13 +50,8 @@ final class LoggedBlock {
         return size;
     }
 
-    /** Returns whether a record holds the block, or will once the submitted writes have run. */
     boolean isStored() {
-        return submitted || location != null;
-    }
-
-    void markSubmitted() {
-        submitted = true;
+        return location != null;
     }
 
     void setLocation(Segment.Location location) {

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the most recent voters and the roster that a replica has known, in two copies. The copy in the data directory is
  * first written at the first start or when a recovery handshake ends, so its absence shows that the disk was lost. The other is beside the
- * replica's keys, and outlives an erased or rolled-back data directory. Later messages wait until a change is durable.
+ * replica's keys, and outlives an erased or rolled-back data directory.
  */
 final class MembershipStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(MembershipStore.class);
@@ -25,20 +25,16 @@ final class MembershipStore {
     private static final String FILE_NAME = "record";
     private static final String TEMPORARY_FILE_NAME = "record.partial";
 
-    private final LogWriter writer;
     private final GroupMesh mesh;
     private final Copy dataCopy;
     private final Copy hostCopy;
-    private boolean hasDataCopy;
     private VoterSet voters;
     private @Nullable Roster savedRoster;
 
     /** Reads both copies, and merges their rosters into {@code mesh}. */
-    MembershipStore(Environment environment, LogWriter writer, GroupMesh mesh, List<String> initialVoterIds) {
-        this.writer = writer;
+    MembershipStore(Environment environment, GroupMesh mesh, List<String> initialVoterIds) {
         this.mesh = mesh;
         dataCopy = new Copy(environment.openDisk(DIRECTORY_NAME));
-        hasDataCopy = dataCopy.stored != null;
         hostCopy = new Copy(environment.openHostDisk());
         voters = new VoterSet(LogPosition.EMPTY, initialVoterIds);
         for (Copy copy : List.of(dataCopy, hostCopy)) {
@@ -51,14 +47,14 @@ final class MembershipStore {
 
     /** Returns whether this data directory has known the voters of its time. */
     boolean hasDataCopy() {
-        return hasDataCopy;
+        return dataCopy.stored != null;
     }
 
     VoterSet getVoters() {
         return voters;
     }
 
-    /** Stores the mesh's roster, and {@code knownVoters} unless later ones are stored. */
+    /** Durably stores the mesh's roster, and {@code knownVoters} unless later ones are stored. */
     void save(VoterSet knownVoters) {
         voters = voters.selectLatest(knownVoters);
         Roster roster = mesh.getRoster();
@@ -66,15 +62,12 @@ final class MembershipStore {
                 .setVoters(voters.encode())
                 .setRoster(roster.encode())
                 .build();
-        writer.submitBarrier(() -> {
-            hostCopy.write(record);
-            dataCopy.write(record);
-        });
-        hasDataCopy = true;
+        hostCopy.write(record);
+        dataCopy.write(record);
         savedRoster = roster;
     }
 
-    /** Stores a change of the log's voters or of the roster, and the fact that the log has an entry. */
+    /** Durably stores a change of the log's voters or of the roster, and the fact that the log has an entry. */
     void observeLog(VoterSet logVoters) {
         if (voters.position().isBefore(logVoters.position())
                 && (voters.position().equals(LogPosition.EMPTY) || !voters.ids().equals(logVoters.ids()))) {
@@ -84,7 +77,7 @@ final class MembershipStore {
         }
     }
 
-    /** Stores a change of the mesh's roster. */
+    /** Durably stores a change of the mesh's roster. */
     void saveRoster() {
         if (!mesh.getRoster().equals(savedRoster)) {
             save(voters);

@@ -92,17 +92,11 @@ final class QuorumGate {
      * @param otherVoterIds the voters except this replica, which is one
      * @param commitIndex the highest index known to be committed, or -1 on a candidate
      * @param durableIndex the highest index on this replica's own disk
-     * @param maxIndex the highest index that a majority without this replica may commit
      */
-    List<Response> release(
-            int currentTerm, Collection<String> otherVoterIds, long commitIndex, long durableIndex, long maxIndex) {
+    List<Response> release(int currentTerm, Collection<String> otherVoterIds, long commitIndex, long durableIndex) {
         setTerm(currentTerm);
-        long[] indexes = sortIndexes(otherVoterIds, id -> acceptedIndexes.getOrDefault(id, -1L));
-        int quorumRank = indexes.length / 2;
-        long releasedIndex = Math.max(commitIndex, Math.min(indexes[quorumRank], durableIndex));
-        if (quorumRank > 0) {
-            releasedIndex = Math.max(releasedIndex, Math.min(indexes[quorumRank - 1], maxIndex));
-        }
+        long quorumIndex = findQuorumIndex(otherVoterIds, id -> acceptedIndexes.getOrDefault(id, -1L));
+        long releasedIndex = Math.max(commitIndex, Math.min(quorumIndex, durableIndex));
         List<Response> released = new ArrayList<>();
         for (Response response : List.copyOf(withheld.values())) {
             if (response.envelope().getAppendAccepted() <= releasedIndex) {
@@ -119,17 +113,13 @@ final class QuorumGate {
 
     /** Returns the highest index that enough of {@code otherVoterIds} have to form a majority with this replica. */
     static long findQuorumIndex(Collection<String> otherVoterIds, ToLongFunction<String> getIndex) {
-        return sortIndexes(otherVoterIds, getIndex)[otherVoterIds.size() / 2];
-    }
-
-    private static long[] sortIndexes(Collection<String> otherVoterIds, ToLongFunction<String> getIndex) {
         long[] indexes = new long[otherVoterIds.size()];
         int count = 0;
         for (String id : otherVoterIds) {
             indexes[count++] = getIndex.applyAsLong(id);
         }
         Arrays.sort(indexes);
-        return indexes;
+        return indexes[count / 2];
     }
 
     boolean isEmpty() {

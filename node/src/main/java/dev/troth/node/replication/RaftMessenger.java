@@ -1,6 +1,5 @@
 package dev.troth.node.replication;
 
-import com.google.protobuf.ByteString;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.proto.RaftEnvelope;
@@ -26,7 +25,7 @@ final class RaftMessenger implements Transport {
     private final LocalLog local;
     private final Recovery recovery;
     private final QuorumGate gate;
-    private final FollowerResponses peers;
+    private final PeerHealth peers;
     private final Supplier<RaftNodeImpl> node;
 
     private final AppendPipeline pipeline;
@@ -36,15 +35,12 @@ final class RaftMessenger implements Transport {
 
     private @Nullable RaftMessage lastVoteRequest;
 
-    /** The last write that a message has waited for. Later messages wait for it too, and so keep their order. */
-    private long requiredSequence;
-
     RaftMessenger(
             GroupMesh mesh,
             LocalLog local,
             Recovery recovery,
             QuorumGate gate,
-            FollowerResponses peers,
+            PeerHealth peers,
             Supplier<RaftNodeImpl> node) {
         this.mesh = mesh;
         this.local = local;
@@ -52,7 +48,7 @@ final class RaftMessenger implements Transport {
         this.gate = gate;
         this.peers = peers;
         this.node = node;
-        this.pipeline = new AppendPipeline(node, gate, local.writer(), this::sendEnvelope);
+        this.pipeline = new AppendPipeline(node, gate, this::sendEnvelope);
         this.learner = new CommitLearner(node);
     }
 
@@ -84,10 +80,6 @@ final class RaftMessenger implements Transport {
     }
 
     void receive(String senderId, RaftEnvelope envelope) {
-        if ((envelope.hasAppend() || envelope.hasSnapshotOffer())
-                && local.writer().isBacklogged()) {
-            return;
-        }
         peers.recordMessage(senderId, envelope);
         if (gate.observeGeneration(senderId, envelope.getGeneration())) {
             repeatRequests();
@@ -145,23 +137,15 @@ final class RaftMessenger implements Transport {
         }
         List<String> otherVoterIds = ReplicaEndpoint.toIds(state.remoteVotingMembers());
         if (leader == null) {
-            gate.release(state.term(), otherVoterIds, -1, 0, 0)
-                    .forEach(vote -> deliver(vote.senderId(), vote.envelope()));
+            gate.release(state.term(), otherVoterIds, -1, 0).forEach(vote -> deliver(vote.senderId(), vote.envelope()));
             return;
         }
-        // The followers commit without the leader's disk, as long as the blocks that wait for it fit in memory.
-        long durableIndex = leader.flushedLogIndex();
-        long maxIndex = local.writer().isBacklogged() ? durableIndex : Long.MAX_VALUE;
-        for (var response : gate.release(state.term(), otherVoterIds, state.commitIndex(), durableIndex, maxIndex)) {
+        for (var response : gate.release(state.term(), otherVoterIds, state.commitIndex(), leader.flushedLogIndex())) {
             // A vote that arrived with the deciding one is still withheld.
             if (response.envelope().hasAppendAccepted()) {
                 pipeline.applyAcknowledgement(response.senderId(), response.envelope());
             }
         }
-    }
-
-    void sendHeartbeats() {
-        pipeline.sendHeartbeats();
     }
 
     /** Repeats the outstanding requests after a new session has invalidated their responses. */
@@ -189,27 +173,15 @@ final class RaftMessenger implements Transport {
         boolean countable = handledEnvelope.hasReceiverGeneration()
                 && handledEnvelope.getReceiverGeneration() == gate.getGeneration();
         sendEnvelope(leaderId, envelope.setLearnsCommits(countable));
-        learner.recordMatch(envelope.getTerm(), envelope.getAppendAccepted());
-        if (countable) {
-            RaftEnvelope acknowledgement = envelope.build();
-            local.writer()
-                    .runWhenDurable(local.writer().getLastSequence(), () -> reportSync(leaderId, acknowledgement));
-        }
-    }
-
-    private void reportSync(String leaderId, RaftEnvelope acknowledgement) {
-        if (acknowledgement.getGeneration() != gate.getGeneration()) {
-            return;
-        }
-        RaftEnvelope report = learner.recordAcknowledgement(
-                acknowledgement.getTerm(), acknowledgement.getSession(), acknowledgement.getAppendAccepted());
+        RaftEnvelope report = countable
+                ? learner.recordAcknowledgement(envelope.getTerm(), envelope.getSession(), envelope.getAppendAccepted())
+                : null;
         String nextId = learner.findNextFollowerId(leaderId, mesh::isConnected);
         if (report != null && nextId != null) {
             sendEnvelope(nextId, report.toBuilder());
         }
     }
 
-    /** An acknowledgement leaves once every write is durable, and another message once the vote and the membership are. */
     private void sendEnvelope(String targetId, RaftEnvelope.Builder envelope) {
         RaftState state = node.get().state();
         LogPosition position = LogPosition.of(state.log().lastLogOrSnapshotEntry());
@@ -221,24 +193,17 @@ final class RaftMessenger implements Transport {
         if (envelope.hasAppendRejected()) {
             envelope.getAppendRejectedBuilder().setLastLogIndex(position.index());
         }
+        local.store().syncVote();
         local.membership().observeLog(new VoterSet(position, ReplicaEndpoint.toIds(state.votingMembers())));
         if (envelope.hasAppendAccepted() || envelope.hasVoteGranted()) {
             envelope.setSession(handledEnvelope.getSession());
         } else if (!envelope.hasProgress()) {
             envelope.setSession(gate.getSession());
         }
-        LogWriter writer = local.writer();
         envelope.setGeneration(gate.getGeneration())
                 .setArchivedHeight(local.blocks().getArchivedHeight())
-                .setSyncMicros(writer.getMaxSyncMicros());
-        requiredSequence = Math.max(
-                requiredSequence,
-                envelope.hasAppendAccepted() ? writer.getLastSequence() : writer.getBarrierSequence());
-        // A backlogged writer accepts no appends, which bounds the acknowledgements that wait.
-        if (requiredSequence <= writer.getDurableSequence() || envelope.hasAppendAccepted() || !writer.isBacklogged()) {
-            ByteString bytes = envelope.build().toByteString();
-            writer.runWhenDurable(requiredSequence, () -> mesh.send(targetId, GroupChannel.RAFT, bytes));
-        }
+                .setSyncMicros(local.store().getMaxSyncMicros());
+        mesh.send(targetId, GroupChannel.RAFT, envelope.build().toByteString());
     }
 
     private void deliver(String senderId, RaftEnvelope envelope) {

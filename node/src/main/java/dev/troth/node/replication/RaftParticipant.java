@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
-import dev.troth.node.health.HealthMonitor;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.KeySet;
@@ -30,11 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class RaftParticipant {
     private final Environment environment;
     private final GroupMesh mesh;
-    private final HealthMonitor health;
-    private final LeaderTenure tenure;
     private final LocalLog local;
     private final KeySet initialKeySet;
-    private final FollowerResponses peers;
+    private final PeerHealth peers;
     private final RaftMessenger messenger;
     private final BlockStateMachine stateMachine;
     private final RaftTimers timers;
@@ -47,7 +44,6 @@ final class RaftParticipant {
             Environment environment,
             SerialExecutor executor,
             GroupMesh mesh,
-            HealthMonitor health,
             LocalLog local,
             Recovery recovery,
             QuorumGate gate,
@@ -55,15 +51,13 @@ final class RaftParticipant {
             RestoredRaftState restoredState) {
         this.environment = environment;
         this.mesh = mesh;
-        this.health = health;
         this.local = local;
         this.initialKeySet = initialKeySet;
-        tenure = new LeaderTenure(environment::getMonotonicNanos);
         revoker = new Revoker(mesh, local.blocks());
-        peers = new FollowerResponses(environment);
+        peers = new PeerHealth(environment);
         messenger = new RaftMessenger(mesh, local, recovery, gate, peers, this::getNode);
         stateMachine = new BlockStateMachine(local, () -> getNode().state(), mesh::setKeySet);
-        timers = new RaftTimers(environment, executor, local.writer()::getMinSyncMicros);
+        timers = new RaftTimers(environment, executor, local.store()::getMinSyncMicros);
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(MessageCodec.GROUP_ID)
                 .setRestoredState(restoredState)
@@ -77,7 +71,7 @@ final class RaftParticipant {
                 .build();
         // The executor runs the start inline, so this does not block; it throws if the start failed.
         node.start().join();
-        electionTrigger = new ElectionTrigger(environment, executor, node, timers, health, tenure);
+        electionTrigger = new ElectionTrigger(executor, node, timers);
     }
 
     int getTerm() {
@@ -122,10 +116,8 @@ final class RaftParticipant {
     }
 
     void receive(String senderId, RaftEnvelope envelope) {
-        if (electionTrigger.admitMessage(envelope)) {
-            messenger.receive(senderId, envelope);
-            electionTrigger.onMessage(senderId, envelope);
-        }
+        messenger.receive(senderId, envelope);
+        electionTrigger.onMessage(senderId);
     }
 
     void onDisconnected(String senderId) {
@@ -153,26 +145,8 @@ final class RaftParticipant {
         }
     }
 
-    /** Replaces a failed or degraded leader. Call it after each tick of the {@link HealthMonitor}. */
-    void checkLeader() {
-        timers.runBackoffTask();
-        electionTrigger.onTick();
-        if (leadership == null) {
-            return;
-        }
-        if (leadership.hasResigned()) {
-            leadership.retryHandover();
-        } else if (health.isStopping() || (health.isDegraded() && tenure.hasMinimumElapsed())) {
-            leadership.resignToHealthyVoter(getLoggedKeySet());
-        }
-    }
-
     /** Does the leader's periodic work. */
     void tick() {
-        if (node.state().leaderState() == null || node.demoteToFollowerIfQuorumHeartbeatTimeoutElapsed()) {
-            return;
-        }
-        messenger.sendHeartbeats();
         if (leadership == null) {
             return;
         }
@@ -186,14 +160,19 @@ final class RaftParticipant {
             leadership.reconcileVoters(keySet);
         }
         leadership.proposeKeySet(mesh.getKeySet(), keySet);
+        leadership.resignIfUnfit(
+                keySet,
+                new PeerHealth.Fitness(
+                        local.blocks().getArchivedHeight(), local.store().getMinSyncMicros()));
     }
 
     void advance() {
         timers.advanceClock();
         messenger.advanceQuorums();
         updateLeadership();
-        if (node.state().leader() != null) {
-            tenure.observeLeader(getTerm());
+        if (leadership != null) {
+            leadership.advanceResignation();
+            updateLeadership();
         }
         local.failures().throwIfFailed();
         if (node.getStatus() == RaftNodeStatus.TERMINATED) {
@@ -210,8 +189,7 @@ final class RaftParticipant {
         if (leadership == null
                 && state.leaderState() != null
                 && state.commitIndex() == getLastPosition().index()) {
-            leadership = new Leadership(
-                    environment, node, peers, health, local.blocks().getHeight());
+            leadership = new Leadership(environment, node, peers, local.blocks().getHeight());
         }
     }
 

@@ -5,7 +5,6 @@ import com.google.protobuf.Parser;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.node.group.GroupMessages;
-import dev.troth.node.health.HealthMonitor;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.KeySet;
@@ -13,6 +12,7 @@ import dev.troth.proto.RaftEntry;
 import dev.troth.proto.RaftEnvelope;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.StateProbe;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The thread-safe interface to a {@link GroupMember}: it moves calls and messages to one executor, and reports changes. */
 public final class RaftReplicatedLog implements ReplicatedLog {
-    /** Raft's heartbeats and other periodic work run every 100 ms. */
-    private static final int HEALTH_TICKS_PER_HEARTBEAT = 4;
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
-    /** Messages that arrive while this much is waiting for the executor are dropped; their senders repeat them. */
+    /** Messages that arrive while this much is waiting for a stalled disk are dropped; their senders repeat them. */
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
     private static final int QUEUED_MESSAGE_OVERHEAD_BYTES = 256;
@@ -38,16 +37,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private final LogOptions options;
     private final SerialExecutor executor;
     private final CommittedBlocks blocks = new CommittedBlocks();
-    private final HealthMonitor health;
-    private final LogWriter writer;
     private final ReadHeights readHeights;
     private final AtomicLong queuedBytes = new AtomicLong();
 
     private @Nullable GroupMember member;
     private @Nullable Listener listener;
     private long reportedLeadingTerm;
-    private long tickCount;
-    private volatile long executedHeight;
     private volatile LogStatus status =
             new LogStatus(ReplicaRole.REPLICA_ROLE_RECOVERING, 0, null, 0, "reading the log from disk", List.of());
 
@@ -64,8 +59,6 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         this.initialKeySet = initialKeySet;
         this.options = options;
         executor = new ObservedExecutor(environment.createGroupIoExecutor("raft"), this::reportChanges);
-        health = new HealthMonitor(environment, mesh, replicaId);
-        writer = new LogWriter(environment, executor);
         readHeights = new ReadHeights(environment, executor, mesh, replicaId, this::getParticipant);
         mesh.setDisconnectListener(senderId ->
                 executor.execute(() -> runIfParticipating(participant -> participant.onDisconnected(senderId))));
@@ -81,23 +74,16 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     @Override
     public void start(Listener logListener, boolean hasArchive) {
         // This precedes the first connection, so that a revoked replica is never trusted again after a restart.
-        var membership = new MembershipStore(environment, writer, mesh, GroupMesh.getMemberIds(initialKeySet));
+        var membership = new MembershipStore(environment, mesh, GroupMesh.getMemberIds(initialKeySet));
         executor.execute(() -> {
             listener = logListener;
             GroupMember started = new GroupMember(
-                    environment,
-                    executor,
-                    mesh,
-                    health,
-                    replicaId,
-                    initialKeySet,
-                    options,
-                    blocks,
-                    writer,
-                    membership,
-                    hasArchive);
+                    environment, executor, mesh, replicaId, initialKeySet, options, blocks, membership, hasArchive);
             member = started;
-            executor.repeat(HealthMonitor.TICK_INTERVAL, () -> onTick(started));
+            executor.repeat(TICK_INTERVAL, () -> {
+                readHeights.retryRound();
+                started.tick();
+            });
         });
     }
 
@@ -127,16 +113,6 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public void setExecutedHeight(long height) {
-        executedHeight = height;
-    }
-
-    @Override
-    public HealthMonitor getHealth() {
-        return health;
-    }
-
-    @Override
     public void setKeySet(KeySet keySet) {
         mesh.setKeySet(keySet);
     }
@@ -158,18 +134,6 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     @Override
     public LogStatus getStatus() {
         return status;
-    }
-
-    private void onTick(GroupMember started) {
-        health.tick(
-                status.leaderId(),
-                new HealthMonitor.Progress(
-                        blocks.getHeight(), executedHeight, writer.getLastSequence(), writer.getDurableSequence()));
-        runIfParticipating(RaftParticipant::checkLeader);
-        readHeights.retryRound();
-        if (++tickCount % HEALTH_TICKS_PER_HEARTBEAT == 0) {
-            started.tick();
-        }
     }
 
     private <T> void register(GroupChannel channel, Parser<T> parser, BiConsumer<String, T> receiver) {

@@ -4,9 +4,7 @@ import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
-import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.HeartbeatTask;
-import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.impl.task.PreVoteTimeoutTask;
 import java.time.Clock;
@@ -16,30 +14,26 @@ import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * MicroRaft's executor and clock. Its timeouts are configured in whole seconds, so its time runs ten times as fast as
- * real time. It drops MicroRaft's heartbeat and pre-vote timers, which {@link RaftParticipant} and {@link ElectionTrigger} replace.
+ * MicroRaft's executor and clock. Its heartbeats are configured in whole seconds, so its time runs ten times as fast as
+ * real time: heartbeats every 100 ms, and an election after 400 ms without one.
  */
 final class RaftTimers implements RaftNodeExecutor, InstantSource {
-    /** A leader steps down after this long without a majority's responses, and a follower suspects one that sends no append. */
-    static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(400);
-
     private static final int TIME_SCALE = 10;
-    private static final Duration SCALED_HEARTBEAT_TIMEOUT = HEARTBEAT_TIMEOUT.multipliedBy(TIME_SCALE);
+    private static final Duration SCALED_HEARTBEAT_TIMEOUT = Duration.ofSeconds(4);
 
     /** A longer gap between readings is a pause of this process, which is no evidence that another replica failed. */
     private static final long MAX_CLOCK_STEP_NANOS = Duration.ofMillis(150).toNanos();
 
-    /** Syncs delay acknowledgements, so the clock slows in proportion when they take longer than this. */
+    /** Syncs delay heartbeats, so the clock slows in proportion when they take longer than this. */
     private static final long FAST_SYNC_MICROS = 50_000;
 
     private final Environment environment;
     private final SerialExecutor executor;
     private final LongSupplier syncMicros;
     private long lastReadNanos;
-    private @Nullable Runnable backoffTask;
+    private long heartbeatTaskResumeNanos;
 
     // MicroRaft takes time 0 for its last heartbeat until it receives one; that must already have timed out.
     private Instant now = Instant.EPOCH.plus(Duration.ofHours(1));
@@ -49,6 +43,7 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
         this.executor = executor;
         this.syncMicros = syncMicros;
         this.lastReadNanos = environment.getMonotonicNanos();
+        this.heartbeatTaskResumeNanos = lastReadNanos;
     }
 
     static RaftConfig createConfig(LogOptions options) {
@@ -81,17 +76,10 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
         now = now.plus(SCALED_HEARTBEAT_TIMEOUT);
     }
 
-    /** MicroRaft schedules that task one health tick after each append, so it shares the tick's wake-up. */
-    void runBackoffTask() {
-        Runnable task = backoffTask;
-        backoffTask = null;
-        if (task != null) {
-            task.run();
-        }
-    }
-
-    long getSyncNanos() {
-        return TimeUnit.MICROSECONDS.toNanos(syncMicros.getAsLong());
+    /** Returns the least real time until a heartbeat that this clock stamped with {@code received} times out. */
+    Duration getRemainingTimeout(Instant received) {
+        return Duration.between(instant(), received.plus(SCALED_HEARTBEAT_TIMEOUT))
+                .dividedBy(TIME_SCALE);
     }
 
     @Override
@@ -106,29 +94,40 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
         task.run();
     }
 
-    /** Drops a {@link FlushTask}, which would take the whole log for durable. {@link AppendPipeline} replaces it. */
     @Override
     public void submit(Runnable task) {
-        if (!(task instanceof FlushTask)) {
-            executor.execute(task);
-        }
+        executor.execute(task);
     }
 
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
-        if (task instanceof HeartbeatTask || task instanceof PreVoteTimeoutTask) {
-            return;
-        }
-        if (task instanceof LeaderBackoffResetTask) {
-            backoffTask = task;
-            return;
-        }
         long nanos = unit.toNanos(delay) / TIME_SCALE;
-        if (task instanceof LeaderElectionTimeoutTask) {
+        if (task instanceof HeartbeatTask) {
+            // Followers check for a timeout in this task. Without jitter, those that started together split their
+            // votes.
+            nanos -= environment.getRandom().nextLong(nanos / 4);
+            executor.schedule(Duration.ofNanos(nanos), () -> runHeartbeatTask(task));
+            return;
+        }
+        if (task instanceof LeaderElectionTimeoutTask || task instanceof PreVoteTimeoutTask) {
             // A vote takes a sync, so an election on slow disks needs a longer timeout to finish.
-            nanos += 2 * getSyncNanos();
+            nanos += 2 * TimeUnit.MICROSECONDS.toNanos(syncMicros.getAsLong());
             nanos += environment.getRandom().nextLong(nanos);
         }
         executor.schedule(Duration.ofNanos(nanos), task);
+    }
+
+    /** Keeps MicroRaft's periodic check from starting a pre-vote for {@code duration}. */
+    void postponeHeartbeatTask(Duration duration) {
+        heartbeatTaskResumeNanos = environment.getMonotonicNanos() + duration.toNanos();
+    }
+
+    private void runHeartbeatTask(Runnable task) {
+        long remainingNanos = heartbeatTaskResumeNanos - environment.getMonotonicNanos();
+        if (remainingNanos > 0) {
+            executor.schedule(Duration.ofNanos(remainingNanos), task);
+        } else {
+            task.run();
+        }
     }
 }

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadHeights {
     private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(20);
 
     private final Environment environment;
     private final Executor executor;
@@ -110,7 +109,7 @@ final class ReadHeights {
 
     /** Repeats the probes of the current round, or fails it after its timeout. */
     void retryRound() {
-        if (round == null || environment.getMonotonicNanos() - round.startNanos() < MIN_RETRY_DELAY.toNanos()) {
+        if (round == null) {
             return;
         }
         if (environment.getMonotonicNanos() - round.startNanos() < ROUND_TIMEOUT.toNanos()) {

@@ -1,7 +1,6 @@
 package dev.troth.node.replication;
 
 import com.google.protobuf.ByteString;
-import dev.troth.node.health.HealthMonitor;
 import dev.troth.proto.KeySet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ public interface ReplicatedLog {
     void propose(long term, ByteString block);
 
     /**
-     * Returns the committed block at {@code height}, which is durable on a majority of the disks, or null if the log no
+     * Returns the committed block at {@code height}, which is durable on this replica's disk, or null if the log no
      * longer holds it. In that case some replica has reported it through {@link #setArchivedHeight}.
      */
     @Nullable
@@ -39,11 +38,6 @@ public interface ReplicatedLog {
 
     /** Reports that this replica's archive durably holds every block up to {@code height}. */
     void setArchivedHeight(long height);
-
-    /** Reports that this replica has executed every block up to {@code height}. One that lags the others does not lead. */
-    void setExecutedHeight(long height);
-
-    HealthMonitor getHealth();
 
     /** Reports the latest certified key set. The leader changes the group's members to match it. */
     void setKeySet(KeySet keySet);

@@ -18,19 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-    /** A log of larger records soon reuses its segments, and zeros would double the bytes that it writes until then. */
-    private static final int MAX_SMALL_RECORD_BYTES = 16 << 10;
-
-    /** Each start begins a segment, and an idle replica should not pay for its zeros. */
-    private static final int MIN_EXTENDED_LENGTH = 64 << 10;
-
-    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10);
-
     private final long number;
     private final DiskFile file;
     private long length;
     private long syncedLength;
-    private long fileSize;
     private long maxIndex;
     private long maxHeight;
     private boolean closed;
@@ -41,7 +32,6 @@ final class Segment {
     Segment(long number, DiskFile file) {
         this.number = number;
         this.file = file;
-        this.fileSize = file.getSize();
     }
 
     static int getStoredSize(RaftRecord record) {
@@ -79,21 +69,7 @@ final class Segment {
         }
         buffer.putInt(0, size).putInt(Integer.BYTES, computeChecksum(buffer.slice(HEADER_BYTES, size)));
         file.write(length, buffer);
-        Location location = advance(record);
-        if (length > Math.max(fileSize, MIN_EXTENDED_LENGTH) && size <= MAX_SMALL_RECORD_BYTES) {
-            extendWithZeros();
-        }
-        return location;
-    }
-
-    /**
-     * On a journaling file system, a sync that extends the file takes twice as long as one that overwrites it
-     * (journal/block-overhead.md). A length of zero is no valid record.
-     */
-    private void extendWithZeros() {
-        int zeroCount = (int) Math.min(length / 2, ZEROS.capacity());
-        file.write(length, ZEROS.slice(0, zeroCount));
-        fileSize = length + zeroCount;
+        return advance(record);
     }
 
     /** Extends the valid records by {@code record}, which the file holds at {@link #getLength}. */

@@ -14,12 +14,6 @@ public interface Connection {
     /** Queues {@code frame}, also before the connection has opened. Does nothing once it has closed. */
     void send(ByteString frame);
 
-    /** Queues two frames, and writes them together if it can. */
-    default void send(ByteString first, ByteString second) {
-        send(first);
-        send(second);
-    }
-
     /** Returns the bytes queued and not yet written to the socket. The sender uses it to bound that queue. */
     long getQueuedBytes();
 

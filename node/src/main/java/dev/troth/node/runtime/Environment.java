@@ -23,8 +23,8 @@ public interface Environment {
 
     /**
      * Creates an executor that may share one thread with the others of its kind and with the connections inside the
-     * organization, so that a frame is received, handled and answered without waking another thread. A long task
-     * delays that traffic, so its tasks must not wait for a disk.
+     * organization, so that a frame is received, handled and answered without waking another thread. A long task, such
+     * as a sync, then delays that traffic.
      */
     default SerialExecutor createGroupIoExecutor(String name) {
         return createExecutor(name);
@@ -37,8 +37,6 @@ public interface Environment {
     Disk openHostDisk();
 
     StateStore openStateStore();
-
-    StateCopies getStateCopies();
 
     Network getNetwork();
 

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 
 /**
  * A file that makes the next start delete a corrupt state store. The replica then re-executes its archive and compares
@@ -32,16 +31,6 @@ record CorruptionMarker(Path directory) {
                     + " hours; replace the disk, or delete " + completed + " to allow another rebuild");
         }
         Files.writeString(directory.resolve(PENDING_FILE), cause + "\n");
-    }
-
-    /** Lets the store that replaces this one count its last corruption. */
-    void moveHistoryTo(Path replacement) throws IOException {
-        for (String name : List.of(COMPLETED_FILE, PENDING_FILE)) {
-            if (Files.exists(directory.resolve(name))) {
-                Files.move(
-                        directory.resolve(name), replacement.resolve(COMPLETED_FILE), StandardCopyOption.ATOMIC_MOVE);
-            }
-        }
     }
 
     /** The store must be closed. The marker is renamed last, so an interrupted deletion is repeated. */

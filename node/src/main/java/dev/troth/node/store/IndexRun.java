@@ -28,8 +28,8 @@ final class IndexRun implements AutoCloseable {
 
         final transient IndexRun run;
 
-        CorruptLineException(IndexRun run, String part) {
-            super(part + " of " + run.file.getPath() + " is corrupt or unreadable");
+        CorruptLineException(IndexRun run, long lineIndex) {
+            super("line=" + lineIndex + " of " + run.file.getPath() + " is corrupt");
             this.run = run;
         }
     }
@@ -55,13 +55,11 @@ final class IndexRun implements AutoCloseable {
     /** Returns null if the file is truncated, has another layout or belongs to another store. */
     static @Nullable IndexRun openIfValid(RunFile file, long seed) throws IOException {
         IndexRun run = new IndexRun(file, seed);
-        try {
-            run.readLine(file.getHomeSlotCount() / SLOTS_PER_LINE, new long[SLOTS_PER_LINE]);
+        if (run.tryReadLine(file.getHomeSlotCount() / SLOTS_PER_LINE, new long[SLOTS_PER_LINE])) {
             return run;
-        } catch (CorruptLineException _) {
-            run.close();
-            return null;
         }
+        run.close();
+        return null;
     }
 
     static IndexRun indexPacks(Path directory, long seed, long firstPack, List<byte[]> packs, KeyHasher hasher)
@@ -116,14 +114,6 @@ final class IndexRun implements AutoCloseable {
 
     /** Verifies every line that it reads: the kernel may have evicted the line and read it again since its last use. */
     void findCandidates(long[] hashes, List<Candidate> output) throws IOException {
-        try {
-            searchLines(hashes, output);
-        } catch (InternalError _) {
-            throw new CorruptLineException(this, "a page");
-        }
-    }
-
-    private void searchLines(long[] hashes, List<Candidate> output) throws IOException {
         long packMask = file.getPackMask();
         // No branch in this loop depends on a loaded slot, so the processor overlaps the cache misses.
         long[] homeEntries = new long[hashes.length];
@@ -139,7 +129,7 @@ final class IndexRun implements AutoCloseable {
             int slotIndex = (int) (homeSlot - lineIndex * SLOTS_PER_LINE);
             readLine(lineIndex, line);
             if (line[slotIndex] != homeEntries[index]) {
-                throw new CorruptLineException(this, "line=" + lineIndex);
+                throw new CorruptLineException(this, lineIndex);
             }
             while (line[slotIndex] != EMPTY_SLOT && (line[slotIndex] & ~packMask) <= fingerprint) {
                 if ((line[slotIndex] & ~packMask) == fingerprint) {
@@ -158,18 +148,9 @@ final class IndexRun implements AutoCloseable {
         arena.close();
     }
 
-    /**
-     * A page that is unreadable, or beyond the end of a truncated file, raises SIGBUS. Compiled code then continues with an
-     * arbitrary value, which fails the checksum, and gets an {@link InternalError} at the latest when it next returns from the JVM.
-     */
     private void readLine(long lineIndex, long[] line) throws IOException {
-        try {
-            if (!tryReadLine(lineIndex, line)) {
-                // Capturing the stack trace enters the JVM.
-                throw new CorruptLineException(this, "line=" + lineIndex);
-            }
-        } catch (InternalError _) {
-            throw new CorruptLineException(this, "a page");
+        if (!tryReadLine(lineIndex, line)) {
+            throw new CorruptLineException(this, lineIndex);
         }
     }
 

@@ -2,8 +2,6 @@ package dev.troth.node.store;
 
 import dev.troth.core.store.KeyHasher;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,7 +12,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,14 +30,11 @@ final class PackIndex implements AutoCloseable {
     private static final int MAX_REBUILD_COUNT = 64;
 
     private static final int REINDEX_BATCH_SIZE = 4_096;
-    /** Each holds a batch of 16 MiB. */
-    private static final int REINDEX_THREAD_COUNT = 8;
-
     private static final Logger LOGGER = LoggerFactory.getLogger(PackIndex.class);
 
-    /** Reads the stored packs in [{@code firstPack}, {@code endPack}). Any thread may call it. */
+    /** Reads a stored pack. Any thread may call it. */
     interface PackReader {
-        List<byte[]> readPacks(long firstPack, long endPack) throws IOException;
+        byte[] readPack(long packNumber) throws IOException;
     }
 
     private final Path directory;
@@ -167,31 +161,15 @@ final class PackIndex implements AutoCloseable {
     }
 
     private List<IndexRun> indexStoredPacks(long firstPack, long endPack) throws IOException {
-        List<CompletableFuture<IndexRun>> batches = new ArrayList<>();
-        // Closing waits for every batch, so none reads a database that a failure has closed.
-        try (ExecutorService threads = Executors.newFixedThreadPool(REINDEX_THREAD_COUNT)) {
-            LongStream.iterate(firstPack, first -> first < endPack, first -> first + REINDEX_BATCH_SIZE)
-                    .forEach(first -> batches.add(CompletableFuture.supplyAsync(
-                            () -> indexBatch(first, Math.min(endPack, first + REINDEX_BATCH_SIZE)), threads)));
-        }
         List<IndexRun> indexed = new ArrayList<>();
-        for (CompletableFuture<IndexRun> batch : batches) {
-            if (batch.isCompletedExceptionally()) {
-                throw new IOException(batch.exceptionNow().getMessage(), batch.exceptionNow());
-            } else if (!batch.isDone()) {
-                throw new InterruptedIOException("the index was closed");
+        for (long start = firstPack; start < endPack; start += REINDEX_BATCH_SIZE) {
+            List<byte[]> packs = new ArrayList<>();
+            for (long number = start; number < Math.min(endPack, start + REINDEX_BATCH_SIZE); number++) {
+                packs.add(reader.readPack(number));
             }
-            indexed.add(batch.resultNow());
+            indexed.add(IndexRun.indexPacks(directory, seed, start, packs, hasher));
         }
         return indexed;
-    }
-
-    private IndexRun indexBatch(long firstPack, long endPack) {
-        try {
-            return IndexRun.indexPacks(directory, seed, firstPack, reader.readPacks(firstPack, endPack), hasher);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e.getMessage(), e);
-        }
     }
 
     private void appendRuns(List<IndexRun> added, long endPack) {

@@ -6,10 +6,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -43,7 +42,7 @@ final class PackStore implements AutoCloseable {
                 : ByteBuffer.wrap(metadata).getLong(0);
         packCount = metadata == null ? 0 : ByteBuffer.wrap(metadata).getLong(Long.BYTES);
         hasher = new KeyHasher(seed);
-        index = new PackIndex(directory, seed, hasher, this::readPacks, packCount);
+        index = new PackIndex(directory, seed, hasher, this::readPack, packCount);
         try {
             index.indexMissingPacks(packCount);
         } catch (IOException e) {
@@ -89,28 +88,16 @@ final class PackStore implements AutoCloseable {
         return Arrays.asList(values);
     }
 
-    /** Returns the keys of all packs. Must not run during {@link #writeBatch}. */
-    KeyRange getKeyRange() {
-        return new KeyRange(getPackKey(0), getPackKey(packCount));
+    /** Must not run during {@link #writeBatch}. */
+    void visitPacks(Consumer<byte[]> visitor) throws IOException {
+        for (long packNumber = 0; packNumber < packCount; packNumber++) {
+            visitor.accept(readPack(packNumber));
+        }
     }
 
     @Override
     public void close() {
         index.close();
-    }
-
-    private List<byte[]> readPacks(long firstPack, long endPack) throws IOException {
-        List<byte[]> packs = new ArrayList<>();
-        try {
-            new KeyRange(getPackKey(firstPack), getPackKey(endPack))
-                    .visitRows(database, row -> packs.add(Objects.requireNonNull(row.value())));
-        } catch (RocksDBException e) {
-            throw new IOException(e.getMessage(), e);
-        }
-        if (packs.size() != endPack - firstPack) {
-            throw new IOException("a pack with a number from " + firstPack + " to " + (endPack - 1) + " is missing");
-        }
-        return packs;
     }
 
     private byte[] readPack(long packNumber) throws IOException {

@@ -3,7 +3,6 @@ package dev.troth.node.store;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.Packs;
-import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateStore;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import java.io.IOException;
@@ -12,8 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -21,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
-import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Filter;
@@ -46,10 +42,7 @@ import org.rocksdb.WriteOptions;
 public final class RocksStateStore implements StateStore {
     private static final long MEMTABLE_BYTES = 32 << 20;
     private static final long CACHE_BYTES = 128 << 20;
-    private static final long PARTITION_BYTES = 4 << 20;
     private static final double BLOOM_BITS_PER_KEY = 12;
-
-    private static final Set<String> READING_VERBS = Set.of("open", "read", "scan", "verify");
 
     static {
         loadNativeLibrary();
@@ -124,27 +117,11 @@ public final class RocksStateStore implements StateStore {
     }
 
     @Override
-    public void visitRows(byte[] start, byte[] end, Consumer<EncodedRow> visitor) {
+    public synchronized void visitPackedEntries(Consumer<EncodedRow> visitor) {
         runOperation("scan", () -> {
-            new KeyRange(start, end).visitRows(database, visitor);
+            packs.visitPacks(pack -> Packs.visitEntries(pack, visitor));
             return true;
         });
-    }
-
-    @Override
-    public List<RowSource> partitionRows(byte[] start, byte[] end) {
-        return runOperation("scan", () -> new KeyRange(start, end).split(database, PARTITION_BYTES)).stream()
-                .<RowSource>map(range -> visitor -> visitRows(range.start(), range.end(), visitor))
-                .toList();
-    }
-
-    @Override
-    public synchronized List<RowSource> partitionPackedEntries() {
-        KeyRange range = packs.getKeyRange();
-        return partitionRows(range.start(), range.end()).stream()
-                .<RowSource>map(partition -> visitor ->
-                        partition.encodeRows(pack -> Packs.visitEntries(Objects.requireNonNull(pack.value()), visitor)))
-                .toList();
     }
 
     @Override
@@ -165,24 +142,6 @@ public final class RocksStateStore implements StateStore {
             batchCounter.countBatch(batch);
             packs.writeBatch(batch, newPacks);
             return batch.count();
-        });
-    }
-
-    /** Creates {@code target} as a store with the present rows, of hard links and without the index of its packs. */
-    public void writeSnapshot(Path target) {
-        runOperation("copy", () -> {
-            try (Checkpoint checkpoint = Checkpoint.create(database)) {
-                checkpoint.createCheckpoint(target.toString());
-            }
-            return true;
-        });
-    }
-
-    /** Reads every block of every table file. */
-    public void verifyChecksums() {
-        runOperation("verify", () -> {
-            database.verifyChecksum();
-            return true;
         });
     }
 
@@ -297,7 +256,7 @@ public final class RocksStateStore implements StateStore {
 
     private RuntimeException createFailure(String verb, Exception cause) {
         String message = "cannot " + verb + " the state store in directory=" + directory + ": " + cause.getMessage();
-        if (!isCorruption(cause) && !(READING_VERBS.contains(verb) && isUnreadableFile(cause))) {
+        if (!isCorruption(cause)) {
             return new UncheckedIOException(message, new IOException(cause));
         }
         RuntimeException failure;
@@ -315,12 +274,6 @@ public final class RocksStateStore implements StateStore {
         return failure instanceof RocksDBException exception
                 ? exception.getStatus() != null && exception.getStatus().getCode() == Status.Code.Corruption
                 : failure != null && isCorruption(failure.getCause());
-    }
-
-    /** RocksDB's Java binding reports ENOENT and EIO as an {@code IOError} that only the message tells from a denied permission. */
-    private static boolean isUnreadableFile(Exception failure) {
-        String message = String.valueOf(failure.getMessage());
-        return message.endsWith(": No such file or directory") || message.endsWith(": Input/output error");
     }
 
     private interface Operation<T> {

@@ -1,7 +1,6 @@
 package dev.troth.node.tls;
 
 import dev.troth.protocol.Identifiers;
-import dev.troth.protocol.json.InputErrors;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -16,10 +15,8 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.Date;
 import java.util.List;
-import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -37,16 +34,11 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** One organization's certificate authority. Keys are ECDSA P-256, because browsers reject Ed25519 certificates. */
 public final class CertificateAuthority {
-    /** Every replica's certificate has this name too, because nginx verifies a group of servers against one name. */
-    private static final String SHARED_HOST_NAME = "replica.troth.internal";
-
     /** Certificates are backdated, so that a replica whose clock is behind still accepts them. */
     private static final Duration BACKDATING = Duration.ofDays(30);
 
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(30 * 365);
-    /** Apple's clients refuse a server certificate that is valid for over 825 days, both ends included. */
-    private static final Duration REPLICA_VALIDITY = Duration.ofDays(824).minus(BACKDATING);
-
+    private static final Duration REPLICA_VALIDITY = Duration.ofDays(10 * 365);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final String certificatePem;
@@ -66,15 +58,11 @@ public final class CertificateAuthority {
     }
 
     public static CertificateAuthority create(String organizationId) {
-        return create(organizationId, Instant.now().plus(AUTHORITY_VALIDITY));
-    }
-
-    static CertificateAuthority create(String organizationId, Instant expiry) {
         requireValidName("organizationId", organizationId);
         try {
             KeyPair keys = generateKeyPair();
             X500Name subject = ReplicaName.createSubject(organizationId, "Troth certificate authority");
-            var builder = createBuilder(subject, keys.getPublic(), subject, keys.getPublic(), expiry)
+            var builder = createBuilder(subject, keys.getPublic(), subject, keys.getPublic(), AUTHORITY_VALIDITY)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
             return new CertificateAuthority(signCertificate(builder, keys.getPrivate()), keys.getPrivate());
@@ -101,12 +89,7 @@ public final class CertificateAuthority {
         if (hosts.isEmpty()) {
             throw new IllegalArgumentException("hosts is empty for replicaId=" + replicaId);
         }
-        Instant authorityExpiry = certificate.getNotAfter().toInstant();
-        if (authorityExpiry.isBefore(Instant.now())) {
-            throw InputErrors.create("the CA of " + organizationId + " expired at " + authorityExpiry
-                    + "; replace it with `troth organization rotate-ca`");
-        }
-        var hostNames = new GeneralNames(Stream.concat(hosts.stream(), Stream.of(SHARED_HOST_NAME))
+        var hostNames = new GeneralNames(hosts.stream()
                 .distinct()
                 .map(CertificateAuthority::toGeneralName)
                 .toArray(GeneralName[]::new));
@@ -119,7 +102,7 @@ public final class CertificateAuthority {
                             certificate.getPublicKey(),
                             ReplicaName.createSubject(organizationId, replicaId),
                             keys.getPublic(),
-                            Collections.min(List.of(Instant.now().plus(REPLICA_VALIDITY), authorityExpiry)))
+                            REPLICA_VALIDITY)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, purposes)
@@ -132,14 +115,15 @@ public final class CertificateAuthority {
 
     /** Adds both key identifiers, which strict verifiers such as Python 3.13's require. */
     private static X509v3CertificateBuilder createBuilder(
-            X500Name issuer, PublicKey issuerKey, X500Name subject, PublicKey subjectKey, Instant expiry)
+            X500Name issuer, PublicKey issuerKey, X500Name subject, PublicKey subjectKey, Duration validity)
             throws GeneralSecurityException, IOException {
+        Instant now = Instant.now();
         var extensions = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(127, RANDOM).add(BigInteger.ONE),
-                        Date.from(Instant.now().minus(BACKDATING)),
-                        Date.from(expiry),
+                        Date.from(now.minus(BACKDATING)),
+                        Date.from(now.plus(validity)),
                         subject,
                         subjectKey)
                 .addExtension(Extension.subjectKeyIdentifier, false, extensions.createSubjectKeyIdentifier(subjectKey))

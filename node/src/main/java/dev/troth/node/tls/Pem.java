@@ -20,7 +20,7 @@ import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /** The PEM encodings of certificates and of PKCS #8 private keys. */
-public final class Pem {
+final class Pem {
     private Pem() {}
 
     static String encodeCertificate(byte[] der) {
@@ -32,7 +32,7 @@ public final class Pem {
     }
 
     /** Returns the first certificate. */
-    public static X509Certificate parseCertificate(String pem) {
+    static X509Certificate parseCertificate(String pem) {
         return parseCertificates(pem).stream()
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("not a PEM X.509 certificate: the text is empty"));

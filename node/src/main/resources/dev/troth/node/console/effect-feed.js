@@ -8,7 +8,6 @@ const PAGE_SIZE = 10_000;
 const DESCRIPTION_BY_REASON = {
   DECLINED: { tone: 'critical', label: 'Declined' },
   EXPIRED: { tone: 'critical', label: 'Expired' },
-  ABANDONED: { tone: 'critical', label: 'Abandoned' },
   CONDITION_LOST: { tone: 'critical', label: 'Condition lost' },
   TARGET_LOST: { tone: 'warning', label: 'Issued; round below target' },
 };

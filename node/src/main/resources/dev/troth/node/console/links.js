@@ -8,17 +8,10 @@ export function getReachability(peer) {
   return peer?.reachability ?? 'UNKNOWN';
 }
 
-function isRetired(session, organizationId) {
-  return session.status.retired_peer_ids?.includes(organizationId);
-}
-
 /** Returns `organizationId`, followed by the state of its link unless that is known to work. */
 export function formatWithLink(session, organizationId) {
   if (session.isConnectedTo(organizationId)) {
     return organizationId;
-  }
-  if (isRetired(session, organizationId)) {
-    return `${organizationId} (retired)`;
   }
   const isUnreachable = getReachability(session.findPeer(organizationId)) === 'UNREACHABLE';
   return `${organizationId} (${isUnreachable ? 'unreachable' : 'link unknown'})`;
@@ -27,9 +20,6 @@ export function formatWithLink(session, organizationId) {
 export function renderLinkState(session, organizationId) {
   if (organizationId === session.status.organization_id) {
     return html.span({ class: 'note' }, 'This organization');
-  }
-  if (isRetired(session, organizationId)) {
-    return renderBadge('neutral', 'Retired');
   }
   const peer = session.findPeer(organizationId);
   const reachability = getReachability(peer);

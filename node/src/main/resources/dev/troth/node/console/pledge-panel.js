@@ -1,5 +1,4 @@
 import { formatCondition } from './conditions.js';
-import { DeclineReasons } from './decline-reasons.js';
 import { html } from './dom.js';
 import { describePledge, describeResponse, isCommitted } from './pledge-state.js';
 import { formatInteger, formatPower } from './quantities.js';
@@ -14,7 +13,6 @@ export class PledgePanel {
   #filterName = 'All';
   #searchText = '';
   #table = new PagedTable(PAGE_SIZE);
-  #declineReasons = new DeclineReasons();
   #declinePrompt;
 
   constructor(declinePrompt) {
@@ -101,10 +99,9 @@ export class PledgePanel {
       { title: 'Escrow', render: ({ escrow }) => (escrow === 'SHARED' ? 'Shared' : 'Firm') },
       { title: 'Condition', render: ({ condition }) => (condition ? renderClipped(formatCondition(condition)) : '–') },
       { title: 'Result', render: (pledge) => toBadge(describePledge(pledge)) },
-      {
+      isDecided(round) && {
         title: 'Why',
-        render: (pledge) =>
-          html.div({ class: 'wrapped' }, describePledge(pledge).reason, this.#declineReasons.render(session, pledge)),
+        render: (pledge) => html.div({ class: 'wrapped' }, describePledge(pledge).reason),
       },
       round.status === 'FINALIZED' && {
         title: 'Response',

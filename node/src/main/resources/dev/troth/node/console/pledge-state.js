@@ -9,14 +9,12 @@ const DESCRIPTION_BY_DISPOSITION = {
   SURPLUS: { tone: 'neutral', label: 'Surplus', reason: 'Not needed under the cap' },
   ROUND_ABORTED: { tone: 'neutral', label: 'Round aborted', reason: 'Released with the round' },
   DECLINED: { tone: 'critical', label: 'Declined', reason: 'Declined before the decision, and left out' },
-  ABANDONED: { tone: 'warning', label: 'Abandoned', reason: 'Its organization or the home was retired' },
 };
 
 /** The first state that matches describes a committed pledge. Each is also a filter of the pledge table. */
 export const EFFECT_STATES = [
   { label: 'Declined', tone: 'critical', matches: isDeclined, reason: 'Committed, but will not be delivered' },
   { label: 'Expired', tone: 'critical', matches: isExpired, reason: 'Due after the window ended, and never issued' },
-  { label: 'Abandoned', tone: 'critical', matches: isAbandoned, reason: 'Its organization was retired before it confirmed' },
   {
     label: 'Condition lost',
     tone: 'critical',
@@ -75,14 +73,9 @@ function isExpired(pledge) {
   return pledge.effect_response === 'EXPIRED';
 }
 
-function isAbandoned(pledge) {
-  return pledge.effect_response === 'ABANDONED';
-}
-
-/** Returns whether the pledge was committed, but is declined or abandoned, has expired or has lost its condition. */
+/** Returns whether the pledge was committed, but is declined, has expired or has lost its condition. */
 export function isLost(pledge) {
-  const isCancelled = isDeclined(pledge) || isExpired(pledge) || isAbandoned(pledge);
-  return isCommitted(pledge) && (isCancelled || pledge.condition_lost === true);
+  return isCommitted(pledge) && (isDeclined(pledge) || isExpired(pledge) || pledge.condition_lost === true);
 }
 
 export function isRemaining(pledge) {
@@ -134,9 +127,6 @@ export function describePledge(pledge) {
   if (description) {
     return { ...description, reason: explainExclusion(pledge) ?? description.reason };
   }
-  if (pledge.unmet_condition) {
-    return { tone: 'warning', label: 'Condition not met yet', reason: formatReason(pledge.unmet_condition) };
-  }
   return pledge.change_pending ? { tone: 'warning', label: 'Change pending' } : { tone: 'active', label: 'Accepted' };
 }
 
@@ -147,13 +137,9 @@ function explainCommitment(pledge) {
   return pledge.condition ? 'Its condition held' : 'Unconditional';
 }
 
-function formatReason(reason) {
-  return REASON_FORMATS.reduce((text, [pattern, replacement]) => text.replace(pattern, replacement), reason);
-}
-
 function explainExclusion(pledge) {
   if (pledge.reason) {
-    return formatReason(pledge.reason);
+    return REASON_FORMATS.reduce((text, [pattern, replacement]) => text.replace(pattern, replacement), pledge.reason);
   }
   return pledge.taken_by && `The capacity went to ${pledge.taken_by.join(', ')}`;
 }

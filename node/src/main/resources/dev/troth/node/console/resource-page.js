@@ -15,7 +15,6 @@ import {
   renderProperties,
   renderRoundLink,
 } from './widgets.js';
-import { WindowLimit } from './window-limit.js';
 
 const INTERVAL_MILLIS = 2000;
 const PAGE_SIZE = 10;
@@ -44,7 +43,6 @@ export class ResourcePage {
   #session;
   #poller;
   #feed;
-  #windowLimit;
   #intervalTable = new PagedTable(PAGE_SIZE);
   #holderTable = new PagedTable(PAGE_SIZE);
   #budgetTable = new PagedTable(PAGE_SIZE);
@@ -53,7 +51,6 @@ export class ResourcePage {
     this.title = `${session.status.organization_id}:${name}`;
     this.#session = session;
     this.#feed = new EffectFeed(session, this.title);
-    this.#windowLimit = new WindowLimit(session, () => this.#poller.refresh());
     this.#poller = session.startPoller(
       () => this.#readResource(name),
       () => INTERVAL_MILLIS,
@@ -62,13 +59,11 @@ export class ResourcePage {
 
   /** The feed is read second, so that it has the effect of every commitment that was issued. */
   async #readResource(name) {
-    const { window } = this.#windowLimit;
-    const query = window ? encodeUrl`?window_start=${window.start}&window_end=${window.end}` : '';
-    const resource = await this.#session.sendRequest(encodeUrl`/v1/resources/${name}` + query);
+    const resource = await this.#session.sendRequest(encodeUrl`/v1/resources/${name}`);
     if (resource.holders?.some((holder) => holder.committed)) {
       await this.#feed.readNewEntries();
     }
-    return { ...resource, window };
+    return resource;
   }
 
   render() {
@@ -110,7 +105,6 @@ export class ResourcePage {
                 html.footer('The budgets limit the free power over a whole interval. A shorter window may admit more.'),
             ],
       ),
-      this.#windowLimit.render(resource.window, resource.free_kw),
       holders.length > 0 &&
         renderPanel(
           { id: 'holders', title: 'Holders' },

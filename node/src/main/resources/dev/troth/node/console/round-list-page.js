@@ -65,15 +65,10 @@ export class RoundListPage {
     const statusColumns = this.#isDecided
       ? [
           { title: 'Remaining', isNumeric: true, render: (round) => renderRemainingPower(session, round) },
-          {
-            title: 'Committed at decision',
-            isNumeric: true,
-            render: (round) => (round.status === 'ABANDONED' ? 'Unknown' : formatPower(round.committed_kw)),
-          },
+          { title: 'Committed at decision', isNumeric: true, render: (round) => formatPower(round.committed_kw) },
           {
             title: 'Decided',
             render: (round) => [
-              round.status === 'ABANDONED' && span({ class: 'note' }, 'abandoned '),
               formatTime(round.decided_at),
               isDecidedLate(round) && span({ class: 'warning' }, ' late'),
             ],

@@ -11,13 +11,7 @@ export function renderRoundNotices(session, round, index) {
   const isFinalized = round.status === 'FINALIZED';
   return [
     renderWaitNotice(session, round),
-    round.status === 'ABANDONED' &&
-      renderNotice(
-        'warning',
-        'The home was retired before its outcome arrived.',
-        'It may have finalized the round, so firm holds and locks stay consumed for the window. No effect is issued.',
-      ),
-    !['ABORTED', 'ABANDONED'].includes(round.status) &&
+    round.status !== 'ABORTED' &&
       !isCurrent(session, round) &&
       renderNotice(
         'warning',

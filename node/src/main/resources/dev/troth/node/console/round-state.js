@@ -7,7 +7,7 @@ import { renderBadge } from './widgets.js';
 const LABEL_BY_ABORT_REASON = { TARGET_NOT_MET: 'target not met', CANCELLED: 'cancelled', EXPIRED: 'expired' };
 
 export function isDecided(round) {
-  return ['FINALIZED', 'ABORTED', 'ABANDONED'].includes(round.status);
+  return round.status === 'FINALIZED' || round.status === 'ABORTED';
 }
 
 /** Only a round's home knows the other organizations' pledges, the live total and the votes. */
@@ -49,9 +49,6 @@ export function isDecidedLate(round) {
 
 /** Returns `{tone, label}`. `hasLostPledge` reports a loss that the round's `remaining_kw` may not include. */
 export function describeRound(session, round, hasLostPledge = false) {
-  if (round.status === 'ABANDONED') {
-    return { tone: 'warning', label: 'Abandoned: outcome unknown' };
-  }
   if (round.status === 'ABORTED') {
     const tone = round.abort_reason === 'CANCELLED' ? 'neutral' : 'critical';
     return { tone, label: `Aborted: ${LABEL_BY_ABORT_REASON[round.abort_reason]}` };

@@ -40,8 +40,6 @@ export function renderRoundSummary(session, round, index) {
       ['Aborts if undecided at', !isDecided(round) && Number.isFinite(expiryMillis) && formatTime(expiryMillis)],
       ['Product', round.product],
       ['Organizations', round.audience ? formatIds(round.audience, 8) : 'All'],
-      ['Opened by', round.opened_by],
-      ['Cancelled by', round.cancelled_by],
       ['Rules version', round.rules_version],
     ]),
   );
@@ -102,7 +100,7 @@ function renderFinalizedTile(session, round, hasUnreportedLoss) {
 function renderClockTile(session, round) {
   if (isDecided(round)) {
     const { date, time, offset } = toLocalTime(round.decided_at);
-    return renderTile('decided', round.status === 'ABANDONED' ? 'Abandoned' : 'Decided', time, `${date} ${offset}`);
+    return renderTile('decided', 'Decided', time, `${date} ${offset}`);
   }
   const homeId = getOrganizationId(round.id);
   const remainingMillis = getRemainingMillis(session, round);

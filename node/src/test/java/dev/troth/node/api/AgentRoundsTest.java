@@ -80,11 +80,6 @@ class AgentRoundsTest {
         }
 
         @Override
-        public Round toFullProto(long maxTermsBytes) {
-            throw new AssertionError("an agent must not get the full view");
-        }
-
-        @Override
         public int getVisitedPledgeCount() {
             return pledges.size();
         }

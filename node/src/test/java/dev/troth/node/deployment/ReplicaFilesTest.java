@@ -42,17 +42,6 @@ class ReplicaFilesTest {
     }
 
     @Test
-    void rewritesADamagedOwnerFile() {
-        ReplicaFiles files = openReplica("north");
-        Path ownerFile = files.getDataDirectory().resolve("owner.json");
-        ConfigFiles.writePublic(ownerFile, "{\"id\": \"hir");
-
-        files.claimDataDirectory();
-
-        assertThat(ownerFile).content().contains("hiraeth");
-    }
-
-    @Test
     void refusesADataDirectoryOfAnotherFederationOrganizationOrKeySet() {
         openReplica("north").claimDataDirectory();
 
@@ -153,20 +142,6 @@ class ReplicaFilesTest {
 
         assertThatThrownBy(openReplica("north")::readTlsIdentity).hasMessageContaining("organization's CA");
         assertThat(new ReplicaFiles(renewed.getConfigFile()).readTlsIdentity()).isNotNull();
-    }
-
-    @Test
-    void addsTheLoadBalancersHostsToARenewedCertificate() throws Exception {
-        var organization = new OrganizationDirectory(directory.resolve("north"));
-        ReplicaDirectory replica = organization.listReplicas().getFirst();
-        Path hostsFile = Files.writeString(directory.resolve("north/tls-hosts.txt"), "troth.north.example\r\n\n");
-        organization.renewTlsIdentity(replica);
-
-        assertThat(openReplica("north").readTlsIdentity().parseCertificate().getSubjectAlternativeNames())
-                .contains(List.of(2, "troth.north.example"));
-
-        Files.writeString(hostsFile, "troth.north.example:7400");
-        assertThatThrownBy(() -> organization.renewTlsIdentity(replica)).hasMessageContaining("without a port");
     }
 
     @Test

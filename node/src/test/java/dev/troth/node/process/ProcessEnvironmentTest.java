@@ -72,7 +72,7 @@ class ProcessEnvironmentTest {
 
     private static ProcessEnvironment createEnvironment(Path dataDirectory) {
         var identity = CertificateAuthority.create("north").issue("replica-1", List.of("localhost"));
-        return new ProcessEnvironment(dataDirectory, dataDirectory.resolve("host"), () -> identity, "127.0.0.1:0");
+        return new ProcessEnvironment(dataDirectory, dataDirectory.resolve("host"), identity, "127.0.0.1:0");
     }
 
     static final class FailingProgram {

@@ -70,15 +70,6 @@ class BlockPacerTest {
     }
 
     @Test
-    void immediateInputsWaitOnlyWhileTheirRateStaysHigh() {
-        certifyBlocks(20, 0, ofMillis(10));
-
-        assertThat(proposeImmediateInputs(1, 500)).isZero();
-        assertThat(proposeImmediateInputs(1_000, 10)).isEqualTo(ofMillis(10));
-        assertThat(proposeImmediateInputs(1_000, 3)).isZero();
-    }
-
-    @Test
     void noPriorityShortensTheIntervalAtFullLoadOrTheConfiguredMinimum() {
         certifyBlocks(100, LARGE_BLOCK_BYTES, ofMillis(2));
         pacer.onProposed(nowNanos, LARGE_BLOCK_BYTES, /* full= */ false);
@@ -107,16 +98,6 @@ class BlockPacerTest {
             pacer.setUncertifiedCount(0, nowNanos);
         }
         return Duration.ofNanos(intervalNanos);
-    }
-
-    /** Proposes 100 blocks a second, and returns the delay of an immediate input after the last. */
-    private Duration proposeImmediateInputs(int blockCount, int inputsPerBlock) {
-        for (int index = 0; index < blockCount; index++) {
-            nowNanos += ofMillis(10).toNanos();
-            pacer.recordImmediateInputs(nowNanos, inputsPerBlock);
-            pacer.onProposed(nowNanos, 0, /* full= */ false);
-        }
-        return getDelay(IMMEDIATE);
     }
 
     private Duration getDelay(InputPriority priority) {

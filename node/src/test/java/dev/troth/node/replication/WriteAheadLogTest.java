@@ -10,10 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,27 +32,6 @@ class WriteAheadLogTest {
 
         open();
         assertThat(restoredIndexes).containsExactly(1L, 2L, 4L);
-    }
-
-    @Test
-    void smallRecordsOverwriteZerosWhichEndTheLogWithoutCorruption() throws IOException {
-        WriteAheadLog log = open();
-        log.startSegment();
-        Set<Long> fileSizes = new HashSet<>();
-        for (int index = 1; index <= 10_000; index++) {
-            log.append(RaftRecord.newBuilder().setEntry(RaftEntry.newBuilder().setIndex(index)));
-            if (index > 6_000) {
-                fileSizes.add(Files.size(getSegmentPath(1)));
-            }
-        }
-        log.sync();
-        assertThat(fileSizes).hasSizeLessThanOrEqualTo(3);
-
-        appendSegment(open(), 10_001);
-
-        assertThat(open().isCorrupt()).isFalse();
-        assertThat(restoredIndexes)
-                .isEqualTo(LongStream.rangeClosed(1, 10_001).boxed().toList());
     }
 
     @Test

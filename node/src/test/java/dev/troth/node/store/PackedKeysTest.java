@@ -55,8 +55,7 @@ class PackedKeysTest {
         try (var store = new RocksStateStore(directory)) {
             writeKeys(store, 0, 1_500);
             writeKeys(store, 1_500, 2_000);
-            store.partitionPackedEntries()
-                    .forEach(partition -> partition.encodeRows(entry -> ids.add(Table.getId(entry.key()))));
+            store.visitPackedEntries(entry -> ids.add(Table.getId(entry.key())));
         }
 
         assertThat(ids)
@@ -163,23 +162,6 @@ class PackedKeysTest {
             channel.write(ByteBuffer.allocate((int) channel.size()), 0);
 
             assertHoldsKeys(store, DURABLE_COUNT);
-        }
-    }
-
-    /** The lookups between the truncations make the JVM compile the code, which changes when it reports the fault. */
-    @Test
-    void rebuildsAFileThatIsTruncatedUnderItsMapping() throws IOException {
-        Path file = createDurableRun(directory);
-
-        try (var store = new RocksStateStore(directory)) {
-            for (int index = 0; index < 20; index++) {
-                try (var channel = FileChannel.open(file, WRITE)) {
-                    channel.truncate(index % 2 * channel.size() / 2);
-                }
-                assertThat(store.get(Table.DECIDED_ROUND.getKey("key-1"))).isNotNull();
-                assertHoldsKeys(store, DURABLE_COUNT);
-                IntStream.range(0, 20_000).forEach(number -> store.get(Table.DECIDED_ROUND.getKey("absent-" + number)));
-            }
         }
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.core.store.EncodedRow;
-import dev.troth.core.store.RowSource;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -45,29 +43,6 @@ class RocksStateStoreTest {
                     .containsExactly(encode("2"), encode("3"));
             assertThat(store.scan(encode("a"), encode("ü"), 1)).hasSize(1);
         }
-    }
-
-    @Test
-    void partitionsYieldEachRowOnceAndInOrder() {
-        var random = new Random(1);
-        List<EncodedRow> rows = new ArrayList<>();
-        for (int number = 1_000; number < 3_000; number++) {
-            byte[] value = new byte[10_000];
-            random.nextBytes(value);
-            rows.add(new EncodedRow(encode("org-01:round-" + number), value));
-        }
-        try (var store = new RocksStateStore(directory)) {
-            store.write(rows);
-        }
-
-        List<byte[]> keys = new ArrayList<>();
-        try (var store = new RocksStateStore(directory)) {
-            List<RowSource> partitions = store.partitionRows(encode("a"), encode("z"));
-            partitions.forEach(partition -> partition.encodeRows(row -> keys.add(row.key())));
-            assertThat(partitions).hasSizeGreaterThan(2);
-        }
-        assertThat(keys)
-                .containsExactlyElementsOf(rows.stream().map(EncodedRow::key).toList());
     }
 
     @Test

@@ -47,14 +47,10 @@ public record Event(String id, long modificationNumber, boolean cancelled, List<
 
     /**
      * No two cancellations of an event may have the same modification number, because OpenLEADR answers the second by
-     * opting out of every event in the distribution.
+     * opting out of every event in the distribution. The clock keeps them distinct after an old {@link
+     * DistributionFile} is restored.
      */
-    Event toCancelled() {
-        return new Event(id, modificationNumber + 1, true, effects);
-    }
-
-    /** Skips the numbers of any cancellations that an earlier process sent, and that a lost or old file does not show. */
-    Event skipEarlierNumbers(Instant now) {
-        return new Event(id, Math.max(modificationNumber, now.getEpochSecond()), cancelled, effects);
+    Event toCancelled(Instant now) {
+        return new Event(id, Math.max(modificationNumber + 1, now.getEpochSecond()), true, effects);
     }
 }

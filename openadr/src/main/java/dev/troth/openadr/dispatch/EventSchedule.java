@@ -11,9 +11,9 @@ import java.util.Set;
 /**
  * Maps effects to events. A VEN may obey only one event at a time, so overlapping effects become one event.
  *
- * <p>The mapping depends only on the log, so a restart changes no event. An event that gains or loses an effect
- * gets a new id, and a cancelled id never returns. No event is modified, because a VEN may repeat its last answer to a
- * modification without showing it to its handler.
+ * <p>The mapping depends only on the log, so a restart changes no event. Under one id, an event only ever gains
+ * effects, and its modification number counts them. An event that loses an effect, to a decline or to expiry, gets a
+ * new id. So an id and a modification number always denote the same content, and a cancelled id never returns.
  */
 final class EventSchedule {
     private static final int ID_SUFFIX_BYTES = 8;
@@ -54,26 +54,25 @@ final class EventSchedule {
             Instant start,
             Instant end) {
         List<CertifiedEffect> members = new ArrayList<>();
-        List<String> changes = new ArrayList<>();
+        List<String> losses = new ArrayList<>();
         for (CertifiedEffect effect : effects) {
             if (effect.start().isBefore(effect.end()) && effect.overlaps(start, end)) {
                 if (declinedIds.contains(effect.id())) {
-                    changes.add(effect.id());
+                    losses.add(effect.id());
                 } else {
                     members.add(effect);
                 }
             }
         }
         if (start.isBefore(lastExpiredEnd)) {
-            changes.add(lastExpiredEnd.toString());
+            losses.add(lastExpiredEnd.toString());
         }
-        members.stream().skip(1).forEach(member -> changes.add("+" + member.id()));
-        String id = members.getFirst().id() + (changes.isEmpty() ? "" : "~" + computeIdSuffix(changes));
-        return new Event(id, 0, false, List.copyOf(members));
+        String id = members.getFirst().id() + (losses.isEmpty() ? "" : "~" + computeIdSuffix(losses));
+        return new Event(id, members.size() - 1, false, List.copyOf(members));
     }
 
-    private static String computeIdSuffix(List<String> changes) {
-        return Hashes.toHex(Hashes.sha256(ByteString.copyFromUtf8(String.join(" ", changes)))
-                .substring(0, ID_SUFFIX_BYTES));
+    private static String computeIdSuffix(List<String> losses) {
+        return Hashes.toHex(
+                Hashes.sha256(ByteString.copyFromUtf8(String.join(" ", losses))).substring(0, ID_SUFFIX_BYTES));
     }
 }

@@ -9,13 +9,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * What one VEN has been sent. Not thread-safe. After a restart the VEN receives the same events again. A method throws
@@ -36,15 +33,9 @@ public final class VenSession {
 
     private String lastReadPosition = "";
     private boolean hasDerivedPastEvents;
-    /** The events that were no longer current when this process first read the log. */
-    private final Set<String> inheritedCancellationIds = new HashSet<>();
 
-    /** Reads the log at once, so that no event that starts and is replaced before the first poll needs a cancellation. */
-    public static VenSession open(TrothClient client, String resourceId, Path stateDirectory) {
-        var session = new VenSession(
-                new ClientEffectLog(client, resourceId), new DistributionFile(stateDirectory, resourceId));
-        session.readCurrentEvents(Instant.now());
-        return session;
+    public VenSession(TrothClient client, String resourceId, Path stateDirectory) {
+        this(new ClientEffectLog(client, resourceId), new DistributionFile(stateDirectory, resourceId));
     }
 
     VenSession(EffectLog log, DistributionFile distributionFile) {
@@ -143,8 +134,6 @@ public final class VenSession {
             }
         }
         lastDistribution = List.copyOf(eventsById.values());
-        inheritedCancellationIds.addAll(eventsById.keySet());
-        currentEvents.forEach(event -> inheritedCancellationIds.remove(event.id()));
     }
 
     /** Lists a cancellation until the VEN answers it, because some VENs ignore an omission. */
@@ -152,16 +141,10 @@ public final class VenSession {
         List<Event> distribution = new ArrayList<>();
         for (Event sent : listSentEvents(now)) {
             if (findEvent(currentEvents, sent.id()).isEmpty()) {
-                Event cancelled = sent.toCancelled();
-                distribution.add(
-                        inheritedCancellationIds.contains(sent.id()) ? cancelled.skipEarlierNumbers(now) : cancelled);
+                distribution.add(sent.toCancelled(now));
             }
         }
         distribution.addAll(currentEvents);
-        // OpenADR lists the active events first, and each kind by start.
-        distribution.sort(Comparator.comparing(
-                        (Event event) -> event.cancelled() || event.getStart().isAfter(now))
-                .thenComparing(Event::getStart));
         lastDistribution = List.copyOf(distribution);
         lastDistributionTime = now;
         position = lastReadPosition;

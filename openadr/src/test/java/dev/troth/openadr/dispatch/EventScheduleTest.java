@@ -24,8 +24,8 @@ class EventScheduleTest {
         log.addEffect("b", 10, 90, 150);
 
         assertThat(computeEvents(log, 0)).singleElement().satisfies(event -> {
-            assertThat(event.id()).startsWith("a~");
-            assertThat(event.modificationNumber()).isZero();
+            assertThat(event.id()).isEqualTo("a");
+            assertThat(event.modificationNumber()).isEqualTo(1);
             assertThat(event.computeIntervals())
                     .containsExactly(
                             new Event.Interval(Duration.ofMinutes(30), 40),
@@ -60,7 +60,7 @@ class EventScheduleTest {
 
     /** A VEN compares only ids and modification numbers, so these rules decide whether it sees each change. */
     @Property(tries = 500, seed = "1")
-    void dispatchesExactSumsAsImmutableEvents(@ForAll long seed) {
+    void dispatchesExactSumsUnderMonotonicVersions(@ForAll long seed) {
         Random random = new Random(seed);
         InMemoryEffectLog history = new InMemoryEffectLog();
         Map<String, Event> latestById = new HashMap<>();
@@ -83,7 +83,9 @@ class EventScheduleTest {
             assertThat(currentIds).doesNotHaveDuplicates().noneMatch(cancelledIds::contains);
             for (Event event : events) {
                 Event previous = latestById.put(event.id(), event);
-                assertThat(previous).isIn(null, event);
+                if (previous != null && !previous.equals(event)) {
+                    assertThat(event.modificationNumber()).isGreaterThan(previous.modificationNumber());
+                }
             }
             for (Event known : latestById.values()) {
                 if (known.getEnd().isAfter(toInstant(minute)) && !currentIds.contains(known.id())) {

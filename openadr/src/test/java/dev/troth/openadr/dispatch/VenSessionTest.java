@@ -57,38 +57,11 @@ class VenSessionTest {
         log.addEffect("c", 5, 100, 210);
 
         assertThat(session.pollEvents(NOW).orElseThrow())
-                .extracting(event -> event.id().replaceAll("~.*", "~"), Event::modificationNumber, Event::cancelled)
-                .containsExactly(tuple("a", 1L, true), tuple("a~", 0L, false), tuple("b", 1L, true));
-        assertThat(session.recordOpt("a", 1, false, NOW)).isEqualTo(Reply.OK);
-        assertThat(session.recordOpt("b", 1, false, NOW)).isEqualTo(Reply.OK);
+                .extracting(Event::id, Event::modificationNumber, Event::cancelled)
+                .containsExactly(tuple("b", NOW.getEpochSecond(), true), tuple("a", 2L, false));
+        assertThat(session.recordOpt("b", NOW.getEpochSecond(), false, NOW)).isEqualTo(Reply.OK);
         assertThat(log.responses).isEmpty();
-        assertThat(session.distributeEvents(NOW)).extracting(Event::cancelled).containsExactly(false);
-    }
-
-    /** Without a handler for updates, OpenLEADR repeats its answer for each id that it knows. */
-    @Test
-    void acknowledgesNoNewEffectByARepeatedAnswer() {
-        session.recordOpt("a", 0, true, NOW);
-        log.addEffect("b", 10, 90, 150);
-
-        for (Event event : session.distributeEvents(NOW)) {
-            if (event.id().equals("a")) {
-                session.recordOpt("a", event.modificationNumber(), true, NOW);
-            }
-        }
-
-        assertThat(log.responses).containsOnlyKeys("a");
-    }
-
-    @Test
-    void listsActiveEventsFirst() {
-        log.addEffect("b", 10, 90, 150);
-        log.addEffect("c", 10, 200, 260);
-
-        assertThat(session.distributeEvents(toInstant(100)))
-                .extracting(Event::getEnd, Event::cancelled)
-                .containsExactly(
-                        tuple(toInstant(150), false), tuple(toInstant(120), true), tuple(toInstant(260), false));
+        assertThat(session.distributeEvents(NOW)).extracting(Event::id).containsExactly("a");
     }
 
     @Test
@@ -102,10 +75,10 @@ class VenSessionTest {
     @Test
     void keepsAcknowledgementOfEndedEffectAfterOptOut() {
         log.addEffect("b", 10, 90, 150);
-        String eventId = session.distributeEvents(NOW).getLast().id();
-        session.recordOpt(eventId, 0, true, NOW);
+        assertThat(session.pollEvents(NOW)).isPresent();
+        session.recordOpt("a", 1, true, NOW);
 
-        session.recordOpt(eventId, 0, false, toInstant(130));
+        session.recordOpt("a", 1, false, toInstant(130));
 
         assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_ACKNOWLEDGED, "b", EFFECT_RESPONSE_DECLINED));
     }
@@ -116,15 +89,10 @@ class VenSessionTest {
         log.addEffect("b", 10, 90, 150);
         VenSession restarted = createSession();
 
-        String eventId = EventSchedule.computeEvents(log.readSnapshot(NOW), NOW)
-                .getFirst()
-                .id();
-
-        assertThat(restarted.recordOpt("a", 0, false, NOW).code()).isEqualTo(ResponseCode.INVALID_ID);
-        assertThat(restarted.recordOpt(eventId, 1, false, NOW).code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
+        assertThat(restarted.recordOpt("a", 0, false, NOW).code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
         assertThat(restarted.recordOpt("other", 0, false, NOW).code()).isEqualTo(ResponseCode.INVALID_ID);
         assertThat(log.responses).isEmpty();
-        assertThat(restarted.recordOpt(eventId, 0, true, NOW)).isEqualTo(Reply.OK);
+        assertThat(restarted.recordOpt("a", 1, true, NOW)).isEqualTo(Reply.OK);
         assertThat(log.responses).containsOnlyKeys("a", "b");
     }
 
@@ -166,7 +134,7 @@ class VenSessionTest {
 
         List<Event> events = createSession().distributeEvents(NOW);
 
-        assertThat(events).extracting(Event::cancelled).containsExactly(true, true, false);
+        assertThat(events).extracting(Event::cancelled).containsExactly(true, false);
         assertThat(createSession().recordOpt("a", events.getFirst().modificationNumber(), false, NOW))
                 .isEqualTo(Reply.OK);
         assertThat(log.responses).containsOnlyKeys("a");

@@ -124,8 +124,7 @@ class JsonTest {
             {"deadline": 1800000000000}                  | deadline must be a string, but is a number
             {"window": {"end": "1970-01-01T00:00:00Z"}}  | window.end must be a time from
             {"grace": "P1M"}                             | grace must be an ISO 8601 duration without months or years
-            {"grace": "PT0.0001S"}                       | grace must be a whole number of milliseconds
-            {"grace": "-PT1S"}                           | grace must be an ISO 8601 duration
+            {"grace": "-PT1S"}                           | grace must be a whole number of milliseconds
             {"grace": "PT0.0001S"}                       | grace must be a whole number of milliseconds
             {"grace": "PT9223372036854775807S"}          | grace must be a whole number of milliseconds
             {"audience": "org-01"}                       | audience must be an array, but is a string

@@ -8,7 +8,6 @@ import io.vertx.core.json.JsonObject;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,6 @@ final class Benchmark {
             long lastDeadlineMillis,
             boolean local,
             List<RoundTiming> timings,
-            RunRecord record,
             RunVerifier verifier) {}
 
     private final Cluster cluster;
@@ -38,7 +36,6 @@ final class Benchmark {
     private final UsageMonitor usage;
     private final History history;
     private final @Nullable FeedLog feeds;
-    private final @Nullable SharedStart sharedStart;
 
     Benchmark(
             Cluster cluster,
@@ -46,10 +43,8 @@ final class Benchmark {
             LoadOptions options,
             History history,
             @Nullable FeedLog feeds,
-            @Nullable SharedStart sharedStart,
             Consumer<String> progress) {
         this.feeds = feeds;
-        this.sharedStart = sharedStart;
         this.history = history;
         this.cluster = cluster;
         this.workload = workload;
@@ -57,12 +52,8 @@ final class Benchmark {
         this.progress = progress;
         this.organizationIds =
                 cluster.getOrganizations().stream().map(ClusterOrganization::id).toList();
-        this.requests = new RequestFactory(
-                workload,
-                organizationIds,
-                System.currentTimeMillis(),
-                options.deliveryDelay(),
-                sharedStart == null ? "" : "." + sharedStart.seed());
+        this.requests =
+                new RequestFactory(workload, organizationIds, System.currentTimeMillis(), options.deliveryDelay());
         this.usage = new UsageMonitor(cluster);
     }
 
@@ -103,19 +94,11 @@ final class Benchmark {
     private Result runLoad(ClusterClients clients, Provisioner provisioner, PledgeSender sender, Duration setupTime) {
         long initialStoredBytes = UsageMonitor.measureStoredBytes(cluster);
         System.gc(); // Promotes the workload now, instead of during the measurement.
-        RunClock clock = sharedStart == null ? new RunClock(setupTime) : new RunClock(sharedStart.time());
-        Duration startDelay = Duration.ofNanos(-clock.getNanos());
-        if (startDelay.isNegative()) {
-            throw new IllegalArgumentException("the set-up ended "
-                    + startDelay.negated().toMillis() + " ms after the start time; choose a later one");
-        }
         progress.accept(
-                "opening " + workload.rounds().size() + " rounds; the load starts in " + startDelay.toSeconds() + " s");
+                "opening " + workload.rounds().size() + " rounds; the load starts in " + setupTime.toSeconds() + " s");
+        RunClock clock = new RunClock(setupTime);
         OutcomeLog outcomes = new OutcomeLog(workload, requests.getRoundIds(), clients, history, clock);
         outcomes.subscribe();
-        NewRoundProbe probe = new NewRoundProbe(workload, requests, provisioner, sender, history, clock);
-        CompletableFuture<JsonObject> newRounds =
-                LoadDriver.startThread("new-round-probe", () -> probe.probeRounds(options.newRoundCount()));
         Measurement measurement = new LoadDriver(workload, options, clock, usage, progress)
                 .run(cluster, requests, sender, outcomes, () -> provisioner.openRounds(clock));
 
@@ -127,9 +110,6 @@ final class Benchmark {
                 new RoundReport(workload, requests.getRoundIds(), organizationIds, measurement, feeds, clock);
         JsonObject report =
                 describeMeasurement(measurement, rounds, UsageMonitor.measureStoredBytes(cluster) - initialStoredBytes);
-        if (options.newRoundCount() > 0) {
-            report.put("new_rounds", newRounds.join());
-        }
         // The check can take minutes or fail to read a log, which must not lose the measurement.
         progress.accept("unchecked report: " + report.encode());
         RunVerifier verifier = new RunVerifier(workload, requests, clients, measurement.pledges(), history);
@@ -145,7 +125,6 @@ final class Benchmark {
                 clock.toEpochMillis(workload.getLastDeadlineNanos()),
                 usage.isLocal(),
                 rounds.getTimings(),
-                measurement,
                 verifier);
     }
 

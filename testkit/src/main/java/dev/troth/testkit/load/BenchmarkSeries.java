@@ -42,20 +42,12 @@ public final class BenchmarkSeries implements AutoCloseable {
         }
     }
 
-    /**
-     * Returns false if the workload did not drain, which ends the series.
-     *
-     * @param sharedStart null to start as soon as the set-up allows
-     */
-    public boolean runWorkload(Workload workload, @Nullable SharedStart sharedStart) {
+    /** Returns false if the workload did not drain, which ends the series. */
+    public boolean runWorkload(Workload workload) {
         // The long-lived rounds of the first run stay open.
-        results.add(new Benchmark(cluster, workload, options, history, feeds, sharedStart, progress)
-                .run(clients, results.isEmpty()));
+        results.add(
+                new Benchmark(cluster, workload, options, history, feeds, progress).run(clients, results.isEmpty()));
         return results.getLast().drained();
-    }
-
-    public RunRecord getLastRecord() {
-        return results.getLast().record();
     }
 
     /** Returns each run's report, as docs/testing.md describes it. Its {@code correct} field is the verdict. */

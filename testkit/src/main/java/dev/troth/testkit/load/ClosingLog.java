@@ -1,13 +1,10 @@
 package dev.troth.testkit.load;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
-import dev.troth.proto.Event;
 import dev.troth.proto.OutgoingBatch;
-import dev.troth.proto.SharedAnswers;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
 import java.io.UncheckedIOException;
@@ -16,17 +13,12 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Collects the closing messages of selected rounds from certified blocks. Thread-safe. */
 final class ClosingLog {
     /** A message, with the time of the block that sent it. */
     record SentMessage(StreamMessage.KindCase kind, String sender, String receiver, long timeMillis) {}
 
-    private record Participation(String roundId, String organizationId) {}
-
-    private final Set<Participation> openParticipations = ConcurrentHashMap.newKeySet();
     private final Map<String, List<SentMessage>> messagesByRound = new HashMap<>();
 
     ClosingLog(Collection<String> roundIds) {
@@ -35,10 +27,6 @@ final class ClosingLog {
 
     void addBlock(ArchivedBlock block) {
         BlockHeader header = Certificates.getTrustedHeader(block.getCertificate());
-        for (Event event : BlockEvents.fromArchive(block).list()) {
-            addAnswers(header.getOrganizationId(), event);
-            addParticipation(header.getOrganizationId(), event);
-        }
         for (OutgoingBatch outgoing : block.getOutgoingList()) {
             int offset = 0;
             for (int size : outgoing.getBatch().getMessageSizesList()) {
@@ -52,49 +40,10 @@ final class ClosingLog {
         return List.copyOf(messagesByRound.getOrDefault(roundId, List.of()));
     }
 
-    /** Adds each shared Confirm whose answer the round logged. That Confirmed has the time at which it arrived. */
-    private void addAnswers(String homeId, Event event) {
-        SharedAnswers answers = event.getRound().getConfirmed();
-        List<SentMessage> messages = event.hasRound() ? messagesByRound.get(event.getActorId()) : null;
-        for (int index = 0; messages != null && index < answers.getOrganizationIdsCount(); index++) {
-            String peerId = answers.getOrganizationIds(index);
-            long requestMillis = event.getTimeMillis() - answers.getAgeMillis(index);
-            synchronized (this) {
-                messages.add(new SentMessage(StreamMessage.KindCase.CONFIRM, homeId, peerId, requestMillis));
-                messages.add(new SentMessage(
-                        StreamMessage.KindCase.CONFIRMED,
-                        peerId,
-                        homeId,
-                        requestMillis + answers.getRoundTripMillis(index)));
-            }
-        }
-    }
-
-    /** In a burst the real Applied is postponed, so this adds one with the time of the block that applied the outcome. */
-    private void addParticipation(String organizationId, Event event) {
-        String roundId = event.hasEscrow() ? event.getEscrow().getRoundId() : event.getActorId();
-        List<SentMessage> messages = messagesByRound.get(roundId);
-        if (messages == null) {
-            return;
-        }
-        var participation = new Participation(roundId, organizationId);
-        if (event.getEscrow().hasRecorded()) {
-            openParticipations.add(participation);
-        } else if (event.getParticipation().hasOutcomeApplied() && openParticipations.remove(participation)) {
-            synchronized (this) {
-                messages.add(new SentMessage(
-                        StreamMessage.KindCase.APPLIED,
-                        organizationId,
-                        Identifiers.getOrganizationId(roundId),
-                        event.getTimeMillis()));
-            }
-        }
-    }
-
     private void addMessage(BlockHeader header, String receiver, StreamMessage message) {
         String home = switch (message.getKindCase()) {
-            case PREPARE, ACTIVATE -> header.getOrganizationId();
-            case VOTES -> receiver;
+            case PREPARE, CONFIRM, ACTIVATE -> header.getOrganizationId();
+            case VOTES, CONFIRMED, APPLIED -> receiver;
             default -> null;
         };
         List<SentMessage> messages =

@@ -1,12 +1,23 @@
 package dev.troth.testkit.load;
 
+import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.block.Checkpoint;
+import dev.troth.core.block.ExecutedBlock;
+import dev.troth.core.block.PreparedBlock;
+import dev.troth.core.block.SealedBlock;
+import dev.troth.core.store.StateStore;
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.DiskFile;
+import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.node.store.RocksStateStore;
-import dev.troth.node.warmup.InMemoryFederation;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.testkit.workload.Traffic;
 import dev.troth.testkit.workload.Workload;
 import dev.troth.testkit.workload.Workloads;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,10 +36,8 @@ public final class ExecutorBenchmark {
     /** Longer than the 3.25 s for which a round receives pledges, so that the live state has reached its size. */
     private static final Duration WARMUP = Duration.ofSeconds(4);
 
-    private static final Duration SETTLING_TIME = Duration.ofMillis(100);
-
     private final Path directory;
-    private final List<ArchivedBlock> blocks = new ArrayList<>();
+    private final TrafficRecorder.Recording recording;
     private final double pledgeCount;
 
     private ExecutorBenchmark(Path directory, Traffic traffic, Duration duration, Duration blockInterval) {
@@ -37,14 +46,7 @@ public final class ExecutorBenchmark {
         List<RocksStateStore> stores = traffic.organizationIds().stream()
                 .map(id -> new RocksStateStore(directory.resolve(id)))
                 .toList();
-        List<String> ids = traffic.organizationIds();
-        var federation = new InMemoryFederation(ids, id -> stores.get(ids.indexOf(id)), Duration.ZERO, block -> {
-            if (block.sealed().getHeader().getOrganizationId().equals(ids.getFirst())) {
-                blocks.add(MeasuredExecutor.recordBlock(block));
-            }
-        });
-        new TrafficRecorder(workload, ids, federation)
-                .runUntil(workload.measureEndNanos() + SETTLING_TIME.toNanos(), blockInterval, /* flush= */ false);
+        recording = TrafficRecorder.recordWorkload(workload, traffic.organizationIds(), stores, blockInterval);
         stores.forEach(RocksStateStore::close);
         pledgeCount = workload.pledges().stream()
                 .filter(pledge -> pledge.sendNanos() >= workload.measureStartNanos()
@@ -80,37 +82,101 @@ public final class ExecutorBenchmark {
     /** The recording is deterministic, so two builds that print one hash wrote the same events, messages and state. */
     private void printLastHeaderHash() {
         System.out.println("last header: "
-                + Hashes.toHex(
-                        Hashes.hashHeader(blocks.getLast().getCertificate().getHeader())));
+                + Hashes.toHex(Hashes.hashHeader(
+                        recording.blocks().getLast().certificate().getHeader())));
     }
 
     private void runPass(int pass) {
-        try (var replica = new MeasuredExecutor(directory.resolve("pass-" + pass))) {
-            long measureStartMillis = TrafficRecorder.START_MILLIS + WARMUP.toMillis();
+        Path passDirectory = directory.resolve("pass-" + pass);
+        LocalDisk disk = new LocalDisk(passDirectory.resolve(BlockArchive.DIRECTORY_NAME));
+        try (RocksStateStore store = new RocksStateStore(passDirectory.resolve("state"));
+                BlockArchive archive = BlockArchive.open(disk)) {
+            Pass replica = new Pass(store, archive);
+            long measureStartMillis = recording.startMillis() + WARMUP.toMillis();
+            List<RecordedOrganization.RecordedBlock> blocks = recording.blocks();
             int warmupCount = (int) blocks.stream()
-                    .filter(block -> MeasuredExecutor.getTimeMillis(block) < measureStartMillis)
+                    .filter(block -> block.timeMillis() < measureStartMillis)
                     .count();
             blocks.subList(0, warmupCount).forEach(block -> replica.executeBlock(block, new StageCosts()));
 
-            long startArchiveBytes = replica.sumArchiveBytes();
-            long startCollectionMillis = MeasuredExecutor.sumCollectionMillis();
+            long startArchiveBytes = sumFileSizes(disk);
+            long startCollectionMillis = sumCollectionMillis();
             StageCosts costs = new StageCosts();
             long eventCount = 0;
-            for (ArchivedBlock block : blocks.subList(warmupCount, blocks.size())) {
+            for (RecordedOrganization.RecordedBlock block : blocks.subList(warmupCount, blocks.size())) {
                 eventCount += replica.executeBlock(block, costs);
             }
             int blockCount = blocks.size() - warmupCount;
-            long archiveBytes = replica.sumArchiveBytes() - startArchiveBytes;
+            long archiveBytes = sumFileSizes(disk) - startArchiveBytes;
             System.out.println("pass " + pass + ", per pledge: " + costs.formatPerUnit(pledgeCount));
             System.out.printf(
                     Locale.ROOT,
                     "  collection pauses %.2f us, %.2f events, %.0f B archived; %d blocks of %.1f pledges and %d B%n",
-                    (MeasuredExecutor.sumCollectionMillis() - startCollectionMillis) * 1_000 / pledgeCount,
+                    (sumCollectionMillis() - startCollectionMillis) * 1_000 / pledgeCount,
                     eventCount / pledgeCount,
                     archiveBytes / pledgeCount,
                     blockCount,
                     pledgeCount / blockCount,
                     archiveBytes / blockCount);
+        }
+    }
+
+    private static long sumFileSizes(Disk disk) {
+        long size = 0;
+        for (String name : disk.listFiles()) {
+            try (DiskFile file = disk.open(name)) {
+                size += file.getSize();
+            }
+        }
+        return size;
+    }
+
+    private static long sumCollectionMillis() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+    }
+
+    /** One execution of the recorded blocks, from an empty store. */
+    private static final class Pass {
+        private final StateStore store;
+        private final BlockArchive archive;
+        private final BlockExecutor executor;
+        private final List<ArchivedBlock> unwrittenBlocks = new ArrayList<>();
+        private long unwrittenBytes;
+        private long height;
+        private long storedHeight;
+
+        Pass(StateStore store, BlockArchive archive) {
+            this.store = store;
+            this.archive = archive;
+            executor = BlockExecutor.load(store);
+        }
+
+        /** Returns the number of events. Archiving fails unless the header is the recorded one. */
+        int executeBlock(RecordedOrganization.RecordedBlock block, StageCosts costs) {
+            PreparedBlock prepared =
+                    costs.measureStage("prepare", () -> executor.prepare(++height, block.bytes(), storedHeight));
+            ExecutedBlock executed = costs.measureStage("fold", () -> executor.execute(prepared));
+            SealedBlock sealed = costs.measureStage("seal", () -> executor.seal(executed));
+            costs.measureStage("archive", () -> archiveBlock(sealed.toArchived(block.certificate())));
+            Checkpoint checkpoint = sealed.getCheckpoint();
+            if (checkpoint != null) {
+                var rows = costs.measureStage("rows", checkpoint::getRows);
+                costs.measureStage("store", () -> store.write(rows));
+                storedHeight = checkpoint.getHeight();
+            }
+            return sealed.getOutput().events().getCount();
+        }
+
+        private void archiveBlock(ArchivedBlock block) {
+            unwrittenBlocks.add(block);
+            unwrittenBytes += block.getSerializedSize();
+            if (unwrittenBytes >= BlockArchive.FULL_RECORD_SIZE) {
+                archive.appendAll(unwrittenBlocks);
+                unwrittenBlocks.clear();
+                unwrittenBytes = 0;
+            }
         }
     }
 }

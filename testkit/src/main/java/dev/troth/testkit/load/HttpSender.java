@@ -9,12 +9,10 @@ import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.json.Json;
-import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
@@ -25,13 +23,9 @@ import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -43,37 +37,16 @@ import java.util.concurrent.atomic.LongAdder;
 final class HttpSender implements PledgeSender {
     private static final int EVENT_LOOP_COUNT = 4;
     private static final long RETRY_DELAY_MILLIS = 50;
-    private static final PledgeResponse QUEUE_TIMEOUT = PledgeSender.toResponse(
-            ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, "the connection has no free stream"));
-
-    /**
-     * Limits on one pledge.
-     *
-     * @param queue for a stream of the connection
-     * @param attempt for an answer, after which the request is cancelled
-     * @param retry from the first attempt until the last one is scheduled
-     */
-    record Timeouts(Duration queue, Duration attempt, Duration retry) {
-        /** An attempt outlasts the time for which the server holds a request before it answers PENDING. */
-        static final Timeouts DEFAULT =
-                new Timeouts(ClusterClients.REQUEST_TIMEOUT, Duration.ofSeconds(7), ClusterClients.REQUEST_TIMEOUT);
-    }
+    /** Longer than the server holds a request before it answers PENDING. */
+    private static final long ATTEMPT_TIMEOUT_MILLIS = 7_000;
 
     private final List<List<String>> urlsByOrganization;
     private final List<String> tokensByResource;
     private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
-    private final Context context = vertx.getOrCreateContext();
-    private final Map<String, AttemptQueue> queuesByUrl = new HashMap<>();
-    private final Timeouts timeouts;
     private final HttpClient client;
     private final LongAdder resendCount = new LongAdder();
 
     HttpSender(Cluster cluster, List<String> tokensByResource) {
-        this(cluster, tokensByResource, Timeouts.DEFAULT);
-    }
-
-    HttpSender(Cluster cluster, List<String> tokensByResource, Timeouts timeouts) {
-        this.timeouts = timeouts;
         this.urlsByOrganization = cluster.getOrganizations().stream()
                 .map(organization -> organization.getUrls())
                 .toList();
@@ -93,8 +66,7 @@ final class HttpSender implements PledgeSender {
     public CompletableFuture<PledgeResponse> submit(
             int organizationIndex, int resourceIndex, SubmitPledgeRequest request) {
         Submission submission = new Submission(organizationIndex, resourceIndex, request);
-        // On another thread, the response could end before its body has a handler.
-        context.runOnContext(_ -> submission.sendAttempt(resourceIndex));
+        submission.sendAttempt(resourceIndex);
         return submission.result;
     }
 
@@ -108,21 +80,6 @@ final class HttpSender implements PledgeSender {
                 .compose(call -> call.send()
                         .expecting(HttpResponseExpectation.SC_OK)
                         .compose(response -> response.handler(_ -> {}).end()))
-                .await();
-    }
-
-    /** Sends one PUT request, which must be refused with a status from 400 to 499. */
-    void putInvalidBody(String url, String token, Buffer body) {
-        RequestOptions options = new RequestOptions()
-                .setMethod(HttpMethod.PUT)
-                .setAbsoluteURI(url)
-                .putHeader("Authorization", "Bearer " + token);
-        client.request(options)
-                .compose(call -> Future.all(
-                        call.end(body),
-                        call.response()
-                                .expecting(HttpResponseExpectation.SC_CLIENT_ERRORS)
-                                .compose(HttpClientResponse::body)))
                 .await();
     }
 
@@ -159,39 +116,26 @@ final class HttpSender implements PledgeSender {
         }
 
         void sendAttempt(int urlIndex) {
-            AttemptQueue queue = queuesByUrl.computeIfAbsent(
-                    urls.get(urlIndex % urls.size()), _ -> new AttemptQueue(timeouts.queue()));
-            queue.addAttempt(() -> sendRequest(urlIndex, queue), () -> handleResponse(QUEUE_TIMEOUT, urlIndex));
-        }
-
-        private void sendRequest(int urlIndex, AttemptQueue queue) {
             RequestOptions options = new RequestOptions()
                     .setMethod(HttpMethod.PUT)
                     .setAbsoluteURI(urls.get(urlIndex % urls.size()) + "/v1/rounds/" + request.getRoundId()
                             + "/pledges/" + request.getName())
-                    .setIdleTimeout(timeouts.attempt().toMillis())
+                    .setIdleTimeout(ATTEMPT_TIMEOUT_MILLIS)
                     .putHeader("Authorization", "Bearer " + token)
                     .putHeader("Content-Type", "application/json");
             client.request(options)
-                    .onSuccess(call -> queue.setStreamLimit(
-                            ((Http2Settings) call.connection().remoteSettings()).getMaxConcurrentStreams()))
                     .compose(call -> call.send(Buffer.buffer(Json.printUtf8(request.getTerms())))
                             .compose(HttpSender::readResponse))
-                    // A request that races with the close of its connection would never complete.
-                    .timeout(2 * timeouts.attempt().toMillis(), TimeUnit.MILLISECONDS)
                     .otherwise(failure -> PledgeSender.toResponse(
                             ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, failure.toString())))
-                    .onSuccess(response -> {
-                        queue.finishAttempt();
-                        handleResponse(response, urlIndex);
-                    });
+                    .onSuccess(response -> handleResponse(response, urlIndex));
         }
 
         private void handleResponse(PledgeResponse response, int urlIndex) {
             ApiError error = response.error();
             boolean unknown =
                     error == null ? response.status() == PledgeStatus.PLEDGE_STATUS_PENDING : error.getRetryable();
-            if (unknown && System.nanoTime() - startNanos < timeouts.retry().toNanos()) {
+            if (unknown && System.nanoTime() - startNanos < ClusterClients.REQUEST_TIMEOUT.toNanos()) {
                 resendCount.increment();
                 vertx.setTimer(RETRY_DELAY_MILLIS, _ -> sendAttempt(urlIndex + 1));
             } else {

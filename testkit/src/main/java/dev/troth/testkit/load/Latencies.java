@@ -6,10 +6,10 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Exact percentiles, by the nearest-rank method. */
-public final class Latencies {
+final class Latencies {
     private final long[] sortedNanos;
 
-    public Latencies(LongStream nanos) {
+    Latencies(LongStream nanos) {
         sortedNanos = nanos.toArray();
         Arrays.parallelSort(sortedNanos);
     }
@@ -29,7 +29,8 @@ public final class Latencies {
     }
 
     /** Returns null if there are no values. */
-    public @Nullable Double getPercentileMillis(double fraction) {
+    @Nullable
+    Double getPercentileMillis(double fraction) {
         return sortedNanos.length == 0
                 ? null
                 : toMillis(sortedNanos[(int) Math.ceil(fraction * sortedNanos.length) - 1]);

@@ -57,8 +57,7 @@ final class LoadDriver {
         long timeoutNanos = Math.max(clock.getNanos(), workload.getLastDeadlineNanos())
                 + options.drainTimeout().toNanos();
         boolean drained = clock.waitUntil(
-                () -> pledges.getReplyCount() == workload.pledges().size() && outcomes.isComplete(pledges),
-                timeoutNanos);
+                () -> pledges.getReplyCount() == workload.pledges().size() && outcomes.isComplete(), timeoutNanos);
         if (workload.primaryGroup() == PlannedRound.Group.STAMPEDE) {
             // Closing the round is part of a stampede's cost, and happens after the measured time.
             samples.add(usage.takeSample(clock.getNanos()));
@@ -131,7 +130,7 @@ final class LoadDriver {
         return samples;
     }
 
-    static <T> CompletableFuture<T> startThread(String name, Supplier<T> task) {
+    private static <T> CompletableFuture<T> startThread(String name, Supplier<T> task) {
         return CompletableFuture.supplyAsync(
                 task, Thread.ofPlatform().name(name).daemon()::start);
     }

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param batchInterval pledges are held until the next multiple of this, which counts toward their latency
  * @param agentTokens each resource has an agent with its own token, except on a stream, which has one token
  * @param openRoundCount further rounds that stay open throughout
- * @param newRoundCount further rounds that open during the measured time, and get one pledge at once
  * @param deliveryDelay from the start of the set-up to the first delivery window
  * @param setupTime allowed for opening the workload's rounds; null to estimate it
  * @param drainTimeout how long answers and outcomes may take after the last deadline and fault
@@ -23,7 +22,6 @@ public record LoadOptions(
         Duration batchInterval,
         boolean agentTokens,
         int openRoundCount,
-        int newRoundCount,
         Duration deliveryDelay,
         @Nullable Duration setupTime,
         Duration drainTimeout,

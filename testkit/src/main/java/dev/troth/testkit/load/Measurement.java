@@ -1,6 +1,5 @@
 package dev.troth.testkit.load;
 
-import dev.troth.proto.ErrorCode;
 import dev.troth.testkit.fault.Fault;
 import java.util.List;
 import java.util.OptionalLong;
@@ -23,29 +22,8 @@ record Measurement(
         long maxDispatchLagNanos,
         OptionalLong resendCount,
         List<InjectedFault> faults,
-        List<UsageMonitor.Sample> samples)
-        implements RunRecord {
+        List<UsageMonitor.Sample> samples) {
 
     /** {@code nanos} is just after the signal was sent. */
     record InjectedFault(Fault fault, String target, long nanos) {}
-
-    @Override
-    public long getReplyNanos(int pledgeIndex) {
-        return pledges.getReplyNanos(pledgeIndex, endNanos);
-    }
-
-    @Override
-    public boolean isAccepted(int pledgeIndex) {
-        return pledges.isAccepted(pledgeIndex);
-    }
-
-    @Override
-    public ErrorCode getErrorCode(int pledgeIndex) {
-        return pledges.getErrorCode(pledgeIndex);
-    }
-
-    @Override
-    public long getAppliedNanos(int roundIndex, int organizationIndex) {
-        return outcomes.getAppliedNanos(roundIndex, organizationIndex, endNanos);
-    }
 }

@@ -7,7 +7,6 @@ import dev.troth.client.TrothClient;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundOutcome;
-import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.testkit.workload.Workload;
 import java.util.HashMap;
 import java.util.List;
@@ -18,13 +17,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Watches every organization, and records when the driver learned that it had applied each round's outcome. That is
- * an upper bound on the time of its certified effects, and needs no synchronized clocks among the participants. It asks for no
- * bystander's outcomes, which are most of a burst and would delay the others.
+ * an upper bound on the time of its certified effects, and needs no synchronized clocks among the participants.
  */
 final class OutcomeLog {
     private final Workload workload;
@@ -35,6 +34,7 @@ final class OutcomeLog {
     private final Map<String, Integer> roundIndexes = new HashMap<>();
     private final AtomicLongArray appliedNanos;
     private final AtomicReferenceArray<OutcomeSummary> summaries;
+    private final LongAdder appliedCount = new LongAdder();
     private final List<Watcher> watchers;
 
     OutcomeLog(Workload workload, List<String> roundIds, ClusterClients clients, History history, RunClock clock) {
@@ -53,11 +53,9 @@ final class OutcomeLog {
 
     /** The subscriptions end when the clients are closed. */
     void subscribe() {
-        var request =
-                WatchOutcomesRequest.newBuilder().setParticipatingOnly(true).build();
         RequestPipeline.sendAll(
                 clients.getOrganizationCount(),
-                index -> clients.getClient(index, 0).watchOutcomes(request, watchers.get(index)));
+                index -> clients.getClient(index, 0).watchOutcomes(watchers.get(index)));
     }
 
     /** Moves the reported outcomes to the history, whose lock would delay thousands that arrive at once. */
@@ -67,15 +65,8 @@ final class OutcomeLog {
         }
     }
 
-    /** Returns whether each round's home, and the owner of each accepted pledge, has reported the outcome. */
-    boolean isComplete(PledgeLog pledges) {
-        return IntStream.range(0, roundIds.size())
-                        .allMatch(index ->
-                                isApplied(index, workload.rounds().get(index).homeIndex()))
-                && IntStream.range(0, workload.pledges().size())
-                        .filter(pledges::isAccepted)
-                        .mapToObj(workload.pledges()::get)
-                        .allMatch(pledge -> isApplied(pledge.roundIndex(), workload.getOrganizationIndex(pledge)));
+    boolean isComplete() {
+        return appliedCount.sum() == appliedNanos.length();
     }
 
     /** Returns {@code nowNanos} if the organization has not reported the outcome. */
@@ -87,10 +78,6 @@ final class OutcomeLog {
     /** Returns the default instance if no organization has reported the outcome. */
     OutcomeSummary getSummary(int roundIndex) {
         return Objects.requireNonNullElse(summaries.get(roundIndex), OutcomeSummary.getDefaultInstance());
-    }
-
-    private boolean isApplied(int roundIndex, int organizationIndex) {
-        return appliedNanos.get(getSlot(roundIndex, organizationIndex)) != 0;
     }
 
     private int getSlot(int roundIndex, int organizationIndex) {
@@ -123,7 +110,7 @@ final class OutcomeLog {
             Thread.startVirtualThread(() -> {
                 int[] missing = IntStream.range(0, roundIds.size())
                         .filter(index -> workload.rounds().get(index).deadlineNanos() <= nowNanos
-                                && !isApplied(index, organizationIndex))
+                                && appliedNanos.get(getSlot(index, organizationIndex)) == 0)
                         .toArray();
                 RequestPipeline.sendAll(missing.length, position -> readRound(missing[position]));
             });
@@ -150,7 +137,9 @@ final class OutcomeLog {
 
         private void record(int roundIndex, OutcomeSummary summary) {
             summaries.set(roundIndex, summary);
-            appliedNanos.compareAndSet(getSlot(roundIndex, organizationIndex), 0, clock.getNanos());
+            if (appliedNanos.compareAndSet(getSlot(roundIndex, organizationIndex), 0, clock.getNanos())) {
+                appliedCount.increment();
+            }
         }
     }
 }

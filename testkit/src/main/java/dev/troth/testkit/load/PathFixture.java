@@ -40,9 +40,6 @@ final class PathFixture implements AutoCloseable {
     private final StreamSender stream;
 
     PathFixture(Cluster cluster) {
-        if (cluster.getOrganizations().size() < 2) {
-            throw new IllegalArgumentException(cluster.getDirectory() + " has 1 organization, and this needs 2");
-        }
         clients = new ClusterClients(cluster, CONNECTION_COUNT);
         http = new HttpSender(cluster, listTokens());
         stream = new StreamSender(clients);
@@ -118,18 +115,7 @@ final class PathFixture implements AutoCloseable {
 
     /** The future fails unless the pledge is accepted. */
     static CompletableFuture<PledgeResponse> submit(PledgeSender sender, String roundId, String resourceId, int index) {
-        SubmitPledgeRequest request = createPledge(roundId, resourceId, index);
-        return sender.submit(PARTICIPANT, index % CONNECTION_COUNT, request).thenApply(response -> {
-            if (!response.isAccepted()) {
-                throw new IllegalStateException(
-                        "pledge " + request.getName() + " was not accepted: " + response.error());
-            }
-            return response;
-        });
-    }
-
-    static SubmitPledgeRequest createPledge(String roundId, String resourceId, int index) {
-        return SubmitPledgeRequest.newBuilder()
+        SubmitPledgeRequest request = SubmitPledgeRequest.newBuilder()
                 .setRoundId(roundId)
                 .setName(getPledgeName(roundId, index))
                 .setTerms(PledgeTerms.newBuilder()
@@ -137,6 +123,13 @@ final class PathFixture implements AutoCloseable {
                         .setKw(1)
                         .setCondition(Condition.newBuilder().setTotalAtLeastKw(1)))
                 .build();
+        return sender.submit(PARTICIPANT, index % CONNECTION_COUNT, request).thenApply(response -> {
+            if (!response.isAccepted()) {
+                throw new IllegalStateException(
+                        "pledge " + request.getName() + " was not accepted: " + response.error());
+            }
+            return response;
+        });
     }
 
     static String getPledgeName(String roundId, int index) {

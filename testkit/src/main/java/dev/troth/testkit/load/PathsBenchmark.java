@@ -43,6 +43,9 @@ public final class PathsBenchmark implements AutoCloseable {
     private final JsonObject report = new JsonObject();
 
     public PathsBenchmark(Cluster cluster, Options options, Consumer<String> progress) {
+        if (cluster.getOrganizations().size() < 2) {
+            throw new IllegalArgumentException(cluster.getDirectory() + " has 1 organization, and this needs 2");
+        }
         this.fixture = new PathFixture(cluster);
         this.options = options;
         this.progress = progress;

@@ -30,7 +30,7 @@ final class PledgeReport {
         this.organizationIds = organizationIds;
         this.measurement = measurement;
         this.log = measurement.pledges();
-        this.firstIndex = workload.findFirstSentAt(workload.measureStartNanos());
+        this.firstIndex = findFirstSentAt(workload.measureStartNanos());
     }
 
     int getOfferedCount() {
@@ -169,7 +169,21 @@ final class PledgeReport {
     }
 
     private IntStream streamSentIn(long fromNanos, long toNanos) {
-        return IntStream.range(workload.findFirstSentAt(fromNanos), workload.findFirstSentAt(toNanos));
+        return IntStream.range(findFirstSentAt(fromNanos), findFirstSentAt(toNanos));
+    }
+
+    private int findFirstSentAt(long nanos) {
+        int low = 0;
+        int high = workload.pledges().size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getPledge(middle).sendNanos() < nanos) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     private PlannedPledge getPledge(int index) {

@@ -111,12 +111,10 @@ final class Provisioner {
         return overrunNanos.get();
     }
 
-    /** Returns the round's id. */
-    CompletableFuture<String> openRound(int homeIndex, int key, OpenRoundRequest request) {
-        return clients.getClient(homeIndex, key).openRound(request).thenApply(round -> {
-            history.record(new Observation.RoundOpened(round.getId(), request.getTerms()));
-            return round.getId();
-        });
+    private CompletableFuture<?> openRound(int homeIndex, int key, OpenRoundRequest request) {
+        return clients.getClient(homeIndex, key)
+                .openRound(request)
+                .thenAccept(round -> history.record(new Observation.RoundOpened(round.getId(), request.getTerms())));
     }
 
     private int getOwnerIndex(int resourceIndex) {

@@ -11,6 +11,7 @@ import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaRole;
+import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
@@ -43,7 +44,6 @@ public final class RecoveryBenchmark implements AutoCloseable {
     private final ClusterOrganization subject;
     private final ClusterMonitor monitor;
     private final ClusterClients clients;
-    private long lastStartNanos;
 
     public RecoveryBenchmark(Cluster cluster) {
         if (!new UsageMonitor(cluster).isLocal()) {
@@ -65,27 +65,13 @@ public final class RecoveryBenchmark implements AutoCloseable {
 
     /** Deletes the data directory of one replica, which then recovers from the others. */
     public JsonObject measureEmptyDiskRestart() throws IOException {
-        List<ClusterReplica> replicas = List.of(subject.replicas().getLast());
-        // The replica may still be fetching the archive after the previous run.
-        monitor.awaitReady(
-                cluster.getReplicas().stream()
-                        .filter(other -> !replicas.contains(other))
-                        .toList(),
-                TIMEOUT);
-        writeResource(subject.replicas());
-        replicas.forEach(ClusterReplica::kill);
+        List<ClusterReplica> replicas = killReplicas(List.of(subject.replicas().getLast()));
         try (Stream<Path> paths = Files.walk(replicas.getFirst().getDataDirectory())) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
                 Files.delete(path);
             }
         }
         return measureStart(replicas);
-    }
-
-    /** Times the last start until every replica also has its whole archive. */
-    public JsonObject measureReadiness() {
-        monitor.awaitReady(cluster.getReplicas(), TIMEOUT);
-        return new JsonObject().put("ready_ms", getElapsedMillis(lastStartNanos));
     }
 
     /** Pauses the organization while the second one opens rounds, which abort for lack of pledges. */
@@ -139,7 +125,6 @@ public final class RecoveryBenchmark implements AutoCloseable {
 
     private JsonObject measureStart(List<ClusterReplica> replicas) {
         long startNanos = System.nanoTime();
-        lastStartNanos = startNanos;
         cluster.launch(replicas);
         // Polling keeps the client's reconnection backoff out of the result.
         waitUntil(
@@ -147,16 +132,12 @@ public final class RecoveryBenchmark implements AutoCloseable {
                 () -> monitor.fetchStatuses(replicas).stream()
                         .anyMatch(status -> status.getRole() != ReplicaRole.REPLICA_ROLE_UNSPECIFIED));
         double listeningMillis = getElapsedMillis(startNanos);
-        // Release 0.1.0 reports only `ready`.
-        waitUntil(
-                "serving",
-                () -> monitor.fetchStatuses(replicas).stream()
-                        .anyMatch(status -> status.getServing() || status.getReady()));
-        double servingMillis = getElapsedMillis(startNanos);
+        waitUntil("readiness", () -> monitor.fetchStatuses(replicas).stream().anyMatch(ReplicaStatus::getReady));
+        double readyMillis = getElapsedMillis(startNanos);
         writeResource(replicas);
         return new JsonObject()
                 .put("listening_ms", listeningMillis)
-                .put("serving_ms", servingMillis)
+                .put("ready_ms", readyMillis)
                 .put("first_write_ms", getElapsedMillis(startNanos));
     }
 

@@ -35,18 +35,8 @@ public final class RequestFactory {
     private final List<String> roundIds;
 
     public RequestFactory(Workload workload, List<String> organizationIds, long nowMillis, Duration deliveryDelay) {
-        this(workload, organizationIds, nowMillis, deliveryDelay, /* driverName= */ "");
-    }
-
-    /** {@code driverName} distinguishes drivers that start in the same millisecond. */
-    RequestFactory(
-            Workload workload,
-            List<String> organizationIds,
-            long nowMillis,
-            Duration deliveryDelay,
-            String driverName) {
         this.workload = workload;
-        this.prefix = Long.toString(nowMillis, Character.MAX_RADIX) + driverName + "-";
+        this.prefix = Long.toString(nowMillis, Character.MAX_RADIX) + "-";
         this.firstWindowMillis = nowMillis + deliveryDelay.toMillis();
         this.openRoundEndMillis = nowMillis + OPEN_ROUND_LIFETIME_MILLIS;
         this.resourceIds = workload.resources().stream()
@@ -59,7 +49,7 @@ public final class RequestFactory {
                 .toList();
     }
 
-    public List<String> getRoundIds() {
+    List<String> getRoundIds() {
         return roundIds;
     }
 
@@ -97,23 +87,6 @@ public final class RequestFactory {
     /** Returns a round that stays open for a day. The deadlines differ, so that the rounds never close together. */
     public OpenRoundRequest createLongLivedRoundRequest(int index) {
         return createRoundRequest(prefix + "open" + index, 800_000, openRoundEndMillis - 1 - index, openRoundEndMillis);
-    }
-
-    /** Returns a round for {@link NewRoundProbe}. Each has its own window, so its pledge always finds capacity. */
-    OpenRoundRequest createProbeRoundRequest(int index) {
-        long windowMillis = openRoundEndMillis + OPEN_ROUND_LIFETIME_MILLIS + index * WINDOW_MILLIS;
-        return createRoundRequest(prefix + "new" + index, 800_000, openRoundEndMillis + index, windowMillis);
-    }
-
-    SubmitPledgeRequest createProbePledgeRequest(int index, String roundId, int resourceIndex) {
-        return SubmitPledgeRequest.newBuilder()
-                .setRoundId(roundId)
-                .setName(prefix + "first" + index)
-                .setTerms(PledgeTerms.newBuilder()
-                        .setResource(resourceIds.get(resourceIndex))
-                        .setKw(1)
-                        .setEscrow(Escrow.ESCROW_FIRM))
-                .build();
     }
 
     public SubmitPledgeRequest createPledgeRequest(int pledgeIndex) {

@@ -7,7 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Monotonic nanoseconds from the start of a run, which falls on a whole wall-clock millisecond. */
-public final class RunClock {
+final class RunClock {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final long startEpochMillis;
@@ -17,7 +17,7 @@ public final class RunClock {
         this(Instant.now().plus(startDelay));
     }
 
-    public RunClock(Instant start) {
+    RunClock(Instant start) {
         Instant now = Instant.now();
         long nowNanos = System.nanoTime();
         startEpochMillis = start.toEpochMilli();
@@ -26,7 +26,7 @@ public final class RunClock {
     }
 
     /** Negative before the start. */
-    public long getNanos() {
+    long getNanos() {
         return fromSystemNanos(System.nanoTime());
     }
 
@@ -39,7 +39,7 @@ public final class RunClock {
     }
 
     /** Returns the time at which it woke. */
-    public long sleepUntil(long nanos) {
+    long sleepUntil(long nanos) {
         long now = getNanos();
         for (; now < nanos; now = getNanos()) {
             LockSupport.parkNanos(nanos - now);

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** The CPU time and the allocation of the calling thread, by stage. */
 final class StageCosts {
@@ -45,13 +44,6 @@ final class StageCosts {
             total.allocatedBytes += cost.allocatedBytes;
         });
         return text.append(formatCost("total", total, unitCount)).toString();
-    }
-
-    String formatTotals() {
-        return costs.entrySet().stream()
-                .map(entry -> entry.getKey() + " " + entry.getValue().cpuNanos / 1_000_000 + " ms "
-                        + entry.getValue().allocatedBytes / 1_000_000 + " MB")
-                .collect(Collectors.joining(" | "));
     }
 
     private static String formatCost(String stage, Cost cost, double unitCount) {

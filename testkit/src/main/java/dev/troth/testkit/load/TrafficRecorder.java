@@ -1,63 +1,93 @@
 package dev.troth.testkit.load;
 
-import dev.troth.node.warmup.InMemoryFederation;
+import dev.troth.core.rules.Rules;
+import dev.troth.core.store.StateStore;
 import dev.troth.proto.Command;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Slice;
 import dev.troth.testkit.workload.PlannedPledge;
 import dev.troth.testkit.workload.Workload;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Runs a workload through an {@link InMemoryFederation}. */
+/** Runs a workload through a federation in virtual time. A slice arrives one block interval after it was sent. */
 final class TrafficRecorder {
-    /** When the workload's clock starts. Fixed, so that each recording of a workload has the same bytes. */
-    static final long START_MILLIS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+    /** The blocks of the first organization, which is the busiest. The workload's clock starts at {@code startMillis}. */
+    record Recording(List<RecordedOrganization.RecordedBlock> blocks, long startMillis) {}
+
+    private static final long SETTLING_MILLIS = 100;
+    /** Fixed, so that each recording of a workload has the same bytes. */
+    private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
 
     private final Workload workload;
     private final List<String> organizationIds;
-    private final InMemoryFederation federation;
+    private final List<RecordedOrganization> organizations = new ArrayList<>();
+    private final RunClock clock = new RunClock(START);
     private final RequestFactory requests;
-    private long nowNanos;
-    private int submittedCount;
 
-    /** Creates the workload's resources and opens its rounds. */
-    TrafficRecorder(Workload workload, List<String> organizationIds, InMemoryFederation federation) {
+    private TrafficRecorder(Workload workload, List<String> organizationIds, List<? extends StateStore> stores) {
         this.workload = workload;
         this.organizationIds = organizationIds;
-        this.federation = federation;
-        requests = new RequestFactory(workload, organizationIds, START_MILLIS, Duration.ofDays(1));
+        for (int index = 0; index < organizationIds.size(); index++) {
+            organizations.add(new RecordedOrganization(organizationIds.get(index), stores.get(index)));
+        }
+        requests = new RequestFactory(workload, organizationIds, clock.toEpochMillis(0), Duration.ofDays(1));
+    }
+
+    /** {@code stores} has an empty store for each organization. */
+    static Recording recordWorkload(
+            Workload workload,
+            List<String> organizationIds,
+            List<? extends StateStore> stores,
+            Duration blockInterval) {
+        TrafficRecorder recorder = new TrafficRecorder(workload, organizationIds, stores);
+        recorder.provision();
+        recorder.submitPledges(blockInterval.toNanos());
+        return new Recording(recorder.organizations.getFirst().getBlocks(), recorder.clock.toEpochMillis(0));
+    }
+
+    private void provision() {
+        Federation.Builder federation =
+                Federation.newBuilder().setId("benchmark").setRulesVersion(Rules.NEWEST.encode());
+        organizations.forEach(organization -> federation.addOrganizations(organization.toProto()));
+        organizations.forEach(organization -> organization.addGenesis(federation.build()));
         for (int index = 0; index < workload.resources().size(); index++) {
-            addCommand(
-                    workload.resources().get(index).organizationIndex(),
-                    Command.newBuilder().setPutResource(requests.createResourceRequest(index)));
+            organizations
+                    .get(workload.resources().get(index).organizationIndex())
+                    .addCommand(Command.newBuilder().setPutResource(requests.createResourceRequest(index)));
         }
         for (int index = 0; index < workload.rounds().size(); index++) {
-            addCommand(
-                    workload.rounds().get(index).homeIndex(),
-                    Command.newBuilder().setOpenRound(requests.createRoundRequest(index, START_MILLIS)));
+            organizations
+                    .get(workload.rounds().get(index).homeIndex())
+                    .addCommand(Command.newBuilder()
+                            .setOpenRound(requests.createRoundRequest(index, clock.toEpochMillis(0))));
         }
-        federation.executeBlocks(START_MILLIS - 200, /* flush= */ true);
-        federation.executeBlocks(START_MILLIS - 100, /* flush= */ true);
+        executeBlocks(clock.toEpochMillis(0) - 2, true);
+        executeBlocks(clock.toEpochMillis(0) - 1, true);
     }
 
-    /** Submits the pledges and executes the blocks up to {@code endNanos} on the workload's clock. */
-    void runUntil(long endNanos, Duration blockInterval, boolean flush) {
+    private void submitPledges(long intervalNanos) {
+        long endNanos = workload.measureEndNanos() + TimeUnit.MILLISECONDS.toNanos(SETTLING_MILLIS);
         List<PlannedPledge> pledges = workload.pledges();
-        for (; nowNanos < endNanos; nowNanos += blockInterval.toNanos()) {
-            for (;
-                    submittedCount < pledges.size()
-                            && pledges.get(submittedCount).sendNanos() <= nowNanos;
-                    submittedCount++) {
-                addCommand(
-                        workload.getOrganizationIndex(pledges.get(submittedCount)),
-                        Command.newBuilder().setSubmitPledge(requests.createPledgeRequest(submittedCount)));
+        int index = 0;
+        for (long nowNanos = 0; nowNanos < endNanos; nowNanos += intervalNanos) {
+            for (; index < pledges.size() && pledges.get(index).sendNanos() <= nowNanos; index++) {
+                organizations
+                        .get(workload.getOrganizationIndex(pledges.get(index)))
+                        .addCommand(Command.newBuilder().setSubmitPledge(requests.createPledgeRequest(index)));
             }
-            federation.executeBlocks(START_MILLIS + TimeUnit.NANOSECONDS.toMillis(nowNanos), flush);
+            executeBlocks(clock.toEpochMillis(nowNanos), false);
         }
     }
 
-    private void addCommand(int organizationIndex, Command.Builder command) {
-        federation.addCommand(organizationIds.get(organizationIndex), InMemoryFederation.ADMIN, command);
+    private void executeBlocks(long timeMillis, boolean sendAllBatches) {
+        List<Slice> slices = organizations.parallelStream()
+                .flatMap(organization -> organization.executeBlock(timeMillis, sendAllBatches).stream())
+                .toList();
+        slices.forEach(slice ->
+                organizations.get(organizationIds.indexOf(slice.getReceiver())).addSlice(slice));
     }
 }

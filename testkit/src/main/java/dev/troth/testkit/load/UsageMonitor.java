@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Reads the CPU time, memory and disk usage of the replicas that run on this host. Thread-safe. */
-public final class UsageMonitor {
+final class UsageMonitor {
     private static final double TICKS_PER_SECOND = 100;
     private static final int MIB_SHIFT = 20;
     private static final int STEAL_COLUMN = 8;
@@ -84,11 +84,6 @@ public final class UsageMonitor {
                 readProcValue("stat", "cpu ", STEAL_COLUMN) / TICKS_PER_SECOND,
                 totalResidentBytes,
                 maxResidentBytes);
-    }
-
-    /** Returns the resident memory that no file backs, or 0 if the process has exited. */
-    public static long readAnonymousMib(ProcessHandle process) {
-        return readProcValue(process.pid() + "/status", "RssAnon:", 1) / 1024;
     }
 
     /** Returns the size of one copy of the federation: the sum of each organization's mean data directory. */

@@ -65,7 +65,7 @@ final class SimulatedConnection implements Connection {
         simulation.addToTrace(checksum.getValue());
         for (ByteString sent : network.getInterceptor().intercept(getMachine(), receiver.getMachine(), frame)) {
             receiver.unreadBytes += sent.size();
-            transmit(sent.size(), () -> receiver.readFrame(sent));
+            transmit(() -> receiver.readFrame(sent));
         }
     }
 
@@ -99,7 +99,7 @@ final class SimulatedConnection implements Connection {
         peer = client;
         opened = true;
         client.peer = this;
-        transmit(0, client::open);
+        transmit(client::open);
     }
 
     void closeUnlessOpened() {
@@ -143,7 +143,7 @@ final class SimulatedConnection implements Connection {
         return process.getMachine();
     }
 
-    private void transmit(int byteCount, Runnable handler) {
+    private void transmit(Runnable handler) {
         SimulatedConnection receiver = peer;
         if (receiver == null) {
             return;
@@ -151,7 +151,7 @@ final class SimulatedConnection implements Connection {
         long nowNanos = simulation.getElapsedNanos();
         long arrivalNanos = nowNanos
                 + process.getObservedSyncNanos()
-                + network.drawTransitNanos(getMachine(), receiver.getMachine(), byteCount);
+                + network.drawLatencyNanos(getMachine(), receiver.getMachine());
         if (!receiver.inbound.isEmpty()) {
             arrivalNanos = Math.max(arrivalNanos, receiver.inbound.getLast().arrivalNanos());
             if (nowNanos - receiver.inbound.getFirst().arrivalNanos() > SILENCE_TIMEOUT.toNanos()) {
@@ -167,7 +167,7 @@ final class SimulatedConnection implements Connection {
 
     private void transmitClose() {
         if (peer != null) {
-            transmit(0, peer::closeLocally);
+            transmit(peer::closeLocally);
         }
     }
 

@@ -22,10 +22,8 @@ public final class SimulatedNetwork {
     private final Map<String, SimulatedMachine> machinesByAddress = new LinkedHashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Map<SimulatedMachine, Long> extraDelayNanos = new HashMap<>();
-    private final Map<Link, LinkImpairment> impairments = new HashMap<>();
     private long localLatencyNanos = Duration.ofMillis(1).toNanos() / 4;
     private long remoteLatencyNanos = Duration.ofMillis(20).toNanos();
-    private boolean hasLatencyOutliers = true;
     private FrameInterceptor interceptor = (_, _, frame) -> List.of(frame);
 
     SimulatedNetwork(Simulation simulation) {
@@ -38,21 +36,9 @@ public final class SimulatedNetwork {
         remoteLatencyNanos = betweenOrganizations.toNanos();
     }
 
-    /** Keeps only the jitter of 25%. A p99 over a few seconds otherwise depends on whether they had an outlier. */
-    public void disableLatencyOutliers() {
-        hasLatencyOutliers = false;
-    }
-
     /** Adds {@code delay} to everything that {@code sender} sends. */
     public void setExtraDelay(SimulatedMachine sender, Duration delay) {
         extraDelayNanos.put(sender, delay.toNanos());
-    }
-
-    /** Impairs one direction, until the returned action runs. */
-    public Runnable impairLink(SimulatedMachine sender, SimulatedMachine receiver, LinkImpairment impairment) {
-        var link = new Link(sender, receiver);
-        impairments.put(link, impairment);
-        return () -> impairments.remove(link);
     }
 
     /** Blocks one direction. A new connection needs both. */
@@ -117,20 +103,12 @@ public final class SimulatedNetwork {
         return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(sender, receiver));
     }
 
-    long drawTransitNanos(SimulatedMachine sender, SimulatedMachine receiver, int byteCount) {
-        long latencyNanos = drawLatencyNanos(sender, receiver);
-        LinkImpairment impairment = impairments.isEmpty() ? null : impairments.get(new Link(sender, receiver));
-        return latencyNanos + (impairment == null ? 0 : impairment.drawDelayNanos(byteCount, latencyNanos));
-    }
-
     long drawLatencyNanos(SimulatedMachine sender, SimulatedMachine receiver) {
         long latencyNanos = sender.getOrganizationId().equals(receiver.getOrganizationId())
                 ? localLatencyNanos
                 : remoteLatencyNanos;
         latencyNanos += extraDelayNanos.getOrDefault(sender, 0L);
-        return latencyNanos
-                + random.nextLong(
-                        1 + (hasLatencyOutliers && random.nextInt(200) == 0 ? 4 * latencyNanos : latencyNanos / 4));
+        return latencyNanos + random.nextLong(1 + (random.nextInt(200) == 0 ? 4 * latencyNanos : latencyNanos / 4));
     }
 
     int drawDeliveredCount(int packetCount) {

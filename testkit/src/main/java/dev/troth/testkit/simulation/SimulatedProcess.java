@@ -5,7 +5,6 @@ import dev.troth.ledger.disk.Disk;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
-import dev.troth.node.runtime.StateCopies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,11 +84,6 @@ final class SimulatedProcess implements Environment {
     @Override
     public StateStore openStateStore() {
         return machine.getStorage().openStateStore(this::beginMutation);
-    }
-
-    @Override
-    public StateCopies getStateCopies() {
-        return new SimulatedStateCopies(this, machine.getStorage());
     }
 
     @Override

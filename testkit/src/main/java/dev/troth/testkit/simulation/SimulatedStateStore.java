@@ -3,7 +3,6 @@ package dev.troth.testkit.simulation;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.MemoryStateStore;
-import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateStore;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,8 +34,8 @@ final class SimulatedStateStore implements StateStore {
     }
 
     @Override
-    public List<RowSource> partitionPackedEntries() {
-        return rows.partitionPackedEntries();
+    public void visitPackedEntries(Consumer<EncodedRow> visitor) {
+        rows.visitPackedEntries(visitor);
     }
 
     @Override

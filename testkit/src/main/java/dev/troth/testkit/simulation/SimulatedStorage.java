@@ -4,7 +4,6 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.LocalDisk;
-import dev.troth.node.runtime.StateCopies;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +30,6 @@ public final class SimulatedStorage {
     private SimulatedDirectory hostDirectory = new SimulatedDirectory();
     private List<List<EncodedRow>> stateBatches = new ArrayList<>();
     private int durableBatchCount;
-    private List<EncodedRow> wrongSnapshotRows = List.of();
     private long syncLatencyNanos = DEFAULT_SYNC_LATENCY.toNanos();
     private long totalSyncNanos;
     private int mutationsUntilPowerLoss;
@@ -78,11 +75,6 @@ public final class SimulatedStorage {
     /** Flips one bit of the byte at {@code position}, both on the disk and in the page cache. */
     public void corruptByte(String directoryName, String fileName, long position) {
         getDirectory(directoryName).getFile(fileName).flipBit(Math.toIntExact(position), random.nextInt(Byte.SIZE));
-    }
-
-    /** Makes each later copy of the state store end with {@code rows}, under valid checksums, as faulty memory would. */
-    public void setWrongSnapshotRows(List<EncodedRow> rows) {
-        wrongSnapshotRows = rows;
     }
 
     /** Takes an atomic snapshot of everything that has been written, synced or not. */
@@ -131,24 +123,12 @@ public final class SimulatedStorage {
         if (mount != null) {
             return mount.stateStore();
         }
-        if (directories.containsKey(StateCopies.INCOMING_DIRECTORY)
-                && getDirectory(StateCopies.INCOMING_DIRECTORY).hasFile(StateCopies.VERIFIED_FILE)) {
-            stateBatches = SimulatedStateCopies.readBatches(openDisk(StateCopies.INCOMING_DIRECTORY));
-            durableBatchCount = stateBatches.size();
-        }
-        directories.remove(StateCopies.INCOMING_DIRECTORY);
-        directories.remove(StateCopies.SNAPSHOT_DIRECTORY);
         return new SimulatedStateStore(stateBatches, batch -> {
             beforeMutation.run();
             requireFreeSpace();
             simulation.addToTrace(batch.size());
             performSync(() -> stateBatches.add(batch));
         });
-    }
-
-    List<List<EncodedRow>> listSnapshotBatches() {
-        return Stream.concat(stateBatches.stream(), Stream.of(wrongSnapshotRows))
-                .toList();
     }
 
     void countMutation() {

@@ -33,21 +33,6 @@ public record Workload(
         return round.deadlineNanos() >= measureStartNanos && round.deadlineNanos() <= measureEndNanos;
     }
 
-    /** Returns the index of the first pledge that is due at or after {@code nanos}. */
-    public int findFirstSentAt(long nanos) {
-        int low = 0;
-        int high = pledges.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (pledges.get(middle).sendNanos() < nanos) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
-    }
-
     public long getLastDeadlineNanos() {
         return rounds.stream().mapToLong(PlannedRound::deadlineNanos).max().orElse(0);
     }

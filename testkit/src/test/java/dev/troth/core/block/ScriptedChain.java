@@ -3,7 +3,6 @@ package dev.troth.core.block;
 import com.google.protobuf.ByteString;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.BlockOutput;
-import dev.troth.core.view.RoundChanges;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.hash.Hashes;
@@ -63,7 +62,7 @@ public final class ScriptedChain {
                 List.of(),
                 List.of(),
                 List.of(),
-                new RoundChanges(List.of(), List.of(), List.of()),
+                List.of(),
                 Long.MAX_VALUE,
                 nextKeySet,
                 List.of());

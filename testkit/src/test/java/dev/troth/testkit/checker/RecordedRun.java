@@ -32,7 +32,6 @@ import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
-import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -95,24 +94,6 @@ final class RecordedRun {
             declinePledge("west:b");
             recordFailedDeliveries();
         }
-        copyLogs();
-    }
-
-    /** Extends the run: west retires the home while {@code west:held} is accepted in the open round {@code home:lost}. */
-    void recordRetirement() {
-        long deadlineMillis = federation.getTimeMillis() + 1_000;
-        openRound("lost", createRound(10, deadlineMillis));
-        pledge("home:lost", "west:held", createPledge("west:plant", 10));
-        federation.submit(
-                "west",
-                Command.newBuilder()
-                        .setRetireOrganization(
-                                RetireOrganizationRequest.newBuilder().setId("home")));
-        federation.advanceTo(deadlineMillis + 5_000);
-        copyLogs();
-    }
-
-    private void copyLogs() {
         List.of("home", "east", "west").forEach(id -> logs.put(id, new ArrayList<>(federation.getBlocks(id))));
     }
 

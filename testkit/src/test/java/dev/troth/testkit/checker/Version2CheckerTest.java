@@ -42,18 +42,10 @@ class Version2CheckerTest extends CheckerScenario {
                 "home",
                 matchRound(
                         "home:stale",
-                        event -> event.getConfirmed().getOrganizationIdsList().contains("east")),
+                        event -> event.hasConfirmed()
+                                && event.getCause().getSender().equals("east")),
                 _ -> List.of());
         assertViolation(Check.FRESH_CONFIRMATION, "finalized with 10 kW of fresh votes");
-    }
-
-    @Test
-    void catchesAnAnswerThatIsLoggedAsYoungerThanItIs() {
-        run.editEvent(
-                "home",
-                matchRound("home:stale", RoundEvent::hasConfirmed),
-                event -> event.getRoundBuilder().getConfirmedBuilder().setAgeMillis(0, 1));
-        assertViolation(Check.FRESH_CONFIRMATION, "that its home did not receive");
     }
 
     @Test
@@ -90,21 +82,6 @@ class Version2CheckerTest extends CheckerScenario {
                 StreamMessage::hasVotes,
                 message -> message.getVotesBuilder().clearRequestTimeMillis());
         assertViolation(Check.FRESH_CONFIRMATION, "did not echo a Prepare");
-    }
-
-    @Test
-    void catchesAFalseTotal() {
-        run.editEvent(
-                "home",
-                matchRound("home:outage", RoundEvent::hasTotalSent),
-                event -> event.getRoundBuilder().getTotalSentBuilder().setPledgedKw(987_654));
-        assertViolation(Check.ROUND_TOTALS, "sent pledged_kw=987654");
-    }
-
-    @Test
-    void catchesATotalThatIsNotSent() {
-        run.editMessages("home", StreamMessage::hasTotal, message -> message.clearKind());
-        assertViolation(Check.ROUND_TOTALS, "did not send");
     }
 
     @Test
@@ -348,12 +325,6 @@ class Version2CheckerTest extends CheckerScenario {
     @Test
     void catchesAnOfferForOtherTerms() {
         run.editMessages("east", StreamMessage::hasOffer, message -> message.setTermsHash(Hashes.ZERO));
-        assertViolation(Check.CERTIFIED_TERMS, "an Offer with a wrong hash");
-    }
-
-    @Test
-    void catchesAFirstOfferWithoutTheTerms() {
-        run.editMessages("east", StreamMessage::hasOffer, StreamMessage.Builder::clearTermsHash);
         assertViolation(Check.CERTIFIED_TERMS, "an Offer with a wrong hash");
     }
 

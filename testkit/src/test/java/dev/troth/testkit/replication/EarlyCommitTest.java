@@ -43,14 +43,12 @@ class EarlyCommitTest {
     void aFollowerAndItsLeaderAreNoMajorityOfALargerGroup(int size) {
         var group = SimulatedGroup.start(2, size);
 
-        TestReplica leader = group.getLeader();
-        TestReplica follower = group.getFollowers().getFirst();
-        group.isolate(leader, follower);
+        group.isolate(group.getLeader(), group.getFollowers().getFirst());
         group.runFor(ofMillis(20));
         long height = group.getChecker().getCommittedHeight();
         group.runFor(ofMillis(250));
 
-        assertThat(Math.max(getHeight(leader), getHeight(follower))).isLessThanOrEqualTo(height);
+        assertThat(group.getChecker().getCommittedHeight()).isEqualTo(height);
     }
 
     @Test

@@ -17,10 +17,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LeadershipTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5})
-    void electsAnotherLeaderWithin250MillisOfAPause(int size) {
+    void electsAnotherLeaderWithin600MillisOfAPause(int size) {
         var group = SimulatedGroup.start(size, size);
         group.getLeader().getMachine().pause();
-        group.runFor(ofMillis(250));
+        group.runFor(ofMillis(600));
         assertThat(group.findLeader()).isPresent();
     }
 
@@ -49,7 +49,7 @@ class LeadershipTest {
         var group = SimulatedGroup.start(1, 3);
         TestReplica leader = group.getLeader();
         for (int round = 0; round < 10; round++) {
-            pause(group, List.of(leader), 90);
+            pause(group, List.of(leader), 300);
             pause(group, List.of(group.getFollowers().get(round % 2)), 2000);
             pause(group, group.getMembers(), 2000);
         }

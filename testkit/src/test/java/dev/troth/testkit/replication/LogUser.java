@@ -41,9 +41,6 @@ final class LogUser implements ReplicatedLog.Listener {
         checker.check(height > committedHeight, replica.getId() + " reported height " + height + " out of order");
         checker.recordCommit(height);
         committedHeight = height;
-        if (replica.isExecuting()) {
-            log.setExecutedHeight(height);
-        }
         while (readHeight < height) {
             readHeight++;
             checker.recordBlock(replica.getId(), readHeight, log.readBlock(readHeight));

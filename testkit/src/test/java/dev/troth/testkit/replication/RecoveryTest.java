@@ -110,7 +110,7 @@ class RecoveryTest {
     @Test
     void doesNotCountTheAcknowledgementOfAnEarlierIncarnation() {
         var group = SimulatedGroup.start(7, 5);
-        forgetAcknowledgementInFlight(group, UnaryOperator.identity());
+        forgetAcknowledgementInFlight(group);
         assertThat(group.getChecker().getViolations()).isEmpty();
     }
 
@@ -119,7 +119,7 @@ class RecoveryTest {
         var group = SimulatedGroup.start(7, 5);
         group.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(clearGeneration(frame)));
         group.runFor(ofSeconds(1));
-        forgetAcknowledgementInFlight(group, RecoveryTest::clearGeneration);
+        forgetAcknowledgementInFlight(group);
         assertThat(group.getChecker().getViolations()).anyMatch(violation -> violation.contains("different block"));
     }
 
@@ -147,11 +147,7 @@ class RecoveryTest {
      * One follower acknowledges an entry, loses its disk, and recovers from three that lack the entry. A second follower
      * then acknowledges it to the leader, which has not heard of the recovery, and the other three elect a new leader.
      */
-    private static void forgetAcknowledgementInFlight(SimulatedGroup group, UnaryOperator<ByteString> rewriter) {
-        // An election before the recovery would end the leader's term, and with it the hazard.
-        group.getNetwork()
-                .setFrameInterceptor(
-                        (_, _, frame) -> isPreVoteRequest(frame) ? List.of() : List.of(rewriter.apply(frame)));
+    private static void forgetAcknowledgementInFlight(SimulatedGroup group) {
         TestReplica leader = group.getLeader();
         TestReplica erased = group.getFollowers().getFirst();
         TestReplica late = group.getFollowers().getLast();
@@ -163,17 +159,10 @@ class RecoveryTest {
         group.getNetwork().partition(List.of(leader.getMachine()), List.of(erased.getMachine()));
         erased.start();
         group.runFor(ofMillis(150));
-        group.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(rewriter.apply(frame)));
         group.isolate(leader, late);
         group.getNetwork().unblock(leader.getMachine(), late.getMachine());
         group.getSimulation().runFor(ofSeconds(3));
         assertThat(group.getLeader()).isNotEqualTo(leader);
-    }
-
-    private static boolean isPreVoteRequest(ByteString frame) {
-        return isOnChannel(frame, GroupChannel.RAFT)
-                && GroupMessages.parse(RaftEnvelope.parser(), "any", frame.substring(1))
-                        .hasPreVoteRequest();
     }
 
     private static ByteString clearGeneration(ByteString frame) {

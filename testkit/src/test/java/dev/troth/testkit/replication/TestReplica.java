@@ -28,7 +28,6 @@ final class TestReplica {
     private GroupClock clock;
     private LogUser user;
     private long archivedHeight;
-    private boolean executing = true;
 
     TestReplica(SimulatedGroup group, SimulatedMachine machine) {
         this.group = group;
@@ -40,7 +39,8 @@ final class TestReplica {
         Environment environment = machine.start();
         KeySet keySet = group.getInitialKeySet();
         mesh = new GroupMesh(environment, machine.getOrganizationId(), getId(), keySet);
-        log = new RaftReplicatedLog(environment, mesh, getId(), keySet, SMALL_SIZES);
+        log = new RaftReplicatedLog(
+                new SyncTimingEnvironment(environment, machine.getStorage()), mesh, getId(), keySet, SMALL_SIZES);
         clock = new GroupClock(environment, mesh, getId(), keySet);
         user = new LogUser(group, this, environment, log);
         environment
@@ -100,14 +100,6 @@ final class TestReplica {
 
     boolean isRecovered() {
         return machine.isRunning() && getStatus().role() != ReplicaRole.REPLICA_ROLE_RECOVERING;
-    }
-
-    boolean isExecuting() {
-        return executing;
-    }
-
-    void setExecuting(boolean executing) {
-        this.executing = executing;
     }
 
     long getArchivedHeight() {

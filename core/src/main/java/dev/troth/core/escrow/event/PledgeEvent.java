@@ -7,7 +7,6 @@ import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.NoticeIssued;
-import dev.troth.proto.PledgeAbandoned;
 import dev.troth.proto.WithdrawAnswer;
 import dev.troth.proto.WithdrawRequested;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +32,6 @@ public sealed interface PledgeEvent {
     record Responded(EffectResponded body) implements PledgeEvent {}
 
     record ConditionInvalidated() implements PledgeEvent {}
-
-    record Abandoned(PledgeAbandoned body) implements PledgeEvent {}
 
     record Noticed(NoticeIssued body) implements PledgeEvent {}
 }

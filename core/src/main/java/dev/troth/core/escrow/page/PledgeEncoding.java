@@ -1,7 +1,5 @@
 package dev.troth.core.escrow.page;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.core.actor.LongList;
 import dev.troth.core.actor.PledgeRowEncoding;
 import dev.troth.core.actor.WireReader;
@@ -83,13 +81,6 @@ public final class PledgeEncoding implements PledgeRowEncoding {
         for (int index = 0; index < VALUE_ARRAY.length; index++) {
             output.writeLong(FIRST_VALUE + index, getValue(slot, VALUE_ARRAY[index]));
         }
-    }
-
-    /** Returns the name, in UTF-8, of a pledge of the selected page. */
-    public ByteString getName(int slot) {
-        return UnsafeByteOperations.unsafeWrap(
-                bytes, recordsOffset + (int) getValue(slot, PledgeField.RECORD_OFFSET), (int)
-                        getValue(slot, PledgeField.NAME_LENGTH));
     }
 
     private long getValue(int slot, PledgeField field) {

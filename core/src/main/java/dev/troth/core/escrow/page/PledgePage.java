@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.core.state.Prefetcher;
-import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.PledgeDetails;
 import dev.troth.proto.PledgePageRow;
 import java.util.Arrays;
@@ -145,8 +144,9 @@ public final class PledgePage {
         return (int) get(slot, PledgeField.NAME_LENGTH);
     }
 
-    public void writeName(int slot, WireWriter output, int fieldNumber) {
-        output.writeBytes(fieldNumber, records, getRecordOffset(slot), getNameLength(slot));
+    /** Returns the name in UTF-8, without copying it. */
+    public ByteString getNameBytes(int slot) {
+        return UnsafeByteOperations.unsafeWrap(records, getRecordOffset(slot), getNameLength(slot));
     }
 
     public ByteString getOptions(int slot) {

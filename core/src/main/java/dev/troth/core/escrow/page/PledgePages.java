@@ -116,10 +116,6 @@ public abstract class PledgePages {
         }
     }
 
-    public final void prefetchLastPage(Prefetcher prefetcher) {
-        prefetcher.touch(lastPage == null ? 0 : lastPage.size());
-    }
-
     /** Prefetches what adding a pledge to each of {@code rounds} writes. Each loop follows one level of references. */
     public static void prefetchLastPages(List<? extends PledgePages> rounds, Prefetcher prefetcher) {
         List<PledgePage> pages = new ArrayList<>(rounds.size());

@@ -68,11 +68,11 @@ final class EffectChunk {
             int mark = output.beginMessage(StoredEffects.EFFECTS_FIELD_NUMBER);
             if (!effect.roundId().equals(lastRoundId)) {
                 lastRoundId = effect.roundId();
-                output.writeIdentifier(StoredEffect.ROUND_ID_FIELD_NUMBER, effect.roundId());
+                output.writeString(StoredEffect.ROUND_ID_FIELD_NUMBER, effect.roundId());
                 output.writeMessage(StoredEffect.WINDOW_FIELD_NUMBER, effect.window());
             }
-            output.writeIdentifier(StoredEffect.RESOURCE_ID_FIELD_NUMBER, effect.resourceId());
-            output.writeIdentifier(StoredEffect.PLEDGE_NAME_FIELD_NUMBER, effect.pledgeName());
+            output.writeString(StoredEffect.RESOURCE_ID_FIELD_NUMBER, effect.resourceId());
+            output.writeString(StoredEffect.PLEDGE_NAME_FIELD_NUMBER, effect.pledgeName());
             output.writeLong(StoredEffect.KW_FIELD_NUMBER, effect.kw());
             output.writeLong(StoredEffect.LATE_FIELD_NUMBER, effect.late() ? 1 : 0);
             output.endMessage(mark);

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * An index of the openings, totals and outcomes that this organization has applied, by {@link RoundCursor position}. An update
+ * An index of the openings and outcomes that this organization has applied, by {@link RoundCursor position}. An update
  * is in memory until its checkpoint is stored, and in the store from then on. Blocks that release 0.1.0 checkpointed
  * have no rows, and the index reports them as a gap. Thread-safe.
  */
@@ -96,7 +96,7 @@ public final class RoundFeed implements Projection {
 
     @Override
     public void onCertified(CertifiedBlock block) {
-        append(block.height(), block.output().rounds().updates());
+        append(block.height(), block.output().roundUpdates());
     }
 
     synchronized void append(long height, List<RoundUpdate> updates) {

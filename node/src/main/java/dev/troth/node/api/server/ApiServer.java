@@ -5,7 +5,6 @@ import dev.troth.node.api.TrothService;
 import dev.troth.node.replica.StageTimer;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.protocol.HostPort;
-import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -21,16 +20,12 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.core.spi.context.storage.ContextLocal;
 import io.vertx.ext.web.Router;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Serves gRPC and HTTP/JSON on one TLS port. */
@@ -40,6 +35,7 @@ public final class ApiServer implements AutoCloseable {
 
     private static final int MAX_EVENT_LOOP_COUNT = 4;
     private static final int WORKER_COUNT = 2;
+    private static final int MAX_STREAMS_PER_CONNECTION = 10_000;
     private static final int STREAM_WINDOW_BYTES = 1 << 20;
     private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
     private static final int MAX_DEFERRED_FLUSH_COUNT = 256;
@@ -53,11 +49,7 @@ public final class ApiServer implements AutoCloseable {
 
     /** Returns once the port is bound. */
     public static ApiServer start(
-            TrothService service,
-            StageTimer stageTimer,
-            MeterBinder hostMetrics,
-            TlsIdentity identity,
-            String listenAddress) {
+            TrothService service, StageTimer stageTimer, TlsIdentity identity, String listenAddress) {
         HttpServerOptions options = createOptions(identity, HostPort.parse(listenAddress));
         int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOP_COUNT);
         Vertx vertx = Vertx.vertx(new VertxOptions()
@@ -68,11 +60,10 @@ public final class ApiServer implements AutoCloseable {
                 .setFileSystemOptions(new FileSystemOptions()
                         .setClassPathResolvingEnabled(false)
                         .setFileCachingEnabled(false)));
-        PrometheusMetrics metrics = new PrometheusMetrics(hostMetrics);
+        PrometheusMetrics metrics = new PrometheusMetrics();
         stageTimer.setListener(metrics.createStageRecorder());
-        Set<StreamLimit> busyConnections = ConcurrentHashMap.newKeySet();
         Supplier<Deployable> listener = () -> _ -> vertx.createHttpServer(options)
-                .connectionHandler(connection -> configureConnection(connection, service.getMemory(), busyConnections))
+                .connectionHandler(connection -> configureConnection(connection, service.getMemory()))
                 .requestHandler(createHandler(vertx, service, metrics))
                 .listen();
         try {
@@ -97,13 +88,11 @@ public final class ApiServer implements AutoCloseable {
      * Vert.x flushes each frame: three TLS records and system calls for one gRPC response. A block answers many calls of
      * a connection at once, so the flushes wait until the event loop has run its queued tasks.
      */
-    private static void configureConnection(
-            HttpConnection connection, ApiMemory memory, Set<StreamLimit> busyConnections) {
+    private static void configureConnection(HttpConnection connection, ApiMemory memory) {
         ChannelHandlerContext context = ((ConnectionBase) connection).channelHandlerContext();
         ConnectionAccount account = ConnectionAccount.open(memory, context.channel());
         if (context.handler() instanceof Http2ConnectionHandler http2) {
             http2.connection().addListener(account);
-            StreamLimit.attachTo(context, http2, busyConnections);
             context.pipeline()
                     .addBefore(context.name(), null, new FlushConsolidationHandler(MAX_DEFERRED_FLUSH_COUNT, true))
                     .addBefore(context.name(), null, new WritabilityRecheck(http2.connection()));
@@ -115,7 +104,6 @@ public final class ApiServer implements AutoCloseable {
         Handler<HttpServerRequest> grpc = GrpcRoutes.createHandler(vertx, service, metrics);
         Router http = HttpRoutes.createRouter(vertx, service, metrics);
         return request -> {
-            StreamLimit.recordRequest(request);
             String contentType = request.getHeader(HttpHeaders.CONTENT_TYPE);
             if (contentType != null && contentType.startsWith("application/grpc")) {
                 grpc.handle(request);
@@ -131,18 +119,16 @@ public final class ApiServer implements AutoCloseable {
                 .setPort(address.port())
                 .setSsl(true)
                 .setUseAlpn(true)
-                // This list also limits the versions without ALPN. HAProxy's checks and nginx default to HTTP/1.0.
-                .setAlpnVersions(List.of(HttpVersion.HTTP_2, HttpVersion.HTTP_1_1, HttpVersion.HTTP_1_0))
                 .setSslEngineOptions(new OpenSSLEngineOptions())
                 .setKeyCertOptions(new PemKeyCertOptions()
                         .setCertValue(Buffer.buffer(identity.certificatePem()))
                         .setKeyValue(Buffer.buffer(identity.privateKeyPem())))
                 .setInitialSettings(new Http2Settings()
-                        .setMaxConcurrentStreams(StreamLimit.PLEDGE_STREAM_COUNT)
+                        .setMaxConcurrentStreams(MAX_STREAMS_PER_CONNECTION)
                         .setInitialWindowSize(STREAM_WINDOW_BYTES))
                 .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
                 // A client that times out cancels all of its calls at once.
-                .setHttp2RstFloodMaxRstFramePerWindow(StreamLimit.MAX_STREAM_COUNT)
+                .setHttp2RstFloodMaxRstFramePerWindow(MAX_STREAMS_PER_CONNECTION)
                 .setHandle100ContinueAutomatically(true)
                 .setTcpKeepAlive(true)
                 .setIdleTimeout(IDLE_TIMEOUT_SECONDS);

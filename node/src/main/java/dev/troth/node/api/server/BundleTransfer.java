@@ -8,7 +8,6 @@ import dev.troth.node.api.TrothService;
 import dev.troth.proto.BundleChunk;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ExportRoundRequest;
-import dev.troth.protocol.ApiException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -39,14 +38,6 @@ final class BundleTransfer extends OutputStream {
             output.end(null);
         } catch (IOException | RuntimeException e) {
             output.end(Futures.toApiError(e));
-        }
-    }
-
-    /** Ends an export that searches for a long time without writing, once its caller has gone. */
-    @Override
-    public void flush() {
-        if (output.getClosed().toCompletableFuture().isDone()) {
-            throw new ApiException(Futures.CANCELLED);
         }
     }
 

@@ -24,20 +24,17 @@ record Endpoint<T extends Message>(Route route, T requestPrototype, Operation<T>
             PrometheusMetrics metrics,
             Caller caller,
             ResponseQueue responses,
-            int bodyBytes,
             Supplier<Message> request) {
-        return metrics.time(
-                route.rpc().getName(),
-                () -> LargeRequests.runCall(service.getMemory(), caller, bodyBytes, responses.getClosed(), () -> {
-                    @SuppressWarnings("unchecked")
-                    T typedRequest = (T) request.get();
-                    CompletableFuture<? extends Message> response = operation.call(service, caller, typedRequest);
-                    Futures.runFinally(responses.getClosed(), () -> {
-                        if (!response.isDone()) {
-                            response.completeExceptionally(new ApiException(Futures.CANCELLED));
-                        }
-                    });
-                    return response.thenApply(responses::<Message>reserve);
-                }));
+        return metrics.time(route.rpc().getName(), () -> {
+            @SuppressWarnings("unchecked")
+            T typedRequest = (T) request.get();
+            CompletableFuture<? extends Message> response = operation.call(service, caller, typedRequest);
+            Futures.runFinally(responses.getClosed(), () -> {
+                if (!response.isDone()) {
+                    response.completeExceptionally(new ApiException(Futures.CANCELLED));
+                }
+            });
+            return response.thenApply(responses::<Message>reserve);
+        });
     }
 }

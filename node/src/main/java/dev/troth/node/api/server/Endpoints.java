@@ -15,19 +15,16 @@ import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.GetStatusRequest;
-import dev.troth.proto.ImportSliceRequest;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundsRequest;
-import dev.troth.proto.ListTokensRequest;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.RespondToEffectRequest;
-import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -102,27 +99,13 @@ final class Endpoints {
                     RespondToEffectRequest.getDefaultInstance(),
                     TrothService::respondToEffect),
             create("CreateToken", PUT, TOKEN, CreateTokenRequest.getDefaultInstance(), TrothService::createToken),
-            create("ListTokens", GET, "/v1/tokens", ListTokensRequest.getDefaultInstance(), TrothService::listTokens),
-            create(
-                    "ImportSlice",
-                    POST,
-                    "/v1/organizations/{id}/slices",
-                    ImportSliceRequest.getDefaultInstance(),
-                    TrothService::importSlice),
-            create(
-                    "RetireOrganization",
-                    POST,
-                    "/v1/organizations/{id}/retire",
-                    RetireOrganizationRequest.getDefaultInstance(),
-                    TrothService::retireOrganization),
             create("RevokeToken", DELETE, TOKEN, RevokeTokenRequest.getDefaultInstance(), TrothService::revokeToken),
             create(
                     "GetStatus",
                     GET,
                     "/v1/status",
                     GetStatusRequest.getDefaultInstance(),
-                    (service, caller, request) ->
-                            request.getProbe() ? service.probe(caller) : service.getStatus(caller)),
+                    (service, caller, _) -> service.getStatus(caller)),
             create(
                     "GetFederation",
                     GET,

@@ -120,10 +120,6 @@ final class GrpcCall<R> implements ResponseStream<R> {
 
     /** Passes the call's one request message to {@code onRequest}, once the client has finished sending. */
     <T extends Message> void readSingle(Parser<T> parser, Consumer<T> onRequest) {
-        readSingleUnparsed(bytes -> onRequest.accept(GrpcPayloads.parse(parser, bytes, 0, bytes.length)));
-    }
-
-    void readSingleUnparsed(Consumer<byte[]> onRequest) {
         List<byte[]> messages = new ArrayList<>(1);
         readStream(
                 bytes -> {
@@ -139,7 +135,8 @@ final class GrpcCall<R> implements ResponseStream<R> {
                         throw InputErrors.create(request.methodName() + " takes one request message, but got none");
                     }
                     input.getAccount().clear();
-                    onRequest.accept(messages.removeFirst());
+                    byte[] bytes = messages.removeFirst();
+                    onRequest.accept(GrpcPayloads.parse(parser, bytes, 0, bytes.length));
                 });
     }
 

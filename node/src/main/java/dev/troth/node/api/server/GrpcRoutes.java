@@ -86,13 +86,10 @@ final class GrpcRoutes {
         addAuthenticated(
                 endpoint.route().rpc().getName(),
                 GrpcRoutes::encodeMessage,
-                (GrpcCall<Message> call, Caller caller) -> call.readSingleUnparsed(bytes -> call.reply(endpoint.call(
-                        service,
-                        metrics,
-                        caller,
-                        call.getResponses(),
-                        bytes.length,
-                        () -> GrpcPayloads.parse(parser, bytes, 0, bytes.length)))));
+                (GrpcCall<Message> call, Caller caller) -> call.readSingle(
+                        parser,
+                        request -> call.reply(
+                                endpoint.call(service, metrics, caller, call.getResponses(), () -> request))));
     }
 
     private void addStreams() {
@@ -104,8 +101,8 @@ final class GrpcRoutes {
         addAuthenticated(
                 "WatchOutcomes",
                 GrpcRoutes::encodeMessage,
-                (GrpcCall<OutcomeBatch> call, Caller caller) -> call.readSingle(
-                        WatchOutcomesRequest.parser(), request -> service.watchOutcomes(caller, request, call)));
+                (GrpcCall<OutcomeBatch> call, Caller caller) ->
+                        call.readSingle(WatchOutcomesRequest.parser(), _ -> service.watchOutcomes(caller, call)));
         addAuthenticated(
                 "ExportRound",
                 GrpcRoutes::encodeMessage,

@@ -1,6 +1,7 @@
 package dev.troth.node.api.server;
 
 import com.google.protobuf.Message;
+import dev.troth.node.api.ApiLimits;
 import dev.troth.node.api.BodyAccount;
 import dev.troth.node.api.Charge;
 import dev.troth.node.api.Futures;
@@ -11,6 +12,7 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Json;
@@ -53,7 +55,6 @@ final class HttpCall {
     void serve(Endpoint<?> endpoint, PrometheusMetrics metrics) {
         Route route = endpoint.route();
         authenticate(caller -> readBody(
-                route,
                 caller,
                 body -> Requests.continueOn(
                         context,
@@ -62,7 +63,6 @@ final class HttpCall {
                                 metrics,
                                 caller,
                                 responses,
-                                body.length(),
                                 () -> parseRequest(
                                                 route,
                                                 endpoint.requestPrototype().newBuilderForType(),
@@ -73,7 +73,7 @@ final class HttpCall {
     }
 
     void serveBundle() {
-        authenticate(caller -> readBody(Endpoints.EXPORT_ROUND, caller, body -> {
+        authenticate(caller -> readBody(caller, body -> {
             try {
                 ExportRoundRequest export = parseRequest(Endpoints.EXPORT_ROUND, ExportRoundRequest.newBuilder(), body)
                         .build();
@@ -127,7 +127,7 @@ final class HttpCall {
         if (error.getCode() == ErrorCode.ERROR_CODE_UNAUTHENTICATED) {
             routing.response().putHeader("www-authenticate", "Bearer");
         }
-        send(status, JSON_TYPE, JsonResponses.printMessage(error));
+        send(status, JSON_TYPE, toJson(error));
     }
 
     void send(int status, String contentType, Buffer body) {
@@ -159,16 +159,19 @@ final class HttpCall {
     }
 
     /** The body is JSON whatever its declared type, because {@code curl -d} declares a form. */
-    private void readBody(Route route, Caller caller, Consumer<Buffer> continuation) {
-        JsonBody body = new JsonBody(route);
+    private void readBody(Caller caller, Consumer<Buffer> continuation) {
+        Buffer body = Buffer.buffer();
         BodyAccount account = service.getMemory().createBodyAccount();
         account.setCaller(caller);
         request.exceptionHandler(_ -> discardBody(account));
         Futures.runFinally(responses.getClosed(), account::clear);
         request.handler(chunk -> {
             try {
-                body.addChunk(chunk);
+                if (body.length() + chunk.length() > ApiLimits.MAX_REQUEST_BYTES) {
+                    throw new ApiException(Requests.createTooLargeError(ApiLimits.MAX_REQUEST_BYTES));
+                }
                 account.addBytes(chunk.length());
+                body.appendBuffer(chunk);
             } catch (ApiException refusal) {
                 discardBody(account);
                 sendError(refusal.getError());
@@ -176,7 +179,7 @@ final class HttpCall {
         });
         request.endHandler(_ -> {
             account.clear();
-            continuation.accept(body.getBuffer());
+            continuation.accept(body);
         });
         request.resume();
     }
@@ -192,7 +195,9 @@ final class HttpCall {
             if (!route.hasBody()) {
                 throw InputErrors.create("a " + request.method() + " request has no body; use query parameters");
             }
-            Json.parse(body.getBytes(), builder);
+            byte[] json = body.getBytes();
+            requireFewValues(json);
+            Json.parse(json, builder);
         }
         MultiMap query = decodeQuery();
         if (route.hasBody() && !query.isEmpty()) {
@@ -201,6 +206,19 @@ final class HttpCall {
         routing.pathParams().forEach((name, value) -> Json.setParameter(builder, name, value));
         query.forEach((name, value) -> Json.setParameter(builder, name, value));
         return builder;
+    }
+
+    private static void requireFewValues(byte[] json) {
+        int separatorCount = 0;
+        for (byte value : json) {
+            separatorCount += value == ',' || value == '{' ? 1 : 0;
+        }
+        if (separatorCount > ApiLimits.MAX_JSON_SEPARATOR_COUNT) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_TOO_LARGE,
+                    "the request body has " + separatorCount + " commas and opening braces; the limit is "
+                            + ApiLimits.MAX_JSON_SEPARATOR_COUNT);
+        }
     }
 
     private MultiMap decodeQuery() {
@@ -215,9 +233,9 @@ final class HttpCall {
         Message message = response.message();
         int status = route.waitsForHome() && isUnanswered(route, (Pledge) message) ? 202 : 200;
         if (message.getSerializedSize() <= MAX_INLINE_RESPONSE_BYTES) {
-            send(status, JSON_TYPE, response.charge(), JsonResponses.printMessage(message));
+            send(status, JSON_TYPE, response.charge(), toJson(message));
         } else {
-            sendFromWorker(status, JSON_TYPE, response.charge(), () -> JsonResponses.printMessage(message));
+            sendFromWorker(status, JSON_TYPE, response.charge(), () -> toJson(message));
         }
     }
 
@@ -237,5 +255,11 @@ final class HttpCall {
         return route.httpMethod().equals(HttpMethod.DELETE)
                 ? pledge.getChangePending()
                 : pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING;
+    }
+
+    private static Buffer toJson(Message message) {
+        byte[] json = Json.printUtf8(message);
+        // Appending to a full buffer would grow it by more than the response is charged for.
+        return Buffer.buffer(json.length + 1).appendBytes(json).appendByte((byte) '\n');
     }
 }

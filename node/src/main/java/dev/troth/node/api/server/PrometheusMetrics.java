@@ -19,7 +19,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
-import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
@@ -53,16 +52,11 @@ final class PrometheusMetrics {
             .mapToObj(micros -> Duration.of(micros, ChronoUnit.MICROS))
             .toArray(Duration[]::new);
 
-    private final MeterBinder hostMetrics;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<String, Timer> timersByOutcome = new ConcurrentHashMap<>();
     private final Map<MultiGauge, ToDoubleFunction<PeerStatus>> peerGauges = new LinkedHashMap<>();
     private MetricsSnapshot snapshot =
             new MetricsSnapshot(ReplicaStatus.getDefaultInstance(), null, FeedCounts.NONE, 0, 0);
-
-    PrometheusMetrics(MeterBinder hostMetrics) {
-        this.hostMetrics = hostMetrics;
-    }
 
     <T> CompletableFuture<T> time(String method, Supplier<CompletableFuture<T>> call) {
         long startNanos = System.nanoTime();
@@ -123,11 +117,7 @@ final class PrometheusMetrics {
     }
 
     private void bindMeters() {
-        addStatusGauge("serving", "1 if the replica answers requests", status -> status.getServing() ? 1 : 0);
-        addStatusGauge(
-                "ready", "1 if the replica serves and its archive is whole", status -> status.getReady() ? 1 : 0);
-        addStatusGauge(
-                "missing.blocks", "Blocks that the archive has yet to fetch", ReplicaStatus::getMissingBlockCount);
+        addStatusGauge("ready", "1 if the replica answers requests", status -> status.getReady() ? 1 : 0);
         addStatusGauge(
                 "leader",
                 "1 if the replica leads",
@@ -139,12 +129,6 @@ final class PrometheusMetrics {
         addStatusGauge("rules.version", "Rules version of the last certified block", ReplicaStatus::getRulesVersion);
         addStatusGauge(
                 "max.rules.version", "Newest rules version that the replica allows", ReplicaStatus::getMaxRulesVersion);
-        addStatusGauge(
-                "degraded", "1 if the replica is much slower than a majority", status -> status.getDegraded() ? 1 : 0);
-        addStatusGauge(
-                "health.latency.seconds",
-                "Round trip to a majority, plus the wait for execution and the disk",
-                status -> status.getHealthLatencyMillis() / 1e3);
         addStatusGauge("term", "Raft term", ReplicaStatus::getTerm);
         addStatusGauge("committed.height", "Last committed block", ReplicaStatus::getCommittedHeight);
         addStatusGauge("certified.height", "Last certified block", ReplicaStatus::getCertifiedHeight);
@@ -203,7 +187,6 @@ final class PrometheusMetrics {
                 peer -> peer.hasRoundTripMillis() ? peer.getRoundTripMillis() / 1e3 : Double.NaN);
         addPeerGauge("rules.version", "Rules version of the last header from the peer", PeerStatus::getRulesVersion);
         addPeerGauge("conflicts", "Pairs of contradictory certificates", PeerStatus::getConflictsCount);
-        hostMetrics.bindTo(registry);
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);

@@ -22,7 +22,7 @@ class PeerMetricsTest {
         status.addPeersBuilder().setOrganizationId("c").setReachability(Reachability.REACHABILITY_UNKNOWN);
 
         String metrics =
-                new PrometheusMetrics(_ -> {}).scrape(new MetricsSnapshot(status.build(), null, FeedCounts.NONE, 0, 0));
+                new PrometheusMetrics().scrape(new MetricsSnapshot(status.build(), null, FeedCounts.NONE, 0, 0));
 
         assertThat(metrics)
                 .contains(

@@ -14,20 +14,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 
 /** Runs a regulator's cross-log audit on one archive of each correct organization. It must blame none of them. */
 record CrossLogCheck(RunContext context, Federation federation) {
     void checkLogs(List<ReplicaLog> logs) {
         CrossLogAudit audit = new CrossLogAudit();
-        var bundles = new ParticipantBundleCheck(
-                context,
-                federation,
-                logs.stream().map(ReplicaLog::organizationId).collect(Collectors.toSet()));
         Set<String> addedIds = new HashSet<>();
         for (ReplicaLog log : logs) {
             if (addedIds.add(log.organizationId())) {
-                addLog(audit, bundles, log);
+                addLog(audit, log);
             }
         }
         List<Violation> violations = audit.check(federation).violations();
@@ -37,7 +32,7 @@ record CrossLogCheck(RunContext context, Federation federation) {
         context.incrementCounter("cross_log_audit");
     }
 
-    private void addLog(CrossLogAudit audit, ParticipantBundleCheck bundles, ReplicaLog log) {
+    private void addLog(CrossLogAudit audit, ReplicaLog log) {
         List<ArchivedBlock> blocks = new ArrayList<>();
         log.blocks().forEach(blocks::add);
         LongFunction<ArchivedBlock> readBlock = height -> blocks.get((int) height - 1);
@@ -49,7 +44,6 @@ record CrossLogCheck(RunContext context, Federation federation) {
                     blocks.size(),
                     new MemoryStateStore(),
                     block -> block.getOutput().events().list().forEach(facts::addEvent));
-            bundles.checkBundles(blocks, result.chainState());
             audit.addLog(facts, result.chainState(), readBlock);
         } catch (VerificationException e) {
             throw context.createFailure("the archive of " + log.organizationId() + " does not replay", e);

@@ -73,9 +73,8 @@ final class NonsenseMessages {
                 message.setAnnounce(
                         Announce.newBuilder().setTerms(RoundTerms.newBuilder().setTargetKw(-1)));
             case 12 -> message.setEffectReport(EffectReport.newBuilder().setNumber(number));
-            case 14 -> message.clearRoundName().setConfirm(Confirm.newBuilder().setTimeMillis(number));
-            case 15 ->
-                message.clearRoundName().setConfirmed(Confirmed.newBuilder().setRequestTimeMillis(number));
+            case 14 -> message.setConfirm(Confirm.newBuilder().setTimeMillis(number));
+            case 15 -> message.setConfirmed(Confirmed.newBuilder().setRequestTimeMillis(number));
             case 16 -> message.setActivated(Activated.newBuilder().addNumbers(number));
             case 17 -> message.setNotice(Notice.newBuilder().addLostNumbers(number));
             case 18 ->

@@ -28,7 +28,6 @@ public final class Scenario {
     private static final int DEADLOCK_PROBE_SEED_INTERVAL = 8;
     private static final int DELIVERY_PROBE_SEED_INTERVAL = 11;
     private static final int PRUNING_PROBE_SEED_INTERVAL = 23;
-    private static final int TRANSFER_PROBE_SEED_INTERVAL = 7;
     private static final int UPGRADE_SEED_INTERVAL = 3;
 
     private final RunContext context;
@@ -168,14 +167,6 @@ public final class Scenario {
             new PruningProbe(context, federation.getOrganizations().getFirst(), LIVENESS_TIMEOUT).run();
             context.runUntilClear(this::describeUnfinishedRecovery, LIVENESS_TIMEOUT);
         }
-        if (context.getSimulation().getSeed() % TRANSFER_PROBE_SEED_INTERVAL == 0) {
-            SimulatedOrganization organization = federation.getOrganizations().getFirst();
-            context.runUntilClear(
-                    () -> budget.countLosses(organization) == 0 ? null : organization + " has unrecovered data",
-                    LIVENESS_TIMEOUT);
-            new TransferProbe(context, context.createChoices(), organization, LIVENESS_TIMEOUT).run();
-            context.runUntilClear(this::describeUnfinishedRecovery, LIVENESS_TIMEOUT);
-        }
         context.runUntilClear(this::describeUnfinishedWork, LIVENESS_TIMEOUT);
     }
 
@@ -232,7 +223,6 @@ public final class Scenario {
     private void checkStateDigests() {
         for (SimulatedOrganization organization : federation.getOrganizations()) {
             StateDigestCheck.checkStore(context, choices.drawElement(organization.getReplicas()));
-            ProjectionCheck.checkStores(context, organization);
         }
     }
 

@@ -12,7 +12,6 @@ import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.testkit.simulation.SimulatedMachine;
-import dev.troth.testkit.simulation.SimulatedStateCopies;
 import dev.troth.testkit.simulation.SimulatedStorage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -102,26 +101,10 @@ final class SimulatedReplica {
         outageCount++;
         fault.accept(machine);
         resetClientConnections();
-        return this::endOutage;
-    }
-
-    /** Stops the running process as SIGTERM does, and keeps it down until the returned action runs. */
-    Runnable terminate() {
-        Program stopping = Objects.requireNonNull(program);
-        machine.execute(() -> {
-            var _ = stopping.replica()
-                    .drain()
-                    .thenRun(() -> context.schedule(
-                            Duration.ZERO,
-                            () -> beginOutage(SimulatedMachine::crash).run()));
-        });
-        outageCount++;
-        return this::endOutage;
-    }
-
-    private void endOutage() {
-        outageCount--;
-        start();
+        return () -> {
+            outageCount--;
+            start();
+        };
     }
 
     void decommission() {
@@ -234,11 +217,6 @@ final class SimulatedReplica {
 
     /** A full disk is the only fault within the model that may halt a replica. A supervisor then restarts it. */
     private void onHalted(Throwable failure) {
-        if (failure instanceof SimulatedStateCopies.RestartRequest) {
-            context.recordStep("replica.install_state", this);
-            start();
-            return;
-        }
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof SimulatedStorage.DiskFullException) {
                 context.recordStep("replica.halt_on_full_disk", this);

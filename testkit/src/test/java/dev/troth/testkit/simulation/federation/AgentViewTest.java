@@ -49,26 +49,6 @@ class AgentViewTest extends AgentScenario {
     }
 
     @Test
-    void omitReceiptWithholdsOnlyThatReadersReceipt() {
-        openRound(Duration.ofSeconds(3));
-        var request = GetRoundRequest.newBuilder()
-                .setRoundId(ROUND_ID)
-                .setWaitMillis(20_000)
-                .setOmitReceipt(true)
-                .build();
-        var omitted = send(getReplica(0), service -> service.getRound(ADMIN, request));
-
-        Round complete = waitForOutcome(ADMIN);
-
-        assertThat(complete.hasReceipt()).isTrue();
-        assertThat(await(omitted))
-                .isEqualTo(complete.toBuilder()
-                        .clearReceipt()
-                        .setReceiptWithheld(true)
-                        .build());
-    }
-
-    @Test
     void receiptWithAnotherAgentsCalledAmountIsWithheld() {
         long deadlineMillis = simulation.getWallMillis() + 3_000;
         var request = OpenRoundRequest.newBuilder()

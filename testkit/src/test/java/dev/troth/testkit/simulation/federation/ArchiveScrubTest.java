@@ -26,8 +26,6 @@ class ArchiveScrubTest extends TwoOrganizationScenario {
     @Test
     void reportsDamageUntilTheLastCopyReturnsAndThenSurvivesItsErasure() {
         Runnable restart = getReplica(2).beginOutage(SimulatedMachine::crash);
-        // If that replica led, the election adds a block, which the scrubs must cover.
-        waitUntilArchived();
         damageFirstBlock(getReplica(0));
         damageFirstBlock(getReplica(1));
 

@@ -16,8 +16,6 @@ import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.Simulation;
-import dev.troth.testkit.workload.ContentionWorkload;
-import dev.troth.testkit.workload.GridlockWorkload;
 import dev.troth.testkit.workload.PlannedPledge;
 import dev.troth.testkit.workload.PlannedResource;
 import dev.troth.testkit.workload.PlannedRound;
@@ -37,8 +35,7 @@ import java.util.stream.IntStream;
  * Tasks take no time, so it shows hops and waits, and counts what costs CPU.
  *
  * <p>Arguments: {@code ORGANIZATION_COUNT REPLICA_COUNTS PLEDGES_PER_SECOND SEED}, such as {@code 12 3,4,5 1112 1}.
- * The system property {@code seconds} is the length of the load, and {@code round-size} the mean pledges a round. {@code contended=PERCENT}, {@code adjacent=N} or {@code
- * gridlock=RESOURCE_COUNT} adds the rounds of {@code troth bench gridlock}, without a pause, and measures only those.
+ * The system property {@code seconds} is the length of the load.
  */
 public final class LatencyExperiment {
     private static final Duration SETUP = Duration.ofSeconds(4);
@@ -52,8 +49,6 @@ public final class LatencyExperiment {
     private final Map<String, Set<SimulatedOrganization>> participantsByRound = new HashMap<>();
     private final Map<String, Long> effectNanosByRound = new HashMap<>();
     private final Map<String, Long> decisionNanosByRound = new HashMap<>();
-    private final Set<String> measuredRoundIds = new HashSet<>();
-    private final Set<String> finalizedRoundIds = new HashSet<>();
     private final List<Long> acknowledgementNanos = new ArrayList<>();
     /** Before this time, a home may not have measured its round trips. */
     private long warmNanos;
@@ -95,16 +90,12 @@ public final class LatencyExperiment {
     private String runWorkload(int pledgesPerSecond, long seed) {
         List<String> ids =
                 organizations.stream().map(SimulatedOrganization::getId).toList();
-        var workload = createWorkload(new Traffic(
-                ids, pledgesPerSecond, Integer.getInteger("round-size", 40), Duration.ZERO, Duration.ZERO, true, seed));
+        var workload = Workloads.createSteady(
+                new Traffic(ids, pledgesPerSecond, 40, Duration.ZERO, Duration.ZERO, true, seed), MEASURED);
         workload.resources().forEach(this::createResource);
         List<String> roundIds = IntStream.range(0, workload.rounds().size())
                 .mapToObj(index -> openRound("r" + index, workload.rounds().get(index)))
                 .toList();
-        IntStream.range(0, roundIds.size())
-                .filter(index -> workload.primaryGroup() == PlannedRound.Group.STEADY
-                        || workload.rounds().get(index).group() != PlannedRound.Group.STEADY)
-                .forEach(index -> measuredRoundIds.add(roundIds.get(index)));
         simulation.runFor(SETUP);
         for (int index = 0; index < workload.pledges().size(); index++) {
             PlannedPledge pledge = workload.pledges().get(index);
@@ -126,27 +117,14 @@ public final class LatencyExperiment {
         long initialBlockCount = countBlocks();
         simulation.runFor(MEASURED.plusSeconds(4));
         double pledgeCount = acknowledgementNanos.size();
-        return "%d of %d rounds finalized; acknowledgement %s ms, decision %s ms, effect %s ms; a pledge: %.2f blocks, %.1f group frames, %.2f peer frames"
+        return "acknowledgement %s ms, decision %s ms, effect %s ms; a pledge: %.2f blocks, %.1f group frames, %.2f peer frames"
                 .formatted(
-                        finalizedRoundIds.size(),
-                        effectNanosByRound.size(),
                         describePercentiles(acknowledgementNanos),
                         describePercentiles(List.copyOf(decisionNanosByRound.values())),
                         describePercentiles(List.copyOf(effectNanosByRound.values())),
                         (countBlocks() - initialBlockCount) / pledgeCount,
                         groupFrameCount / pledgeCount,
                         peerFrameCount / pledgeCount);
-    }
-
-    private static dev.troth.testkit.workload.Workload createWorkload(Traffic traffic) {
-        if (Integer.getInteger("contended") != null) {
-            return ContentionWorkload.createRandom(traffic, Integer.getInteger("contended"));
-        } else if (Integer.getInteger("adjacent") != null) {
-            return ContentionWorkload.createChain(traffic, Integer.getInteger("adjacent"));
-        } else if (Integer.getInteger("gridlock") != null) {
-            return GridlockWorkload.create(traffic, Integer.getInteger("gridlock"), Duration.ZERO, Duration.ZERO);
-        }
-        return Workloads.createSteady(traffic, MEASURED);
     }
 
     private void watchOutcomes(SimulatedOrganization organization) {
@@ -160,14 +138,10 @@ public final class LatencyExperiment {
     private void recordOutcome(SimulatedOrganization organization, RoundOutcome outcome) {
         String roundId = outcome.getRoundId();
         if (participantsByRound.getOrDefault(roundId, Set.of()).contains(organization)
-                && measuredRoundIds.contains(roundId)
                 && deadlineNanosByRound.get(roundId) >= warmNanos) {
             long effectNanos = simulation.getElapsedNanos() - deadlineNanosByRound.get(roundId);
             long sinceDecisionMillis =
                     simulation.getWallMillis() - outcome.getSummary().getDecidedAtMillis();
-            if (outcome.getSummary().getCommittedKw() > 0) {
-                finalizedRoundIds.add(roundId);
-            }
             effectNanosByRound.put(roundId, effectNanos);
             decisionNanosByRound.put(roundId, (effectNanos / 1_000_000 - sinceDecisionMillis) * 1_000_000);
         }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.troth.ledger.InvariantViolation;
-import dev.troth.node.group.GroupChannel;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulatedMachine;
@@ -45,14 +44,6 @@ class LostLogTest extends TwoOrganizationScenario {
     @Test
     void leaderHaltsWhenItsRaftLogEndsBeforeBlocksThatItFetchedSinceItsStart() {
         assumeTrue(getProfile() == Profile.VARIED, "only this profile can stall Raft without its connections");
-        // The survivor has to execute the blocks: installing a state would restart it, which ends the stalls.
-        simulation
-                .getNetwork()
-                .setFrameInterceptor(
-                        (sender, receiver, frame) -> sender.getOrganizationId().equals(receiver.getOrganizationId())
-                                        && frame.byteAt(0) == GroupChannel.STATE_TRANSFER.getCode()
-                                ? List.of()
-                                : List.of(frame));
         SimulatedReplica survivor = findFollower();
         Runnable restart = survivor.beginOutage(SimulatedMachine::crash);
         produceBlocks(300);

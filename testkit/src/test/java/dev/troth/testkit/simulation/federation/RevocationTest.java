@@ -58,27 +58,6 @@ class RevocationTest extends TwoOrganizationScenario {
     }
 
     @Test
-    void tokenExpiresAtAReplicaThatReceivesNoBlock() {
-        var request = CreateTokenRequest.newBuilder()
-                .setName("expiring")
-                .setRole(Role.ROLE_AUDITOR)
-                .setExpiresAtMillis(simulation.getWallMillis() + 2_000)
-                .build();
-        String secret =
-                call(follower, service -> service.createToken(ADMIN, request)).getSecret();
-        caller = call(follower, service -> service.authenticate(secret));
-        isolateFollower();
-        assertThat(call(follower, readStale("plant")).getId()).isEqualTo("org-2:plant");
-
-        simulation.runFor(ofSeconds(3));
-        assertRefused(follower, readStale("plant"), ErrorCode.ERROR_CODE_UNAVAILABLE);
-
-        simulation.getNetwork().heal();
-        simulation.runFor(ofSeconds(5));
-        assertRefused(follower, readStale("plant"), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
-    }
-
-    @Test
     void pauseDoesNotExtendTheLease() {
         follower.getMachine().pause();
         isolateFollower();

@@ -14,7 +14,6 @@ import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.RoundUpdate;
-import dev.troth.proto.RoundUpdateKind;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.time.Duration;
@@ -97,26 +96,6 @@ class RoundFeedScenarioTest extends AgentScenario {
         assertThat(describe(await(outcome).getUpdatesList())).containsExactly("match ABORTED");
         assertThat(timedOut).isNotDone();
         assertThat(await(timedOut).getUpdatesList()).isEmpty();
-    }
-
-    @Test
-    void totalReachesAWaitingReaderAndTheListingOfANewOne() {
-        open(home, "round", "shed", 1, Duration.ofSeconds(100));
-        var total = startRead(
-                getReplica(1),
-                createRequest("")
-                        .setKind(RoundUpdateKind.ROUND_UPDATE_KIND_TOTAL)
-                        .setWaitMillis(20_000));
-        simulation.runFor(Duration.ofSeconds(1));
-
-        submit(ROUND_ID, "pledge", createTerms("plant", 7));
-
-        assertThat(await(total).getUpdatesList())
-                .extracting(RoundUpdate::getReportedKw)
-                .containsExactly(7L);
-        assertThat(readAll(createRequest("")))
-                .extracting(RoundUpdate::getReportedKw)
-                .containsExactly(7L);
     }
 
     @Test

@@ -29,8 +29,6 @@ class ScenarioTest {
             "event.DISPOSITION_SURPLUS",
             "event.DISPOSITION_CAPACITY_TAKEN",
             "completed.pruning_probe",
-            "completed.transfer_probe",
-            "replica.install_state",
             "event.DISPOSITION_DECLINED",
             "event.NOTICE_REASON_CONDITION_LOST",
             "event.NOTICE_REASON_TARGET_LOST",

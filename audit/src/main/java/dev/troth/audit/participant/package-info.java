@@ -1,2 +1,0 @@
-/** Exports and verifies what one participant and a round's home have certified to each other. */
-package dev.troth.audit.participant;

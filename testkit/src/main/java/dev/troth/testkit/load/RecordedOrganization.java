@@ -1,0 +1,164 @@
+package dev.troth.testkit.load;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.block.Checkpoint;
+import dev.troth.core.block.SealedBlock;
+import dev.troth.core.rules.Rules;
+import dev.troth.core.store.StateStore;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.ledger.stream.Slices;
+import dev.troth.proto.Block;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.Command;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Genesis;
+import dev.troth.proto.Organization;
+import dev.troth.proto.OutgoingBatch;
+import dev.troth.proto.RegisterToken;
+import dev.troth.proto.Role;
+import dev.troth.proto.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** An organization without Raft or a network. It executes and certifies the blocks that it is given, and keeps them. */
+final class RecordedOrganization {
+    /** A serialized block, with the certificate of the header that it must produce. */
+    record RecordedBlock(ByteString bytes, long timeMillis, Certificate certificate) {}
+
+    private static final int MEMBER_COUNT = 3;
+    private static final int SALT_SEED_SIZE = 16;
+    private static final long CHECKPOINT_INTERVAL_MILLIS = 2_000;
+    private static final Caller ADMIN = Caller.newBuilder()
+            .setTokenName("admin")
+            .setSubject("admin")
+            .setRole(Role.ROLE_ADMIN)
+            .build();
+
+    private final String id;
+    private final RandomGenerator random;
+    private final List<SigningKey> keys;
+    private final StateStore store;
+    private final BlockExecutor executor;
+    private final List<RecordedBlock> blocks = new ArrayList<>();
+    /** The batches that are not urgent wait here, by receiver, for one that is. */
+    private final Map<String, List<OutgoingBatch>> unsentBatches = new TreeMap<>();
+
+    private Block.Builder nextBlock = Block.newBuilder();
+    private long nextTimerMillis = Long.MAX_VALUE;
+    private long checkpointMillis;
+    private long storedHeight;
+
+    RecordedOrganization(String id, StateStore store) {
+        this.id = id;
+        this.store = store;
+        random = new SplittableRandom(id.hashCode());
+        keys = Stream.generate(() -> SigningKey.generate(random))
+                .limit(MEMBER_COUNT)
+                .toList();
+        executor = BlockExecutor.load(store);
+    }
+
+    Organization toProto() {
+        Organization.Builder organization = Organization.newBuilder().setId(id);
+        for (int index = 0; index < keys.size(); index++) {
+            organization
+                    .getKeySetBuilder()
+                    .addMembersBuilder()
+                    .setId("replica-" + index)
+                    .setPublicKey(keys.get(index).getPublicKey());
+        }
+        return organization.build();
+    }
+
+    List<RecordedBlock> getBlocks() {
+        return blocks;
+    }
+
+    void addGenesis(Federation federation) {
+        nextBlock.setGenesis(Genesis.newBuilder()
+                .setFederation(federation)
+                .setOrganizationId(id)
+                .setAdminToken(RegisterToken.newBuilder().setHolder(ADMIN).setSecretHash(Hashes.ZERO)));
+    }
+
+    void addCommand(Command.Builder command) {
+        if (nextBlock.getCommandBatchesCount() == 0) {
+            nextBlock
+                    .addCommandBatchesBuilder()
+                    .setOrigin(id.hashCode())
+                    .setRequestNumber(blocks.size())
+                    .setCaller(ADMIN);
+        }
+        nextBlock.getCommandBatchesBuilder(0).addCommands(command);
+    }
+
+    void addSlice(Slice slice) {
+        nextBlock.addSlices(slice);
+    }
+
+    /** Executes the added inputs, if there are any or a timer is due, and returns the slices for other organizations. */
+    List<Slice> executeBlock(long timeMillis, boolean sendAllBatches) {
+        if (nextBlock.getAllFields().isEmpty() && timeMillis < nextTimerMillis) {
+            return List.of();
+        }
+        byte[] saltSeed = new byte[SALT_SEED_SIZE];
+        random.nextBytes(saltSeed);
+        ByteString bytes = nextBlock
+                .setTimeMillis(timeMillis)
+                .setLeaderTerm(1)
+                .setRulesVersion(Rules.NEWEST.getVersion())
+                .setSaltSeed(ByteString.copyFrom(saltSeed))
+                .setCheckpoint(timeMillis >= checkpointMillis + CHECKPOINT_INTERVAL_MILLIS)
+                .build()
+                .toByteString();
+        nextBlock = Block.newBuilder();
+        SealedBlock sealed = executor.seal(executor.execute(executor.prepare(blocks.size() + 1, bytes, storedHeight)));
+        nextTimerMillis = sealed.getOutput().nextTimerMillis();
+        Checkpoint checkpoint = sealed.getCheckpoint();
+        if (checkpoint != null) {
+            store.write(checkpoint.getRows());
+            storedHeight = checkpoint.getHeight();
+            checkpointMillis = timeMillis;
+        }
+        Certificate certificate = certifyHeader(sealed.getHeaderBytes());
+        blocks.add(new RecordedBlock(bytes, timeMillis, certificate));
+        return buildSlices(sealed, certificate, sendAllBatches);
+    }
+
+    private Certificate certifyHeader(ByteString header) {
+        Certificate.Builder certificate = Certificate.newBuilder().setHeader(header);
+        for (int index = 0; index <= MEMBER_COUNT / 2; index++) {
+            certificate
+                    .addSignaturesBuilder()
+                    .setMemberIndex(index)
+                    .setSignature(keys.get(index).signHeader(header));
+        }
+        return certificate.build();
+    }
+
+    private List<Slice> buildSlices(SealedBlock sealed, Certificate certificate, boolean sendAllBatches) {
+        List<Slice> slices = new ArrayList<>();
+        for (OutgoingBatch batch : sealed.getOutgoing()) {
+            String receiver = batch.getReceiver();
+            if (receiver.equals(id)) {
+                continue;
+            }
+            List<OutgoingBatch> unsent = unsentBatches.computeIfAbsent(receiver, _ -> new ArrayList<>());
+            if (batch.getUrgent() || sendAllBatches) {
+                slices.add(Slices.build(id, unsent, receiver, sealed.getStreamHeads(), certificate, List.of()));
+                unsent.clear();
+            } else {
+                unsent.add(batch);
+            }
+        }
+        return slices;
+    }
+}
