@@ -10,6 +10,15 @@ public interface Disk {
     /** Opens the file, and creates it if it does not exist. */
     DiskFile open(String name);
 
+    /**
+     * Opens an existing file to read what the device holds, bypassing the page cache. After a failed sync, Linux keeps
+     * the unwritten pages readable and marks them clean, so neither a cached read nor a later sync proves them durable.
+     * The cache also hides damage on the device.
+     *
+     * <p>Sync the file first. The handle is read-only, belongs to the calling thread, and may miss later writes.
+     */
+    DiskFile openUncached(String name);
+
     /** Returns the file names in ascending order. */
     List<String> listFiles();
 

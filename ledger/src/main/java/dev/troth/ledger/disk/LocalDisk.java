@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
 
 /** A directory of the local file system. */
 public final class LocalDisk implements Disk {
+    private static final OpenOption DIRECT_OPTION = findDirectOption();
+
     private final Path directory;
     private final Set<StandardOpenOption> openOptions;
     private final Consumer<Runnable> syncRunner;
@@ -51,6 +54,22 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public DiskFile openUncached(String name) {
+        Path path = directory.resolve(name);
+        try {
+            int alignment = Math.toIntExact(Files.getFileStore(path).getBlockSize());
+            FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, DIRECT_OPTION);
+            return new UncachedFile(
+                    new LocalFile(path, channel, syncRunner),
+                    (position, destination) -> run(path, () -> channel.read(destination, position)),
+                    alignment);
+        } catch (IOException | UnsupportedOperationException _) {
+            // A file system without direct I/O, such as tmpfs, refuses the option. Any other error recurs here.
+            return new LocalFile(path, call(path, () -> FileChannel.open(path, StandardOpenOption.READ)), syncRunner);
+        }
+    }
+
+    @Override
     public List<String> listFiles() {
         return call(directory, () -> {
             try (Stream<Path> paths = Files.list(directory)) {
@@ -82,6 +101,17 @@ public final class LocalDisk implements Disk {
                 channel.force(true);
             }
         });
+    }
+
+    /** Naming the class, which {@code jdk.unsupported} exports, causes a compiler warning that cannot be suppressed. */
+    private static OpenOption findDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("the Java runtime lacks the module jdk.unsupported", e);
+        }
     }
 
     private static void createDirectory(Path path) {

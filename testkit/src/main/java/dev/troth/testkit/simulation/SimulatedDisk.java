@@ -20,6 +20,11 @@ record SimulatedDisk(SimulatedStorage storage, SimulatedDirectory directory, Run
     }
 
     @Override
+    public DiskFile openUncached(String name) {
+        return new OpenFile(directory.getFile(name).getDeviceView());
+    }
+
+    @Override
     public List<String> listFiles() {
         return directory.listFiles();
     }

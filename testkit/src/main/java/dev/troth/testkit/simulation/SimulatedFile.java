@@ -69,6 +69,13 @@ final class SimulatedFile {
         return copy;
     }
 
+    /** Returns a file, for reading only, that shares this file's durable contents. */
+    SimulatedFile getDeviceView() {
+        var view = new SimulatedFile();
+        view.cached = durable;
+        return view;
+    }
+
     private void applyUnsynced(Operation operation) {
         cached.apply(operation);
         unsynced.add(operation);

@@ -1,0 +1,98 @@
+package dev.troth.ledger.disk;
+
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.NonWritableChannelException;
+
+/** Adapts reads at any position to direct I/O, whose positions, sizes and buffers must be aligned. For one thread. */
+final class UncachedFile implements DiskFile {
+    private static final int READ_AHEAD_SIZE = 128 << 10;
+
+    private final DiskFile file;
+    private final AlignedReader reader;
+    private final int alignment;
+    private final Arena arena = Arena.ofConfined();
+
+    /** Holds the bytes from {@code bufferPosition}, up to its limit. */
+    private final ByteBuffer buffer;
+
+    private long bufferPosition;
+
+    /** Makes one read, which is short only at the end of the file. */
+    interface AlignedReader {
+        void read(long position, ByteBuffer destination);
+    }
+
+    UncachedFile(DiskFile file, AlignedReader reader, int alignment) {
+        this.file = file;
+        this.reader = reader;
+        this.alignment = alignment;
+        this.buffer = arena.allocate(Math.max(READ_AHEAD_SIZE, alignment), alignment)
+                .asByteBuffer()
+                .limit(0);
+    }
+
+    @Override
+    public long getSize() {
+        return file.getSize();
+    }
+
+    @Override
+    public int read(long position, ByteBuffer destination) {
+        long next = position;
+        while (destination.hasRemaining() && (isBuffered(next) || fillBuffer(next))) {
+            int offset = (int) (next - bufferPosition);
+            int size = Math.min(destination.remaining(), buffer.limit() - offset);
+            destination.put(buffer.slice(offset, size));
+            next += size;
+        }
+        return (int) (next - position);
+    }
+
+    @Override
+    public void write(long position, ByteBuffer source) {
+        throw new NonWritableChannelException();
+    }
+
+    @Override
+    public void truncate(long size) {
+        throw new NonWritableChannelException();
+    }
+
+    @Override
+    public void sync() {
+        file.sync();
+    }
+
+    @Override
+    public void close() {
+        try (arena) {
+            file.close();
+        }
+    }
+
+    private boolean isBuffered(long position) {
+        return position >= bufferPosition && position - bufferPosition < buffer.limit();
+    }
+
+    /** Returns false if {@code position} is at or beyond the end of the file. */
+    private boolean fillBuffer(long position) {
+        bufferPosition = position - position % alignment;
+        try {
+            readIntoBuffer(buffer.capacity());
+        } catch (UncheckedIOException _) {
+            // An unreadable sector in the read-ahead range must not fail a read that does not cover it.
+            readIntoBuffer(alignment);
+        }
+        return isBuffered(position);
+    }
+
+    private void readIntoBuffer(int size) {
+        try {
+            reader.read(bufferPosition, buffer.clear().limit(size));
+        } finally {
+            buffer.flip();
+        }
+    }
+}
