@@ -8,7 +8,9 @@ import java.nio.channels.ClosedChannelException;
 import java.util.List;
 
 /** A process's handle on a directory. {@code beforeMutation} runs before each change, and may kill the process. */
-record SimulatedDisk(SimulatedStorage storage, SimulatedDirectory directory, Runnable beforeMutation) implements Disk {
+record SimulatedDisk(
+        SimulatedStorage storage, String directoryName, SimulatedDirectory directory, Runnable beforeMutation)
+        implements Disk {
     @Override
     public DiskFile open(String name) {
         if (!directory.hasFile(name)) {
@@ -82,7 +84,7 @@ record SimulatedDisk(SimulatedStorage storage, SimulatedDirectory directory, Run
         @Override
         public void sync() {
             beforeMutation.run();
-            storage.performSync(getOpenFile()::sync);
+            storage.syncFile(directoryName, getOpenFile());
         }
 
         @Override

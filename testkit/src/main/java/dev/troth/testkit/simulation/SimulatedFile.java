@@ -13,6 +13,7 @@ final class SimulatedFile {
     private final List<Operation> unsynced = new ArrayList<>();
     private Contents cached = new Contents();
     private Contents durable = new Contents();
+    private boolean hasLostWrites;
 
     int getSize() {
         return cached.size;
@@ -42,6 +43,38 @@ final class SimulatedFile {
         unsynced.clear();
     }
 
+    /**
+     * Fails a sync as Linux does: none or some of the sectors reach the device, and all are marked clean. They stay
+     * readable, and no later sync writes them.
+     */
+    void failSync(RandomGenerator random) {
+        boolean writesSomeSectors = random.nextBoolean();
+        for (Operation operation : unsynced) {
+            if (!(operation instanceof Write write)) {
+                durable.apply(operation);
+            } else if (writesSomeSectors) {
+                persistSectors(write, random);
+            }
+        }
+        unsynced.clear();
+        // The file system's journal still records the size.
+        durable.apply(new Write(cached.size, new byte[0]));
+        hasLostWrites = true;
+    }
+
+    boolean hasUnsyncedWrites() {
+        return unsynced.stream().anyMatch(Write.class::isInstance);
+    }
+
+    /** Drops the clean pages, so that reads show what a failed sync left on the device. */
+    void evictCache() {
+        if (hasLostWrites) {
+            cached = durable.copy();
+            unsynced.forEach(cached::apply);
+            hasLostWrites = false;
+        }
+    }
+
     void flipBit(int position, int bitIndex) {
         cached.flipBit(position, bitIndex);
         durable.flipBit(position, bitIndex);
@@ -49,6 +82,7 @@ final class SimulatedFile {
 
     /** Keeps none of the unsynced operations, a prefix that ends in a torn write, or any subset of their sectors. */
     void losePower(RandomGenerator random) {
+        evictCache();
         if (unsynced.isEmpty()) {
             return;
         }
@@ -92,14 +126,18 @@ final class SimulatedFile {
     private void persistSectors(RandomGenerator random) {
         for (Operation operation : unsynced) {
             if (operation instanceof Write write) {
-                for (int start = 0, end; start < write.bytes.length; start = end) {
-                    end = Math.min(write.bytes.length, start + SECTOR_BYTES - (write.position + start) % SECTOR_BYTES);
-                    if (random.nextBoolean()) {
-                        durable.apply(write.slice(start, end));
-                    }
-                }
+                persistSectors(write, random);
             } else if (random.nextBoolean()) {
                 durable.apply(operation);
+            }
+        }
+    }
+
+    private void persistSectors(Write write, RandomGenerator random) {
+        for (int start = 0, end; start < write.bytes.length; start = end) {
+            end = Math.min(write.bytes.length, start + SECTOR_BYTES - (write.position + start) % SECTOR_BYTES);
+            if (random.nextBoolean()) {
+                durable.apply(write.slice(start, end));
             }
         }
     }

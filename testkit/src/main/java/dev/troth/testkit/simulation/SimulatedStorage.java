@@ -13,13 +13,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A machine's data directory, state store and host directory, with the faults that they can suffer. */
 public final class SimulatedStorage {
     public static final Duration DEFAULT_SYNC_LATENCY = Duration.ofMillis(1);
+    public static final String HOST_DIRECTORY_NAME = "host";
 
     private static final int MAX_LOST_BATCHES = 3;
 
@@ -34,6 +37,7 @@ public final class SimulatedStorage {
     private long totalSyncNanos;
     private int mutationsUntilPowerLoss;
     private boolean full;
+    private Predicate<String> failingSyncFilter = _ -> false;
     private @Nullable Mount mount;
 
     private record Mount(Path dataDirectory, StateStore stateStore) {}
@@ -57,6 +61,22 @@ public final class SimulatedStorage {
     /** While the disk is full, a write that would grow a file stores a random prefix and throws. */
     public void setFull(boolean full) {
         this.full = full;
+    }
+
+    /**
+     * Makes the sync of each written file in the selected directories throw, as on a full thin pool. The data stays readable
+     * until {@link #evictPageCache} or a power loss, although a later sync does not write it. The host directory has the
+     * name {@link #HOST_DIRECTORY_NAME}.
+     */
+    public void setFailingSyncs(Predicate<String> directoryNameFilter) {
+        failingSyncFilter = directoryNameFilter;
+    }
+
+    /** Drops every clean page, and with them the data whose sync failed. */
+    public void evictPageCache() {
+        Stream.concat(directories.values().stream(), Stream.of(hostDirectory))
+                .flatMap(directory -> directory.listFiles().stream().map(directory::getFile))
+                .forEach(SimulatedFile::evictCache);
     }
 
     /** Sets the mean duration of one sync. */
@@ -112,11 +132,11 @@ public final class SimulatedStorage {
     Disk openDisk(String name, Runnable beforeMutation) {
         return mount != null
                 ? new LocalDisk(mount.dataDirectory().resolve(name))
-                : new SimulatedDisk(this, getDirectory(name), beforeMutation);
+                : new SimulatedDisk(this, name, getDirectory(name), beforeMutation);
     }
 
     Disk openHostDisk(Runnable beforeMutation) {
-        return new SimulatedDisk(this, hostDirectory, beforeMutation);
+        return new SimulatedDisk(this, HOST_DIRECTORY_NAME, hostDirectory, beforeMutation);
     }
 
     StateStore openStateStore(Runnable beforeMutation) {
@@ -152,6 +172,14 @@ public final class SimulatedStorage {
         checksum.update(bytes);
         simulation.addToTrace(checksum.getValue());
         file.write(position, bytes);
+    }
+
+    void syncFile(String directoryName, SimulatedFile file) {
+        if (failingSyncFilter.test(directoryName) && file.hasUnsyncedWrites()) {
+            file.failSync(random);
+            throw new UncheckedIOException(new DiskFullException());
+        }
+        performSync(file::sync);
     }
 
     void performSync(Runnable sync) {

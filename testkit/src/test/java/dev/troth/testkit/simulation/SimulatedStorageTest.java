@@ -96,6 +96,30 @@ class SimulatedStorageTest {
                 .hasMessageContainingAll("seed=1", "north/replica-1 halted", "No space left");
     }
 
+    @Test
+    void failedSyncLeavesReadableBytesThatNoLaterSyncWrites() {
+        Set<Boolean> keptResults = new TreeSet<>();
+        for (int attempt = 0; attempt < 20; attempt++) {
+            machine.getStorage().erase();
+            Disk disk = machine.start().openDisk("log");
+            DiskFile file = appendText(disk, "failed");
+            disk.syncDirectory();
+            machine.getStorage().setFailingSyncs("log"::equals);
+            assertThatThrownBy(file::sync).hasMessageContaining("No space left");
+            machine.getStorage().setFailingSyncs(_ -> false);
+            appendText(disk, "later").sync();
+            assertThat(readText()).isEqualTo("failedlater");
+
+            machine.getStorage().evictPageCache();
+            String storedText = readText();
+            machine.losePower();
+
+            assertThat(readText()).isEqualTo(storedText).isIn("failedlater", "\0".repeat(6) + "later");
+            keptResults.add(storedText.startsWith("failed"));
+        }
+        assertThat(keptResults).containsExactly(false, true);
+    }
+
     private static DiskFile appendText(Disk disk, String text) {
         DiskFile file = disk.open("file");
         file.write(file.getSize(), StandardCharsets.UTF_8.encode(text));
