@@ -55,7 +55,7 @@ final class LogStore implements RaftStore {
         corrupt = log.isCorrupt() || !restored.isComplete();
         if (!restored.isComplete()) {
             restored.clear();
-            log.deleteAll();
+            log.discardAll();
         }
         if (corrupt) {
             LOGGER.warn(
@@ -166,7 +166,7 @@ final class LogStore implements RaftStore {
         failures.run(() -> {
             if (!log.isSynced()) {
                 long startNanos = environment.getMonotonicNanos();
-                log.sync();
+                log.syncAndMark();
                 recentSyncNanos[(int) (syncCount++ % SYNC_SAMPLE_COUNT)] = environment.getMonotonicNanos() - startNanos;
                 recentSyncs = Arrays.stream(recentSyncNanos).summaryStatistics();
             }

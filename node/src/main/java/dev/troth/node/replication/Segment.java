@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int SCAN_CHUNK_BYTES = 64 << 10;
+    private static final int MAX_SYNC_MARK_SIZE =
+            RaftRecord.newBuilder().setSyncedLength(-1).build().getSerializedSize();
 
     private final long number;
     private final DiskFile file;
@@ -89,12 +92,18 @@ final class Segment {
 
     /** Returns the record at {@code position}, or null if there is no valid one. Any thread may call it. */
     synchronized @Nullable RaftRecord read(long position) {
-        ByteBuffer header = readHeader(position);
+        return closed ? null : read(file, position);
+    }
+
+    /** Reads through {@code source}, which is any handle on this segment's file. */
+    @Nullable
+    RaftRecord read(DiskFile source, long position) {
+        ByteBuffer header = readHeader(source, position);
         if (header == null) {
             return null;
         }
         ByteBuffer payload = ByteBuffer.allocate(header.getInt(0));
-        file.read(position + HEADER_BYTES, payload);
+        source.read(position + HEADER_BYTES, payload);
         if (computeChecksum(payload.clear()) != header.getInt(Integer.BYTES)) {
             return null;
         }
@@ -110,18 +119,39 @@ final class Segment {
 
     /**
      * Returns whether a later record proves that the invalid record at {@link #getLength} was once durable, so that it is
-     * corrupt rather than torn. A corrupt length field or last record cannot be told from a torn write.
+     * corrupt rather than torn. The last synced records lack that proof only if power failed before their sync mark was written.
      */
-    synchronized boolean hasCorruptTail() {
+    boolean hasCorruptTail(DiskFile source) {
         long position = length;
-        for (ByteBuffer header = readHeader(position); header != null; header = readHeader(position)) {
-            RaftRecord record = read(position);
-            if (record != null && record.getSyncedLength() > length) {
+        for (ByteBuffer header = readHeader(source, position); header != null; header = readHeader(source, position)) {
+            if (provesCorruptTail(source, position)) {
                 return true;
             }
             position += HEADER_BYTES + header.getInt(0);
         }
+        return hasLaterSyncMark(source);
+    }
+
+    /** Tries every position whose length field fits a sync mark, because a corrupt length field hides the next record. */
+    private boolean hasLaterSyncMark(DiskFile source) {
+        ByteBuffer chunk = ByteBuffer.allocate(SCAN_CHUNK_BYTES);
+        int size = -1;
+        for (long start = length; source.read(start, chunk.clear()) > 0; start += chunk.position()) {
+            for (int index = 0; index < chunk.position(); index++) {
+                size = (size << Byte.SIZE) | Byte.toUnsignedInt(chunk.get(index));
+                if (size > 0
+                        && size <= MAX_SYNC_MARK_SIZE
+                        && provesCorruptTail(source, start + index + 1 - Integer.BYTES)) {
+                    return true;
+                }
+            }
+        }
         return false;
+    }
+
+    private boolean provesCorruptTail(DiskFile source, long position) {
+        RaftRecord record = read(source, position);
+        return record != null && record.getSyncedLength() > length;
     }
 
     synchronized boolean isClosed() {
@@ -133,13 +163,13 @@ final class Segment {
         file.close();
     }
 
-    private @Nullable ByteBuffer readHeader(long position) {
+    private static @Nullable ByteBuffer readHeader(DiskFile source, long position) {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-        if (closed || file.read(position, header) < HEADER_BYTES) {
+        if (source.read(position, header) < HEADER_BYTES) {
             return null;
         }
         int size = header.getInt(0);
-        return size > 0 && size <= file.getSize() - position - HEADER_BYTES ? header : null;
+        return size > 0 && size <= source.getSize() - position - HEADER_BYTES ? header : null;
     }
 
     private int computeChecksum(ByteBuffer payload) {

@@ -1,10 +1,12 @@
 package dev.troth.node.replication;
 
 import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.DiskFile;
 import dev.troth.proto.RaftRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
@@ -15,35 +17,47 @@ import java.util.function.Predicate;
  * A sequence of records in numbered segments. Opening it yields a prefix of what was written, which includes everything
  * synced unless the disk is corrupt. Retired segments are overwritten rather than deleted, because syncing a write that
  * does not extend its file needs no file system journal commit.
+ *
+ * <p>An earlier process may have ended on a failed sync, which leaves readable pages that no later sync writes. So opening
+ * reads from the device, and the segments that it finds are never written again, not even as spares.
  */
 final class WriteAheadLog {
     private static final String SEGMENT_SUFFIX = ".log";
     private static final String SPARE_SUFFIX = ".spare";
+    private static final String DISCARDED_SUFFIX = ".discarded";
     private static final int MAX_SPARE_COUNT = 64;
 
     private final Disk disk;
     private final Deque<Segment> segments = new ArrayDeque<>();
     private final Deque<String> spareNames = new ArrayDeque<>();
+    private final List<Long> discardedNumbers = new ArrayList<>();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private long lastRestoredNumber;
+    private boolean synced;
     private boolean corrupt;
 
-    /** Passes the valid records to {@code reader}, in order. Call {@link #startSegment} before the first append. */
+    /**
+     * Passes the valid records to {@code reader}, in order. Call {@link #startSegment} before the first append. No file
+     * changes until then, so the caller can first record that the log is corrupt.
+     */
     WriteAheadLog(Disk disk, BiConsumer<RaftRecord, Segment.Location> reader) {
         this.disk = disk;
         disk.listFiles().stream().filter(name -> name.endsWith(SPARE_SUFFIX)).forEach(spareNames::add);
         boolean ended = false;
         for (long number : findSegmentNumbers()) {
+            // A segment is synced before its successor is created, so only the last one can be torn.
+            corrupt |= ended;
             ended = ended || !readSegment(number, reader);
             if (ended) {
-                disk.delete(getSegmentName(number));
+                discardedNumbers.add(number);
             }
         }
-        corrupt |= !segments.isEmpty() && segments.getLast().hasCorruptTail();
-        if (segments.isEmpty()) {
-            // Numbering starts again, so the old records of a spare file could become valid.
-            deleteAll();
+        if (!segments.isEmpty()) {
+            lastRestoredNumber = segments.getLast().getNumber();
+            try (DiskFile device = disk.openUncached(getSegmentName(lastRestoredNumber))) {
+                corrupt |= segments.getLast().hasCorruptTail(device);
+            }
         }
-        disk.syncDirectory();
     }
 
     /** Returns whether opening the log discarded records that had been durable. */
@@ -53,6 +67,7 @@ final class WriteAheadLog {
 
     /** Seals the current segment, which makes it durable, and continues in a new one. */
     void startSegment() {
+        removeDiscardedFiles();
         Segment previous = segments.peekLast();
         long number = previous == null ? 1 : previous.getNumber() + 1;
         if (previous != null) {
@@ -77,15 +92,24 @@ final class WriteAheadLog {
         if (buffer.capacity() < size) {
             buffer = ByteBuffer.allocateDirect(Math.max(size, buffer.capacity() + buffer.capacity() / 2));
         }
+        synced = false;
         return segment.append(record, buffer);
     }
 
     boolean isSynced() {
-        return segments.getLast().getSyncedLength() == getSegmentLength();
+        return synced;
     }
 
     void sync() {
         segments.getLast().sync();
+        synced = true;
+    }
+
+    /** Syncs, and then appends a sync mark: an empty record that lets the next start tell corruption from a torn write. */
+    void syncAndMark() {
+        sync();
+        append(RaftRecord.newBuilder());
+        synced = true;
     }
 
     /** Retires the oldest sealed segments, as long as they are {@code obsolete}. */
@@ -94,7 +118,7 @@ final class WriteAheadLog {
             Segment segment = segments.removeFirst();
             segment.close();
             String name = getSegmentName(segment.getNumber());
-            if (spareNames.size() < MAX_SPARE_COUNT) {
+            if (segment.getNumber() > lastRestoredNumber && spareNames.size() < MAX_SPARE_COUNT) {
                 disk.rename(name, name + SPARE_SUFFIX);
                 spareNames.add(name + SPARE_SUFFIX);
             } else {
@@ -103,18 +127,53 @@ final class WriteAheadLog {
         }
     }
 
-    /** Deletes every file. Call {@link #startSegment} before the next append. */
-    void deleteAll() {
-        segments.forEach(Segment::close);
+    /** Discards every record as corrupt. Call {@link #startSegment} before the next append. */
+    void discardAll() {
+        for (Segment segment : segments) {
+            segment.close();
+            discardedNumbers.add(segment.getNumber());
+        }
         segments.clear();
-        spareNames.clear();
-        disk.listFiles().forEach(disk::delete);
+        lastRestoredNumber = 0;
+        corrupt = true;
+    }
+
+    /** Keeps each discarded segment that may have been synced under another name: it may hold the only copy of a block. */
+    private void removeDiscardedFiles() {
+        if (discardedNumbers.isEmpty() && !segments.isEmpty()) {
+            return;
+        }
+        // In descending order, so that a crash leaves no gap after the valid segments.
+        discardedNumbers.sort(Comparator.reverseOrder());
+        for (long number : discardedNumbers) {
+            if (number == lastRestoredNumber + 1 && !corrupt) {
+                disk.delete(getSegmentName(number));
+            } else {
+                disk.rename(getSegmentName(number), createDiscardedName(number));
+            }
+        }
+        discardedNumbers.clear();
+        if (segments.isEmpty()) {
+            // Numbering starts again, so the old records of a spare file could become valid.
+            spareNames.forEach(disk::delete);
+            spareNames.clear();
+        }
         disk.syncDirectory();
+    }
+
+    private String createDiscardedName(long number) {
+        List<String> usedNames = disk.listFiles();
+        for (int copyNumber = 1; ; copyNumber++) {
+            String name = getSegmentName(number) + "." + copyNumber + DISCARDED_SUFFIX;
+            if (!usedNames.contains(name)) {
+                return name;
+            }
+        }
     }
 
     /**
      * Returns the last run of consecutive segment numbers. Segments before a gap were retired, and reappear when power
-     * fails before the directory is synced; they are deleted.
+     * fails before the directory is synced; they are discarded.
      */
     private List<Long> findSegmentNumbers() {
         List<Long> numbers = new ArrayList<>();
@@ -122,7 +181,7 @@ final class WriteAheadLog {
             if (name.matches("[0-9]{16}\\" + SEGMENT_SUFFIX)) {
                 long number = Long.parseLong(name.substring(0, name.indexOf('.')));
                 if (!numbers.isEmpty() && numbers.getLast() != number - 1) {
-                    numbers.forEach(retired -> disk.delete(getSegmentName(retired)));
+                    discardedNumbers.addAll(numbers);
                     numbers.clear();
                 }
                 numbers.add(number);
@@ -134,18 +193,21 @@ final class WriteAheadLog {
     /** Returns false, and reads nothing, if the segment does not continue the records read so far. */
     private boolean readSegment(long number, BiConsumer<RaftRecord, Segment.Location> reader) {
         Segment segment = new Segment(number, disk.open(getSegmentName(number)));
-        RaftRecord record = segment.read(0);
-        Segment previous = segments.peekLast();
-        if (record == null || (previous != null && previous.getLength() != record.getPreviousSegmentLength())) {
-            corrupt = record != null || segment.hasCorruptTail();
-            segment.close();
-            return false;
+        segment.sync();
+        try (DiskFile device = disk.openUncached(getSegmentName(number))) {
+            RaftRecord record = segment.read(device, 0);
+            Segment previous = segments.peekLast();
+            if (record == null || (previous != null && previous.getLength() != record.getPreviousSegmentLength())) {
+                corrupt = record != null || segment.hasCorruptTail(device);
+                segment.close();
+                return false;
+            }
+            segments.add(segment);
+            for (; record != null; record = segment.read(device, segment.getLength())) {
+                reader.accept(record, segment.advance(record));
+            }
+            return true;
         }
-        segments.add(segment);
-        for (; record != null; record = segment.read(segment.getLength())) {
-            reader.accept(record, segment.advance(record));
-        }
-        return true;
     }
 
     static String getSegmentName(long number) {

@@ -81,6 +81,35 @@ class WriteAheadLogTest {
         assertThat(restoredIndexes).containsExactly(5L);
     }
 
+    @Test
+    void keepsTheFilesOfDiscardedSegments() throws IOException {
+        WriteAheadLog log = open();
+        appendSegment(log, 1, 2);
+        appendSegment(log, 3);
+        byte[] discarded = Files.readAllBytes(getSegmentPath(2));
+        flipBit(1, Files.size(getSegmentPath(1)) - 1);
+
+        appendSegment(open(), 4);
+
+        assertThat(open().isCorrupt()).isFalse();
+        assertThat(restoredIndexes).containsExactly(1L, 4L);
+        assertThat(directory.resolve("0000000000000002.log.1.discarded")).hasBinaryContent(discarded);
+    }
+
+    @Test
+    void reportsCorruptionOfAnySyncedByte() throws IOException {
+        WriteAheadLog log = open();
+        appendSegment(log, 1, 2);
+        long syncedLength = log.getSegmentLength();
+        log.syncAndMark();
+
+        for (long position = 0; position < log.getSegmentLength(); position++) {
+            flipBit(1, position);
+            assertThat(open().isCorrupt()).as("position=%d", position).isEqualTo(position < syncedLength);
+            flipBit(1, position);
+        }
+    }
+
     private WriteAheadLog open() {
         restoredIndexes.clear();
         return new WriteAheadLog(new LocalDisk(directory), (record, _) -> {

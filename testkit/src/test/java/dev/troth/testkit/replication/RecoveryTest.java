@@ -92,6 +92,30 @@ class RecoveryTest {
         group.waitUntilCommitting(group.getMembersExcept(leader));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void keepsTheBlocksCommittedAfterAFailedSync(int seed) {
+        var group = SimulatedGroup.start(seed, 3);
+        group.setArchiving(false);
+        for (TestReplica member : group.getMembers()) {
+            member.getMachine().setHaltHandler(failure -> assertThat(failure).hasStackTraceContaining("No space left"));
+            member.getMachine().getStorage().setFailingSyncs("raft"::equals);
+        }
+        group.runFor(ofSeconds(1));
+        assertThat(group.getMembers()).anyMatch(member -> !member.getMachine().isRunning());
+        for (TestReplica member : group.getMembers()) {
+            member.getMachine().crash();
+            member.getMachine().getStorage().setFailingSyncs(_ -> false);
+            member.start();
+        }
+        group.waitUntilCommitting(group.getMembers());
+
+        group.getMembers().forEach(member -> member.getMachine().losePower());
+        group.getMembers().forEach(TestReplica::start);
+
+        group.waitUntilCommitting(group.getMembers());
+    }
+
     @Test
     void refusesToElectACandidateThatLacksAForgottenEntry() {
         var group = SimulatedGroup.start(6, 3);
