@@ -22,6 +22,8 @@ public abstract class Actor {
     // Maintained by ActorTable.
     boolean changed;
     long capturedHeight;
+    /** The first checkpoint that captured this instance as retired. */
+    long retiredHeight = Long.MAX_VALUE;
 
     // Maintained by TimerQueue.
     long timerMillis = TimerQueue.NEVER;
@@ -54,19 +56,26 @@ public abstract class Actor {
         return false;
     }
 
+    /** Drops the large immutable parts of the state from the heap. The store must have the actor's rows as retired. */
+    protected void releaseStoredBytes() {}
+
     /** Adds immutable captures of the rows that changed since the previous call. */
     public abstract void captureChanges(List<RowSource> sources);
 
-    /** Captures the main row of an actor that can retire. A restart loads only {@code liveTable}. */
+    /**
+     * Captures the main row of an actor that can retire. A restart loads only {@code liveTable}.
+     *
+     * @param isLazy whether {@code rowFactory} reads released bytes, so that the checkpoint must not retain its result
+     */
     protected final RowSource captureRow(
-            Function<LogHead, MessageLite> rowFactory, Table liveTable, Table retiredTable) {
+            Function<LogHead, MessageLite> rowFactory, boolean isLazy, Table liveTable, Table retiredTable) {
         LogHead log = captureLogHead();
         if (!isRetired()) {
-            return output -> output.accept(liveTable.encodeRow(rowFactory.apply(log), id));
+            return output -> output.accept(liveTable.createRow(() -> rowFactory.apply(log), isLazy, id));
         }
         return output -> {
             output.accept(liveTable.encodeDeletion(id));
-            output.accept(retiredTable.encodeRow(rowFactory.apply(log), id));
+            output.accept(retiredTable.createRow(() -> rowFactory.apply(log), isLazy, id));
         };
     }
 }

@@ -75,7 +75,7 @@ public final class ActorTable<T extends Actor> {
     public @Nullable T find(String id) {
         T actor = findResident(id);
         if (actor == null) {
-            actor = retiredLoader.apply(id);
+            actor = loadRetired(id);
             if (actor != null) {
                 add(actor);
                 evictionCandidates.add(actor);
@@ -87,7 +87,7 @@ public final class ActorTable<T extends Actor> {
     /** Returns the actor for reading only, without retaining it. */
     public @Nullable T peek(String id) {
         T actor = findResident(id);
-        return actor != null ? actor : retiredLoader.apply(id);
+        return actor != null ? actor : loadRetired(id);
     }
 
     /** Returns the actors that have not retired, ascending by id. */
@@ -111,6 +111,7 @@ public final class ActorTable<T extends Actor> {
             actor.capturedHeight = height;
             actor.captureChanges(sources);
             if (actor.isRetired()) {
+                actor.retiredHeight = Math.min(actor.retiredHeight, height);
                 evictionCandidates.add(actor);
             }
         }
@@ -120,14 +121,28 @@ public final class ActorTable<T extends Actor> {
     public void evictStored(long storedHeight) {
         for (Iterator<T> candidates = evictionCandidates.iterator(); candidates.hasNext(); ) {
             T actor = candidates.next();
-            if (!actor.isRetired()) {
-                candidates.remove();
-            } else if (!actor.changed && actor.capturedHeight <= storedHeight) {
+            if (actor.isRetired() && !actor.changed && actor.capturedHeight <= storedHeight) {
                 resident.remove(actor.getId());
                 slots[getSlotIndex(actor.getId())] = null;
                 candidates.remove();
+                continue;
+            }
+            // One change in each checkpoint keeps an actor resident for any length of time.
+            if (actor.retiredHeight <= storedHeight) {
+                actor.releaseStoredBytes();
+            }
+            if (!actor.isRetired()) {
+                candidates.remove();
             }
         }
+    }
+
+    private @Nullable T loadRetired(String id) {
+        T actor = retiredLoader.apply(id);
+        if (actor != null) {
+            actor.releaseStoredBytes();
+        }
+        return actor;
     }
 
     @SuppressWarnings("unchecked") // Only actors of type T are stored.

@@ -3,22 +3,23 @@ package dev.troth.core.clearing;
 import dev.troth.proto.Condition;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.protocol.Identifiers;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Finds the pledges that a condition names. */
 public final class ConditionReferences {
     private ConditionReferences() {}
 
-    /** Returns the names of the required pledges of the pledging organization. Requires validated {@code terms}. */
+    /** Returns the distinct names of the required pledges of the pledging organization. Requires validated {@code terms}. */
     public static List<String> listOwnPledgeNames(PledgeTerms terms) {
         Condition condition = terms.getCondition();
         if (!condition.hasRequiresPledge() && Conditions.getChildren(condition).isEmpty()) {
             return List.of();
         }
-        List<String> names = new ArrayList<>();
+        Set<String> names = new LinkedHashSet<>();
         collectNames(condition, Identifiers.getOrganizationId(terms.getResource()), names);
-        return names;
+        return List.copyOf(names);
     }
 
     /** Returns the id of the pledge or resource that {@code leaf} requires, or an empty string. */
@@ -31,7 +32,7 @@ public final class ConditionReferences {
         return Conditions.findLeaf(condition, leaf -> leaf.getMinKw() != 0) != null;
     }
 
-    private static void collectNames(Condition condition, String organizationId, List<String> names) {
+    private static void collectNames(Condition condition, String organizationId, Set<String> names) {
         if (condition.hasRequiresPledge()
                 && Identifiers.getOrganizationId(condition.getRequiresPledge()).equals(organizationId)) {
             names.add(Identifiers.getName(condition.getRequiresPledge()));

@@ -10,7 +10,6 @@ import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -51,12 +50,15 @@ public final class ParticipationViews {
 
     /** Visits pages, and no pledge. Requires {@code firstIndex <= endIndex <= getOfferedCount(round)}. */
     public static PledgeRange capturePledges(Resources resources, Participation round, int firstIndex, int endIndex) {
+        return capturePledges(resources, round, firstIndex, endIndex, PledgeRange.MAX_LARGE_CHUNK_BYTES);
+    }
+
+    private static PledgeRange capturePledges(
+            Resources resources, Participation round, int firstIndex, int endIndex, long maxLargeBytes) {
         String roundId = round.getId();
         IntFunction<String> resourceIds = resources.captureIds();
-        List<Supplier<PledgePage>> pages = new ArrayList<>();
-        for (int pageIndex = firstIndex / CAPACITY; pageIndex * CAPACITY < endIndex; pageIndex++) {
-            pages.add(round.getPledges().capturePageForRead(pageIndex));
-        }
+        List<Supplier<PledgePage>> pages = PledgeRange.captureChunks(
+                CAPACITY, firstIndex, endIndex, maxLargeBytes, round.getPledges()::capturePageForRead);
         return (resourceFilter, maxTermsBytes) ->
                 PledgeRange.readChunks(pages, CAPACITY, firstIndex, endIndex, maxTermsBytes, (page, index) -> {
                     String resourceId =
@@ -78,7 +80,7 @@ public final class ParticipationViews {
         if (round.getOutcome() == null || firstIndex == endIndex) {
             return listed;
         }
-        PledgeRange own = capturePledges(resources, round, firstIndex, endIndex);
+        PledgeRange own = capturePledges(resources, round, firstIndex, endIndex, Long.MAX_VALUE);
         return (resourceFilter, maxTermsBytes) -> {
             // These are a subsequence of the listed pledges, so the same limit ends them no earlier.
             Map<String, Pledge> issuedById = own.listPledges(resourceFilter, maxTermsBytes).pledges().stream()

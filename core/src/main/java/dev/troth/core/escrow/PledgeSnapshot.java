@@ -45,6 +45,16 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
     }
 
     @Override
+    public boolean isReplaced() {
+        return !getDetails().getReplacedBy().isEmpty();
+    }
+
+    @Override
+    public boolean hasStoredTerms() {
+        return page.isReleased() && hasOptions();
+    }
+
+    @Override
     public Pledge toProto() {
         PledgeDetails details = getDetails();
         Pledge.Builder view = Pledge.newBuilder()

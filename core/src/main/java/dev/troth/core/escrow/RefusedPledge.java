@@ -35,6 +35,11 @@ record RefusedPledge(String roundId, String name, PledgeRefused refused) impleme
     }
 
     @Override
+    public boolean isReplaced() {
+        return false;
+    }
+
+    @Override
     public ApiError getRefusal() {
         return refused.getRefusal();
     }

@@ -20,7 +20,6 @@ import dev.troth.proto.Block;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.OpenRoundRequest;
-import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
@@ -67,11 +66,13 @@ final class InputPreparer {
                 storedHeight,
                 messages,
                 batches,
-                Table.PLEDGE_NAME.findRows(store, PledgeNameRow.parser(), preparer.pledgeNames),
+                Table.PLEDGE_NAME.findRows(
+                        store,
+                        PledgeNameRow.parser(),
+                        preparer.pledgeNames,
+                        new RefusedTerms(batches)::shareOrDropTerms),
                 // A home's participation retires no later than its round actor, so this table covers both.
-                Table.RETIRED_PARTICIPATION
-                        .findRows(store, ParticipationRow.parser(), preparer.newRoundIds)
-                        .keySet());
+                Table.RETIRED_PARTICIPATION.findExistingIds(store, preparer.newRoundIds));
     }
 
     static boolean isAddressedToHome(StreamMessage message) {

@@ -76,10 +76,20 @@ final class Queries implements StateQueries {
 
     @Override
     public @Nullable RoundView getRound(String roundId, String after, int limit) {
-        int firstIndex = after.isEmpty() ? 0 : (int) parseCursor(after, Integer.MAX_VALUE);
+        int firstIndex = parsePledgeCursor(after);
         Participation participation =
                 machine.getActors().participations.getTable().peek(roundId);
         return participation == null ? null : new RoundSnapshot(machine.getActors(), participation, firstIndex, limit);
+    }
+
+    @Override
+    public int countVisitedPledges(String roundId, String after, int limit) {
+        int firstIndex = parsePledgeCursor(after);
+        Participation participation =
+                machine.getActors().participations.getTable().peek(roundId);
+        return participation == null
+                ? 0
+                : RoundSnapshot.countVisitedPledges(machine.getActors(), participation, firstIndex, limit);
     }
 
     @Override
@@ -156,6 +166,10 @@ final class Queries implements StateQueries {
             throw createCursorException();
         }
         return Identifiers.join(machine.getActors().organizationId, after);
+    }
+
+    private static int parsePledgeCursor(String after) {
+        return after.isEmpty() ? 0 : (int) parseCursor(after, Integer.MAX_VALUE);
     }
 
     private static long parseCursor(String text, long maximum) {

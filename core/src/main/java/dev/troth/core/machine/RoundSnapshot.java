@@ -2,6 +2,7 @@ package dev.troth.core.machine;
 
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.escrow.ParticipationViews;
+import dev.troth.core.round.AcceptedRange;
 import dev.troth.core.round.RoundActor;
 import dev.troth.core.round.RoundViews;
 import dev.troth.core.view.PledgeRange;
@@ -20,6 +21,7 @@ final class RoundSnapshot implements RoundView {
     private final UnaryOperator<Round> completion;
     private final int storedPledgeCount;
     private final int visitedPledgeCount;
+
     private final @Nullable MessageLocation outcomeLocation;
     private final long lastEventHeight;
 
@@ -37,24 +39,17 @@ final class RoundSnapshot implements RoundView {
         int endIndex = firstIndex + Math.clamp(count - (long) firstIndex, 0, limit);
         if (endIndex == firstIndex) {
             pledges = (_, _) -> new PledgeRange.Page(List.of(), count);
+        } else if (round == null) {
+            pledges = ParticipationViews.capturePledges(actors.resources, participation, firstIndex, endIndex);
         } else {
-            pledges = round == null
-                    ? ParticipationViews.capturePledges(actors.resources, participation, firstIndex, endIndex)
-                    : ParticipationViews.addOwnEffects(
-                            actors.resources,
-                            participation,
-                            RoundViews.capturePledges(round, firstIndex, endIndex),
-                            firstIndex + 1,
-                            endIndex);
+            AcceptedRange accepted = RoundViews.capturePledges(round, firstIndex, endIndex);
+            pledges = ParticipationViews.addOwnEffects(
+                    actors.resources, participation, accepted, firstIndex + 1, accepted.getCapturedEndIndex());
         }
-        // Solving for every page would make reading a round quadratic in its size.
-        if (round != null && limit > 0 && firstIndex == 0 && participation.getOutcome() == null) {
-            completion = RoundViews.captureHoldingKw(round);
-            visitedPledgeCount = RoundViews.estimateSolverWork(round);
-        } else {
-            completion = UnaryOperator.identity();
-            visitedPledgeCount = endIndex - firstIndex;
-        }
+        completion = round != null && needsSolver(participation, firstIndex, limit)
+                ? RoundViews.captureHoldingKw(round)
+                : UnaryOperator.identity();
+        visitedPledgeCount = countVisitedPledges(participation, round, firstIndex, limit);
         view = summary.build();
         outcomeLocation = participation.getOutcomeLocation();
         lastEventHeight = round == null ? 0 : round.getLastHeight();
@@ -83,6 +78,21 @@ final class RoundSnapshot implements RoundView {
         return visitedPledgeCount;
     }
 
+    /** Returns what {@link #getVisitedPledgeCount} would, and captures nothing. */
+    static int countVisitedPledges(Actors actors, Participation participation, int firstIndex, int limit) {
+        return countVisitedPledges(participation, findRoundActor(actors, participation), firstIndex, limit);
+    }
+
+    private static int countVisitedPledges(
+            Participation participation, @Nullable RoundActor round, int firstIndex, int limit) {
+        if (round != null && needsSolver(participation, firstIndex, limit)) {
+            return RoundViews.estimateSolverWork(round);
+        }
+        int count =
+                round == null ? ParticipationViews.getOfferedCount(participation) : RoundViews.getPledgeCount(round);
+        return Math.clamp(count - (long) firstIndex, 0, limit);
+    }
+
     @Override
     public @Nullable MessageLocation getOutcomeLocation() {
         return outcomeLocation;
@@ -91,6 +101,11 @@ final class RoundSnapshot implements RoundView {
     @Override
     public long getLastEventHeight() {
         return lastEventHeight;
+    }
+
+    /** Solving for every page would make reading a round quadratic in its size. */
+    private static boolean needsSolver(Participation participation, int firstIndex, int limit) {
+        return limit > 0 && firstIndex == 0 && participation.getOutcome() == null;
     }
 
     private static @Nullable RoundActor findRoundActor(Actors actors, Participation participation) {

@@ -5,9 +5,11 @@ import static dev.troth.core.round.PledgeChunk.CAPACITY;
 import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.clearing.Candidate;
 import dev.troth.core.state.Prefetcher;
+import dev.troth.core.state.StoredBytes;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.view.PledgeRange;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.AcceptedPledgeChunk;
 import dev.troth.proto.AcceptedPledgeState;
@@ -59,11 +61,17 @@ final class AcceptedPledges {
 
     private int size;
     private long offerBytes;
+    /** Whether chunks drop their large offers from the heap. */
+    private boolean released;
 
     AcceptedPledges(RoundRow row, Audience audience, StateReader store) {
         this(row.getRoundId(), row.getTerms().getProduct().intern(), audience, store, row.getPledgeCount());
         storedPartialChunk = row.hasPartialChunk() ? row.getPartialChunk() : null;
         offerBytes = row.getOfferBytes();
+        // A settled round has no charge, even while a due notice keeps it live.
+        if (row.getSettled()) {
+            releaseStoredBytes();
+        }
     }
 
     private AcceptedPledges(String roundId, String product, Audience audience, StateReader store, int size) {
@@ -255,16 +263,37 @@ final class AcceptedPledges {
         return snapshot;
     }
 
-    /** Captures one chunk for any thread. A chunk that is not in memory is decoded by the result, and not retained. */
-    Supplier<PledgeChunk> captureChunk(int chunkIndex) {
-        PledgeChunk chunk = chunkIndex < size / CAPACITY ? fullChunks[chunkIndex] : getPartialChunk();
-        if (chunk != null) {
-            PledgeChunk snapshot = chunk.createSnapshot();
-            return () -> snapshot;
+    /** Drops large offers from the heap, also of chunks that are read later. The store must have the round as settled. */
+    void releaseStoredBytes() {
+        if (released) {
+            return;
         }
-        Supplier<AcceptedPledgeChunk> row =
-                Table.ACCEPTED_PLEDGE_CHUNK.captureRow(store, AcceptedPledgeChunk.parser(), roundId, chunkIndex);
-        return () -> PledgeChunk.fromRow(row.get(), product);
+        released = true;
+        for (int chunkIndex = 0; chunkIndex < size / CAPACITY; chunkIndex++) {
+            PledgeChunk chunk = fullChunks[chunkIndex];
+            if (chunk != null) {
+                chunk.releaseOffers(createChunkReader(store, roundId, chunkIndex));
+            }
+        }
+        if (size % CAPACITY != 0 && offerBytes >= StoredBytes.MIN_LENGTH) {
+            getPartialChunk().releaseOffers(createPartialChunkReader(store, roundId));
+        }
+    }
+
+    /** Captures one chunk for any thread. A chunk that is not in memory stays so, and the result holds no large offers of it. */
+    PledgeRange.Chunk<PledgeChunk> captureChunk(int chunkIndex) {
+        PledgeChunk chunk = chunkIndex < size / CAPACITY ? fullChunks[chunkIndex] : getPartialChunk();
+        if (chunk == null) {
+            byte[] value = Table.ACCEPTED_PLEDGE_CHUNK.getValue(store, roundId, chunkIndex);
+            Supplier<PledgeChunk> decoder = createDecoder(value, product);
+            if (value.length < StoredBytes.MIN_LENGTH) {
+                return new PledgeRange.Chunk<>(decoder, value.length);
+            }
+            chunk = decoder.get();
+            chunk.releaseOffers(createChunkReader(store, roundId, chunkIndex));
+        }
+        PledgeChunk snapshot = chunk.createSnapshot();
+        return new PledgeRange.Chunk<>(() -> snapshot, snapshot.getOfferBytes());
     }
 
     /** Returns a snapshot of the chunk that belongs in the round's row, or null if all chunks are full. */
@@ -282,8 +311,8 @@ final class AcceptedPledges {
         changedFullChunks = null;
         changed.stream().forEach(chunkIndex -> {
             PledgeChunk snapshot = getFullChunk(chunkIndex).createSnapshot();
-            sources.add(output ->
-                    output.accept(Table.ACCEPTED_PLEDGE_CHUNK.encodeRow(snapshot.toRow(), roundId, chunkIndex)));
+            sources.add(output -> output.accept(Table.ACCEPTED_PLEDGE_CHUNK.createRow(
+                    snapshot::toRow, snapshot.isReleased(), roundId, chunkIndex)));
         });
     }
 
@@ -326,12 +355,32 @@ final class AcceptedPledges {
     private PledgeChunk getFullChunk(int chunkIndex) {
         PledgeChunk chunk = fullChunks[chunkIndex];
         if (chunk == null) {
-            chunk = PledgeChunk.fromRow(
-                    Table.ACCEPTED_PLEDGE_CHUNK.getRow(store, AcceptedPledgeChunk.parser(), roundId, chunkIndex),
-                    product);
+            Supplier<AcceptedPledgeChunk> reader = createChunkReader(store, roundId, chunkIndex);
+            chunk = PledgeChunk.fromRow(reader.get(), product);
+            if (released) {
+                chunk.releaseOffers(reader);
+            }
             fullChunks[chunkIndex] = chunk;
         }
         return chunk;
+    }
+
+    private static Supplier<PledgeChunk> createDecoder(byte[] value, String product) {
+        return () -> PledgeChunk.fromRow(
+                Table.ACCEPTED_PLEDGE_CHUNK.parseValue(AcceptedPledgeChunk.parser(), value), product);
+    }
+
+    /** Static, so that a view of one chunk does not retain the others. */
+    private static Supplier<AcceptedPledgeChunk> createChunkReader(StateReader store, String roundId, int chunkIndex) {
+        return () -> Table.ACCEPTED_PLEDGE_CHUNK.getRow(store, AcceptedPledgeChunk.parser(), roundId, chunkIndex);
+    }
+
+    /** The write that deletes the live row adds the retired one, which is never deleted, so this order finds one of them. */
+    private static Supplier<AcceptedPledgeChunk> createPartialChunkReader(StateReader store, String roundId) {
+        return () -> Objects.requireNonNullElseGet(
+                        Table.LIVE_ROUND.findRow(store, RoundRow.parser(), roundId),
+                        () -> Table.RETIRED_ROUND.getRow(store, RoundRow.parser(), roundId))
+                .getPartialChunk();
     }
 
     private PledgeChunk getPartialChunk() {

@@ -10,7 +10,6 @@ import dev.troth.proto.Offer;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.Pledge;
 import dev.troth.protocol.Identifiers;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -18,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The pledges in [{@code firstIndex}, {@code endIndex}) at the home. Capturing them visits chunks, and no pledge. */
-final class AcceptedRange implements PledgeRange {
+public final class AcceptedRange implements PledgeRange {
     private final String roundId;
     private final Audience audience;
     private final @Nullable OutcomeSummary outcome;
@@ -29,7 +28,7 @@ final class AcceptedRange implements PledgeRange {
 
     private final BitSet lost;
 
-    private final List<Supplier<PledgeChunk>> chunks = new ArrayList<>();
+    private final List<Supplier<PledgeChunk>> chunks;
 
     AcceptedRange(RoundActor round, int firstIndex, int endIndex) {
         roundId = round.getId();
@@ -43,9 +42,13 @@ final class AcceptedRange implements PledgeRange {
         lost = round.getOutcome() == null
                 ? new BitSet()
                 : round.getSettlement().getLost().get(firstIndex, endIndex);
-        for (int chunkIndex = firstIndex / CAPACITY; chunkIndex * CAPACITY < endIndex; chunkIndex++) {
-            chunks.add(round.getPledges().captureChunk(chunkIndex));
-        }
+        chunks = PledgeRange.captureChunks(
+                CAPACITY, firstIndex, endIndex, MAX_LARGE_CHUNK_BYTES, round.getPledges()::captureChunk);
+    }
+
+    /** Returns the end of the captured pledges, which precedes {@code endIndex} if their conditions are large. */
+    public int getCapturedEndIndex() {
+        return Math.min(endIndex, (firstIndex / CAPACITY + chunks.size()) * CAPACITY);
     }
 
     @Override

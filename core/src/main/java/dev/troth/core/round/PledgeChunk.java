@@ -4,15 +4,20 @@ import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.troth.core.actor.WireReader;
 import dev.troth.core.codec.OfferCodec;
 import dev.troth.core.state.Prefetcher;
+import dev.troth.core.state.StoredBytes;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.ledger.Protobufs;
 import dev.troth.proto.AcceptedPledgeChunk;
 import dev.troth.proto.AcceptedPledgeState;
+import dev.troth.proto.Condition;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundRow;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +45,9 @@ final class PledgeChunk {
 
     private final int[] entries;
     private byte[] offers;
+    /** Null while {@link #offers} is on the heap. */
+    private @Nullable StoredBytes releasedOffers;
+
     private int offerBytes;
     private int size;
     /** Null while every pledge has the default state, which is usual. */
@@ -61,7 +69,7 @@ final class PledgeChunk {
             int offerSize = row.getOfferSizes(position);
             chunk.addEntry(
                     row.getOwnerIndexes(position),
-                    chunk.parseOffer(chunk.offerBytes, offerSize),
+                    chunk.parseEntryFields(chunk.offerBytes, offerSize),
                     offerSize,
                     roundProduct);
         }
@@ -72,8 +80,7 @@ final class PledgeChunk {
     }
 
     AcceptedPledgeChunk toRow() {
-        AcceptedPledgeChunk.Builder row =
-                AcceptedPledgeChunk.newBuilder().setOffers(UnsafeByteOperations.unsafeWrap(offers, 0, offerBytes));
+        AcceptedPledgeChunk.Builder row = AcceptedPledgeChunk.newBuilder().setOffers(getOffers(0, offerBytes));
         for (int position = 0; position < size; position++) {
             row.addOfferSizes(getField(position, OFFER_END) - getOfferStart(position))
                     .addOwnerIndexes(getOwnerIndex(position));
@@ -84,10 +91,33 @@ final class PledgeChunk {
         return row.build();
     }
 
+    /** Returns {@code row} with this as its partial chunk. A checkpoint retains {@code row}, so released bytes go into a copy. */
+    RoundRow.Builder addToRow(RoundRow.Builder row) {
+        return (isReleased() ? row.clone() : row).setPartialChunk(toRow());
+    }
+
+    /** Drops large offers from the heap. No offer may be added later. {@code reader} returns any stored version of the chunk. */
+    void releaseOffers(Supplier<AcceptedPledgeChunk> reader) {
+        if (releasedOffers == null && offerBytes >= StoredBytes.MIN_LENGTH) {
+            releasedOffers = new StoredBytes(() -> reader.get().getOffers());
+            offers = new byte[0];
+        }
+    }
+
+    /** Returns whether the offers are only in the store. */
+    boolean isReleased() {
+        return releasedOffers != null;
+    }
+
+    int getOfferBytes() {
+        return offerBytes;
+    }
+
     /** Returns a read-only copy. */
     PledgeChunk createSnapshot() {
         PledgeChunk snapshot = new PledgeChunk(entries, offers);
         snapshot.offerBytes = offerBytes;
+        snapshot.releasedOffers = releasedOffers;
         snapshot.size = size;
         snapshot.states = states == null ? null : states.clone();
         return snapshot;
@@ -110,7 +140,7 @@ final class PledgeChunk {
     /** Prefetches what {@link #addOffer} writes. */
     void prefetchEnd(Prefetcher prefetcher) {
         prefetcher.touch(entries[size * ENTRY_LENGTH]);
-        prefetcher.touch(offers[Math.min(offerBytes, offers.length - 1)]);
+        prefetcher.touch(isReleased() ? 0 : offers[Math.min(offerBytes, offers.length - 1)]);
     }
 
     /** Appends the first {@code length} bytes of a serialized offer to {@code output}. */
@@ -120,7 +150,7 @@ final class PledgeChunk {
 
     Offer parseOffer(int position) {
         int start = getOfferStart(position);
-        return parseOffer(start, getField(position, OFFER_END) - start);
+        return Protobufs.parseTrusted(Offer.parser(), getOffers(start, getField(position, OFFER_END) - start), "offer");
     }
 
     int getKw(int position) {
@@ -159,9 +189,37 @@ final class PledgeChunk {
         entries[entryStart + OWNER_AND_FLAGS] = (ownerIndex << FLAG_BIT_COUNT) | flags;
     }
 
-    private Offer parseOffer(int start, int length) {
-        ByteString bytes = UnsafeByteOperations.unsafeWrap(offers, start, length);
-        return Protobufs.parseTrusted(Offer.parser(), bytes, "offer");
+    /** Parses an offer with an empty condition in place of its own, which {@link #addEntry} does not read. */
+    private Offer parseEntryFields(int start, int length) {
+        var output = new WireWriter();
+        for (var offer = new WireReader(offers, start, length); offer.readField(); ) {
+            if (offer.getFieldNumber() != Offer.TERMS_FIELD_NUMBER) {
+                copyField(offer, output);
+                continue;
+            }
+            int mark = output.beginMessage(Offer.TERMS_FIELD_NUMBER);
+            for (var terms = new WireReader(offers, offer.getValueStart(), offer.getValueLength());
+                    terms.readField(); ) {
+                if (terms.getFieldNumber() == PledgeTerms.CONDITION_FIELD_NUMBER) {
+                    output.writeMessage(PledgeTerms.CONDITION_FIELD_NUMBER, Condition.getDefaultInstance());
+                } else {
+                    copyField(terms, output);
+                }
+            }
+            output.endMessage(mark);
+        }
+        return Protobufs.parseTrusted(
+                Offer.parser(), UnsafeByteOperations.unsafeWrap(output.getBuffer(), 0, output.getSize()), "offer");
+    }
+
+    private void copyField(WireReader reader, WireWriter output) {
+        output.writeRawBytes(offers, reader.getFieldStart(), reader.getPosition() - reader.getFieldStart());
+    }
+
+    private ByteString getOffers(int start, int length) {
+        return releasedOffers == null
+                ? UnsafeByteOperations.unsafeWrap(offers, start, length)
+                : releasedOffers.getBytes().substring(start, start + length);
     }
 
     private int getOfferStart(int position) {

@@ -4,7 +4,6 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Rules;
-import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
@@ -45,8 +44,12 @@ public final class RoundViews {
     }
 
     /** Requires {@code firstIndex <= endIndex <= pledge_count}. */
-    public static PledgeRange capturePledges(RoundActor round, int firstIndex, int endIndex) {
+    public static AcceptedRange capturePledges(RoundActor round, int firstIndex, int endIndex) {
         return new AcceptedRange(round, firstIndex, endIndex);
+    }
+
+    public static int getPledgeCount(RoundActor round) {
+        return round.getPledges().size();
     }
 
     /** Returns the work of {@link #captureHoldingKw}, in plain pledges. */

@@ -11,11 +11,15 @@ import dev.troth.ledger.InvariantViolation;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A key range of the state store. A key is the table's prefix, an id, and optionally a zero byte and integers. */
@@ -38,6 +42,7 @@ public enum Table {
     PLEDGE_NAME(0x30),
     DECIDED_ROUND(0x31);
 
+    private static final int MAX_KEYS_PER_READ = 256;
     private static final @Nullable Table[] BY_PREFIX = new Table[1 << Byte.SIZE];
 
     static {
@@ -92,6 +97,13 @@ public enum Table {
         return new EncodedRow(getKey(id, suffix), value.toByteArray());
     }
 
+    /** As {@link #encodeRow}. If {@code isLazy}, the row calls {@code value} each time that it is read. */
+    public EncodedRow createRow(Supplier<MessageLite> value, boolean isLazy, String id, long... suffix) {
+        return isLazy
+                ? EncodedRow.createLazy(getKey(id, suffix), () -> value.get().toByteArray())
+                : encodeRow(value.get(), id, suffix);
+    }
+
     public EncodedRow encodeDeletion(String id, long... suffix) {
         return new EncodedRow(getKey(id, suffix), null);
     }
@@ -103,34 +115,48 @@ public enum Table {
 
     /** Returns a row that another row refers to, and that must therefore exist. */
     public <T> T getRow(StateReader store, Parser<T> parser, String id, long... suffix) {
-        return captureRow(store, parser, id, suffix).get();
+        return parseValue(parser, getValue(store, id, suffix));
     }
 
-    /** Like {@link #getRow}, but only reads the bytes. The result parses them, on any thread. */
-    public <T> Supplier<T> captureRow(StateReader store, Parser<T> parser, String id, long... suffix) {
+    /** Like {@link #getRow}, but only reads the bytes. */
+    public byte[] getValue(StateReader store, String id, long... suffix) {
         byte[] value = store.get(getKey(id, suffix));
         if (value == null) {
             throw new InvariantViolation(
                     "missing row: table=" + this + " id=" + id + " suffix=" + Arrays.toString(suffix));
         }
-        return () -> parseValue(parser, value);
+        return value;
     }
 
-    /** Returns the rows that exist for {@code ids}, by id, with one batched read. */
-    public <T> Map<String, T> findRows(StateReader store, Parser<T> parser, List<String> ids) {
+    /**
+     * Returns the rows that exist for {@code ids}, by id. It reads a repeated id once, and holds few values at a time.
+     *
+     * @param projection returns the part of a row that the result retains
+     */
+    public <T> Map<String, T> findRows(
+            StateReader store, Parser<T> parser, List<String> ids, UnaryOperator<T> projection) {
         Map<String, T> rows = new HashMap<>();
-        if (ids.isEmpty()) {
-            return rows;
-        }
-        List<byte @Nullable []> values =
-                store.getAll(ids.stream().map(this::getKey).toList());
-        for (int index = 0; index < ids.size(); index++) {
-            byte[] value = values.get(index);
-            if (value != null) {
-                rows.put(ids.get(index), parseValue(parser, value));
+        List<String> distinctIds = List.copyOf(new LinkedHashSet<>(ids));
+        for (int start = 0; start < distinctIds.size(); start += MAX_KEYS_PER_READ) {
+            List<String> group = distinctIds.subList(start, Math.min(distinctIds.size(), start + MAX_KEYS_PER_READ));
+            List<byte @Nullable []> values =
+                    store.getAll(group.stream().map(this::getKey).toList());
+            for (int index = 0; index < group.size(); index++) {
+                byte[] value = values.get(index);
+                if (value != null) {
+                    rows.put(group.get(index), projection.apply(parseValue(parser, value)));
+                }
             }
         }
         return rows;
+    }
+
+    /** Returns those of {@code ids} that have a row. It reads a repeated id once, and holds one value at a time. */
+    public Set<String> findExistingIds(StateReader store, List<String> ids) {
+        return ids.stream()
+                .distinct()
+                .filter(id -> store.get(getKey(id)) != null)
+                .collect(Collectors.toSet());
     }
 
     /** Visits every row of this table in key order. */

@@ -2,11 +2,48 @@ package dev.troth.core.store;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A key with its value. A null value deletes the key. Compare the arrays, not the rows. */
-@SuppressWarnings("ArrayRecordComponent") // The store takes arrays, and a copy per row would be wasted.
-public record EncodedRow(byte[] key, byte @Nullable [] value) {
+public final class EncodedRow {
     /** The store's order. */
     public static final Comparator<EncodedRow> KEY_ORDER = (left, right) -> Arrays.compareUnsigned(left.key, right.key);
+
+    private final byte[] key;
+    private final byte @Nullable [] value;
+    private final @Nullable Supplier<byte[]> encoder;
+
+    public EncodedRow(byte[] key, byte @Nullable [] value) {
+        this(key, value, null);
+    }
+
+    private EncodedRow(byte[] key, byte @Nullable [] value, @Nullable Supplier<byte[]> encoder) {
+        this.key = key;
+        this.value = value;
+        this.encoder = encoder;
+    }
+
+    /** Returns a row that does not retain its value, so that a checkpoint can be larger than the heap. */
+    public static EncodedRow createLazy(byte[] key, Supplier<byte[]> encoder) {
+        return new EncodedRow(key, null, encoder);
+    }
+
+    public boolean isLazy() {
+        return encoder != null;
+    }
+
+    public byte[] key() {
+        return key;
+    }
+
+    /** A lazy row reads the store that it came from, and encodes its value, in each call. */
+    public byte @Nullable [] value() {
+        return encoder == null ? value : encoder.get();
+    }
+
+    /** Returns an equal row that retains its value. */
+    public EncodedRow toEager() {
+        return encoder == null ? this : new EncodedRow(key, encoder.get());
+    }
 }

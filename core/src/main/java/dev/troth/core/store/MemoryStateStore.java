@@ -51,7 +51,8 @@ public final class MemoryStateStore implements StateStore {
 
     @Override
     public synchronized void write(List<EncodedRow> rows) {
-        for (EncodedRow row : rows) {
+        // A lazy row reads this store, and must not see a part of the write.
+        for (EncodedRow row : rows.stream().map(EncodedRow::toEager).toList()) {
             byte[] value = row.value();
             if (value == null) {
                 values.remove(row.key());

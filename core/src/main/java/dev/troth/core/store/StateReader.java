@@ -21,7 +21,8 @@ public interface StateReader {
 
     /** Visits every row with a key in [{@code start}, {@code end}), in ascending order. No key there may be packed. */
     default void visitRows(byte[] start, byte[] end, Consumer<EncodedRow> visitor) {
-        int pageSize = 4_096;
+        // A row can have 5 MB.
+        int pageSize = 32;
         for (byte[] pageStart = start; ; ) {
             List<EncodedRow> page = scan(pageStart, end, pageSize);
             page.forEach(visitor);

@@ -18,6 +18,9 @@ public interface PledgeView {
     /** Returns whether a withdrawal or a replacement of this pledge waits for the home's answer. */
     boolean isChangePending();
 
+    /** Returns whether an accepted pledge has replaced this one. */
+    boolean isReplaced();
+
     /** Returns why the pledge is {@code REFUSED}; for an {@code ACCEPTED} one, why its last withdrawal was refused. */
     @Nullable
     ApiError getRefusal();
@@ -25,6 +28,11 @@ public interface PledgeView {
     /** Returns the location of the home's {@code PledgeAnswer}, if there is one. */
     @Nullable
     MessageLocation getAnswerLocation();
+
+    /** Returns whether {@link #toProto} may read a large row from the store, which takes milliseconds. */
+    default boolean hasStoredTerms() {
+        return false;
+    }
 
     /** Returns every field except the receipt. */
     Pledge toProto();

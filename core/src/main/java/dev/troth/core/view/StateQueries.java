@@ -33,6 +33,9 @@ public interface StateQueries {
     @Nullable
     RoundView getRound(String roundId, String after, int limit);
 
+    /** Returns the {@link RoundView#getVisitedPledgeCount} of {@link #getRound}, or 0 for an unknown round. */
+    int countVisitedPledges(String roundId, String after, int limit);
+
     /** Returns the round without its pledges and its {@code holding_kw}. */
     @Nullable
     RoundView getRoundSummary(String roundId);

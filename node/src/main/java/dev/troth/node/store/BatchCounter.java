@@ -1,12 +1,12 @@
 package dev.troth.node.store;
 
+import dev.troth.core.store.EncodedRow;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
 
 /**
  * Detects a database that has lost a write batch and kept a later one. RocksDB treats a corrupt MANIFEST tail as a torn
@@ -35,9 +35,9 @@ final class BatchCounter {
     }
 
     /** The caller must write {@code batch}, or else write no later one. */
-    void countBatch(WriteBatch batch) throws RocksDBException {
-        batch.put(LAST_NUMBER_KEY, encodeValue(++lastNumber));
-        batch.merge(COUNT_KEY, encodeValue(1));
+    void countBatch(AtomicWrite batch) throws RocksDBException {
+        batch.addRow(new EncodedRow(LAST_NUMBER_KEY, encodeValue(++lastNumber)));
+        batch.addMerge(COUNT_KEY, encodeValue(1));
     }
 
     private static byte[] encodeValue(long value) {

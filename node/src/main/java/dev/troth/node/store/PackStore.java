@@ -1,5 +1,6 @@
 package dev.troth.node.store;
 
+import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.Packs;
 import java.io.IOException;
@@ -12,8 +13,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
  * Stores {@link Packs} in RocksDB under consecutive numbers, and finds their entries through a {@link PackIndex}. RocksDB
@@ -27,15 +26,15 @@ final class PackStore implements AutoCloseable {
     private static final byte[] METADATA_KEY = {KEY_PREFIX};
 
     private final RocksDB database;
-    private final WriteOptions writeOptions;
+
     private final long seed;
     private final KeyHasher hasher;
     private final PackIndex index;
     private long packCount;
 
-    PackStore(RocksDB database, WriteOptions writeOptions, Path directory) throws RocksDBException, IOException {
+    PackStore(RocksDB database, Path directory) throws RocksDBException, IOException {
         this.database = database;
-        this.writeOptions = writeOptions;
+
         byte[] metadata = database.get(METADATA_KEY);
         seed = metadata == null
                 ? new SecureRandom().nextLong()
@@ -56,18 +55,18 @@ final class PackStore implements AutoCloseable {
     }
 
     /** Writes {@code batch} and {@code packs} atomically. Calls must be serial. */
-    void writeBatch(WriteBatch batch, List<byte[]> packs) throws RocksDBException, IOException {
+    void writeBatch(AtomicWrite batch, List<byte[]> packs) throws RocksDBException, IOException {
         long nextPackCount = packCount;
         for (byte[] pack : packs) {
-            batch.put(getPackKey(nextPackCount++), pack);
+            batch.addRow(new EncodedRow(getPackKey(nextPackCount++), pack));
         }
-        batch.put(
+        batch.addRow(new EncodedRow(
                 METADATA_KEY,
                 ByteBuffer.allocate(2 * Long.BYTES)
                         .putLong(seed)
                         .putLong(nextPackCount)
-                        .array());
-        database.write(writeOptions, batch);
+                        .array()));
+        batch.commit();
         packCount = nextPackCount;
         if (!packs.isEmpty()) {
             index.addPacks(packs);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -42,6 +43,9 @@ import org.rocksdb.WriteOptions;
 public final class RocksStateStore implements StateStore {
     private static final long MEMTABLE_BYTES = 32 << 20;
     private static final long CACHE_BYTES = 128 << 20;
+    /** Nothing bounds the lazy rows of a write, so beyond this size they are not collected in memory. */
+    private static final long MAX_BATCHED_LAZY_BYTES = 64 << 20;
+
     private static final double BLOOM_BITS_PER_KEY = 12;
 
     static {
@@ -76,8 +80,9 @@ public final class RocksStateStore implements StateStore {
             throw createFailure("open", e);
         }
         try {
+            TableFileWrite.deleteFile(directory);
             this.batchCounter = new BatchCounter(database);
-            this.packs = new PackStore(database, writeOptions, directory);
+            this.packs = new PackStore(database, directory);
         } catch (RocksDBException | IOException e) {
             database.close();
             closeNativeObjects();
@@ -127,22 +132,38 @@ public final class RocksStateStore implements StateStore {
     @Override
     public synchronized void write(List<EncodedRow> rows) {
         runOperation("write", () -> {
-            batch.clear();
             List<byte[]> newPacks = new ArrayList<>();
+            List<EncodedRow> plainRows = new ArrayList<>(rows.size());
             for (EncodedRow row : rows) {
-                byte[] value = row.value();
-                if (value == null) {
-                    batch.delete(row.key());
-                } else if (Packs.isPacked(row.key())) {
-                    newPacks.add(value);
+                byte[] pack = Packs.isPacked(row.key()) ? row.value() : null;
+                if (pack == null) {
+                    plainRows.add(row);
                 } else {
-                    batch.put(row.key(), value);
+                    newPacks.add(pack);
                 }
             }
-            batchCounter.countBatch(batch);
-            packs.writeBatch(batch, newPacks);
-            return batch.count();
+            AtomicWrite write = prepareWrite(plainRows);
+            batchCounter.countBatch(write);
+            packs.writeBatch(write, newPacks);
+            return true;
         });
+    }
+
+    private AtomicWrite prepareWrite(List<EncodedRow> rows) throws RocksDBException {
+        batch.clear();
+        var batchWrite = new BatchWrite(database, writeOptions, batch);
+        long lazyBytes = 0;
+        for (EncodedRow row : rows) {
+            EncodedRow encoded = row.toEager();
+            lazyBytes += row.isLazy() ? Objects.requireNonNull(encoded.value()).length : 0;
+            if (lazyBytes > MAX_BATCHED_LAZY_BYTES) {
+                var fileWrite = new TableFileWrite(database, options, directory);
+                rows.forEach(fileWrite::addRow);
+                return fileWrite;
+            }
+            batchWrite.addRow(encoded);
+        }
+        return batchWrite;
     }
 
     /** Returns the failure of an operation that found the database corrupt, or null. A query's failure halts nothing. */

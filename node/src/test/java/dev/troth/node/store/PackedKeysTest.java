@@ -253,7 +253,8 @@ class PackedKeysTest {
         Map<String, DecidedRoundRow> rows = Table.DECIDED_ROUND.findRows(
                 store,
                 DecidedRoundRow.parser(),
-                IntStream.of(numbers).mapToObj(number -> "key-" + number).toList());
+                IntStream.of(numbers).mapToObj(number -> "key-" + number).toList(),
+                row -> row);
         for (int number : numbers) {
             DecidedRoundRow row = rows.get("key-" + number);
             assertThat(row == null ? null : row.getRoundId()).isEqualTo(number < keyCount ? getValue(number) : null);

@@ -45,8 +45,9 @@ final class SimulatedStateStore implements StateStore {
 
     @Override
     public void write(List<EncodedRow> batch) {
-        batchWriter.accept(List.copyOf(batch));
-        rows.write(batch);
+        List<EncodedRow> encoded = batch.stream().map(EncodedRow::toEager).toList();
+        batchWriter.accept(encoded);
+        rows.write(encoded);
     }
 
     @Override

@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.core.state.Prefetcher;
+import dev.troth.core.state.StoredBytes;
 import dev.troth.proto.PledgeDetails;
 import dev.troth.proto.PledgePageRow;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +25,15 @@ public final class PledgePage {
     private static final int INITIAL_CAPACITY = 4;
     private static final int EXPECTED_RECORD_BYTES = 20;
 
+    /** Every event names its pledge, so the names stay on the heap, by slot. */
+    private record ReleasedRecords(List<ByteString> names, StoredBytes records) {}
+
     /** {@link PledgeField#WORD_COUNT} for each pledge. */
     private long[] words;
     /** For each pledge, its name and its options. Written bytes never change, so copies of the page share the array. */
     private byte[] records;
+    /** Null while {@link #records} is on the heap. */
+    private @Nullable ReleasedRecords released;
     /** Null while no pledge has details. */
     private @Nullable PledgeDetails @Nullable [] details;
 
@@ -68,8 +77,7 @@ public final class PledgePage {
     }
 
     PledgePageRow toRow() {
-        PledgePageRow.Builder row =
-                PledgePageRow.newBuilder().setRecords(UnsafeByteOperations.unsafeWrap(records, 0, recordsLength));
+        PledgePageRow.Builder row = PledgePageRow.newBuilder().setRecords(getRecords(0, recordsLength));
         for (int slot = 0; slot < size; slot++) {
             for (int word = 0; word < PledgeField.STORED_WORD_COUNT; word++) {
                 row.addWords(words[slot * PledgeField.WORD_COUNT + word]);
@@ -137,7 +145,9 @@ public final class PledgePage {
     }
 
     public String getName(int slot) {
-        return new String(records, getRecordOffset(slot), getNameLength(slot), UTF_8);
+        return released == null
+                ? new String(records, getRecordOffset(slot), getNameLength(slot), UTF_8)
+                : getNameBytes(slot).toStringUtf8();
     }
 
     private int getNameLength(int slot) {
@@ -146,22 +156,49 @@ public final class PledgePage {
 
     /** Returns the name in UTF-8, without copying it. */
     public ByteString getNameBytes(int slot) {
-        return UnsafeByteOperations.unsafeWrap(records, getRecordOffset(slot), getNameLength(slot));
+        return released == null
+                ? getRecords(getRecordOffset(slot), getNameLength(slot))
+                : released.names().get(slot);
     }
 
+    /** May read the store if the page {@link #isReleased}. */
     public ByteString getOptions(int slot) {
         int length = (int) get(slot, PledgeField.OPTIONS_LENGTH);
-        return length == 0
-                ? ByteString.EMPTY
-                : UnsafeByteOperations.unsafeWrap(records, getRecordOffset(slot) + getNameLength(slot), length);
+        return length == 0 ? ByteString.EMPTY : getRecords(getRecordOffset(slot) + getNameLength(slot), length);
     }
 
     /** Returns a page that has only the pledge at {@code slot}, at slot 0, and that later changes do not affect. */
     public PledgePage copyPledge(int slot) {
         long[] pledgeWords =
                 Arrays.copyOfRange(words, slot * PledgeField.WORD_COUNT, (slot + 1) * PledgeField.WORD_COUNT);
-        return new PledgePage(
+        PledgePage copy = new PledgePage(
                 pledgeWords, records, details == null ? null : new PledgeDetails[] {details[slot]}, 1, recordsLength);
+        if (released != null) {
+            copy.released = new ReleasedRecords(List.of(getNameBytes(slot)), released.records());
+        }
+        return copy;
+    }
+
+    /** Returns whether the pledges' options are only in the store. */
+    public boolean isReleased() {
+        return released != null;
+    }
+
+    /** Returns the length of the pledges' names and options. */
+    int getRecordsLength() {
+        return recordsLength;
+    }
+
+    /** Drops large options from the heap. No pledge may be added later. {@code reader} returns any stored version of the page. */
+    void releaseRecords(Supplier<PledgePageRow> reader) {
+        if (released != null || recordsLength < StoredBytes.MIN_LENGTH) {
+            return;
+        }
+        List<ByteString> names = IntStream.range(0, size)
+                .mapToObj(slot -> ByteString.copyFrom(records, getRecordOffset(slot), getNameLength(slot)))
+                .toList();
+        released = new ReleasedRecords(names, new StoredBytes(() -> reader.get().getRecords()));
+        records = new byte[0];
     }
 
     /** Returns whether the page has changed since it was captured or read from the store. */
@@ -178,7 +215,9 @@ public final class PledgePage {
     /** Returns, in constant time, a page that later changes do not affect. Another thread may read it. */
     PledgePage createSnapshot() {
         capturedSize = size;
-        return new PledgePage(words, records, details, size, recordsLength);
+        PledgePage snapshot = new PledgePage(words, records, details, size, recordsLength);
+        snapshot.released = released;
+        return snapshot;
     }
 
     /** Prefetches the pledge at {@code slot}. */
@@ -194,6 +233,12 @@ public final class PledgePage {
         prefetcher.touch(words[Math.min(size * PledgeField.WORD_COUNT, lastIndex)]
                 + words[Math.min((size + 1) * PledgeField.WORD_COUNT - 1, lastIndex)]
                 + records[recordsLength - 1]);
+    }
+
+    private ByteString getRecords(int offset, int length) {
+        return released == null
+                ? UnsafeByteOperations.unsafeWrap(records, offset, length)
+                : released.records().getBytes().substring(offset, offset + length);
     }
 
     private int getRecordOffset(int slot) {

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.state.Prefetcher;
+import dev.troth.core.state.StoredBytes;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.PledgePageRow;
 import java.util.ArrayList;
@@ -33,6 +35,8 @@ public abstract class PledgePages {
     private @Nullable PledgePage lastPage;
 
     private int offeredCount;
+    /** Whether pages drop their large options from the heap. */
+    private boolean released;
 
     protected PledgePages(ParticipationRow row, StateReader store) {
         this.store = store;
@@ -80,21 +84,51 @@ public abstract class PledgePages {
         }
         PledgePage page = fullPages[pageIndex];
         if (page == null) {
-            page = PledgePage.fromRow(Table.PLEDGE_PAGE.getRow(store, PledgePageRow.parser(), roundId, pageIndex));
+            Supplier<PledgePageRow> reader = createPageReader(store, roundId, pageIndex);
+            page = PledgePage.fromRow(reader.get());
+            if (released) {
+                page.releaseRecords(reader);
+            }
             fullPages[pageIndex] = page;
         }
         return page;
     }
 
-    /** Captures one page for any thread. A page that is not in memory is decoded by the result, and not retained. */
-    public final Supplier<PledgePage> capturePageForRead(int pageIndex) {
-        PledgePage page = pageIndex == getFullPageCount() ? lastPage : fullPages[pageIndex];
-        if (page != null) {
-            PledgePage snapshot = page.createSnapshot();
-            return () -> snapshot;
+    /** Drops large options from the heap, also of pages that are read later. The store must have the round as retired. */
+    public final void releaseStoredBytes() {
+        if (released) {
+            return;
         }
-        Supplier<PledgePageRow> row = Table.PLEDGE_PAGE.captureRow(store, PledgePageRow.parser(), roundId, pageIndex);
-        return () -> PledgePage.fromRow(row.get());
+        released = true;
+        for (int pageIndex = 0; pageIndex < getFullPageCount(); pageIndex++) {
+            PledgePage page = fullPages[pageIndex];
+            if (page != null) {
+                page.releaseRecords(createPageReader(store, roundId, pageIndex));
+            }
+        }
+        if (lastPage != null) {
+            lastPage.releaseRecords(createLastPageReader(store, roundId));
+        }
+    }
+
+    /** Returns whether the result of {@link #captureLastPage} reads the store. */
+    public final boolean isLastPageReleased() {
+        return lastPage != null && lastPage.isReleased();
+    }
+
+    /** Captures one page for any thread. A page that is not in memory stays so, and the result holds no large options of it. */
+    public final PledgeRange.Chunk<PledgePage> capturePageForRead(int pageIndex) {
+        PledgePage page = pageIndex == getFullPageCount() ? lastPage : fullPages[pageIndex];
+        if (page == null) {
+            byte[] value = Table.PLEDGE_PAGE.getValue(store, roundId, pageIndex);
+            if (value.length < StoredBytes.MIN_LENGTH) {
+                return new PledgeRange.Chunk<>(() -> decodePage(value), value.length);
+            }
+            page = decodePage(value);
+            page.releaseRecords(createPageReader(store, roundId, pageIndex));
+        }
+        PledgePage snapshot = page.createSnapshot();
+        return new PledgeRange.Chunk<>(() -> snapshot, snapshot.getRecordsLength());
     }
 
     /** Captures the pledges after the last full page. The result adds them to the round's row, on any thread. */
@@ -103,7 +137,8 @@ public abstract class PledgePages {
             return UnaryOperator.identity();
         }
         PledgePage page = lastPage.capture();
-        return row -> row.setLastPage(page.toRow());
+        // The checkpoint retains `row`, which must not refer to released bytes.
+        return row -> (page.isReleased() ? row.clone() : row).setLastPage(page.toRow());
     }
 
     /** Adds the rows of the full pages that changed since the previous call. */
@@ -133,7 +168,22 @@ public abstract class PledgePages {
     }
 
     private static RowSource capturePage(String roundId, int pageIndex, PledgePage page) {
-        return output -> output.accept(Table.PLEDGE_PAGE.encodeRow(page.toRow(), roundId, pageIndex));
+        return output -> output.accept(Table.PLEDGE_PAGE.createRow(page::toRow, page.isReleased(), roundId, pageIndex));
+    }
+
+    private static PledgePage decodePage(byte[] value) {
+        return PledgePage.fromRow(Table.PLEDGE_PAGE.parseValue(PledgePageRow.parser(), value));
+    }
+
+    /** Static, so that a view of one page does not retain the others. */
+    private static Supplier<PledgePageRow> createPageReader(StateReader store, String roundId, int pageIndex) {
+        return () -> Table.PLEDGE_PAGE.getRow(store, PledgePageRow.parser(), roundId, pageIndex);
+    }
+
+    private static Supplier<PledgePageRow> createLastPageReader(StateReader store, String roundId) {
+        return () -> Table.RETIRED_PARTICIPATION
+                .getRow(store, ParticipationRow.parser(), roundId)
+                .getLastPage();
     }
 
     private int getFullPageCount() {
