@@ -76,7 +76,7 @@ final class PledgeCall {
     @Nullable
     ApiError getRefusal(PledgeView pledge) {
         if (withdrawal && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN) {
-            return checkNotReplaced(pledge.toProto());
+            return pledge.isReplaced() ? createReplacedError(pledge.toProto()) : null;
         }
         boolean withdrawalRefused =
                 withdrawal && pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED && !pledge.isChangePending();
@@ -86,12 +86,10 @@ final class PledgeCall {
     }
 
     /** A replaced pledge has the status WITHDRAWN too, but its replacement still counts. */
-    private static @Nullable ApiError checkNotReplaced(Pledge pledge) {
-        return pledge.getReplacedBy().isEmpty()
-                ? null
-                : ApiErrors.create(
-                        ErrorCode.ERROR_CODE_INVALID_STATE,
-                        "pledge " + pledge.getId() + " was replaced by " + pledge.getReplacedBy()
-                                + "; withdraw that pledge instead");
+    private static ApiError createReplacedError(Pledge pledge) {
+        return ApiErrors.create(
+                ErrorCode.ERROR_CODE_INVALID_STATE,
+                "pledge " + pledge.getId() + " was replaced by " + pledge.getReplacedBy()
+                        + "; withdraw that pledge instead");
     }
 }

@@ -53,12 +53,11 @@ final class ReceiptReader {
                 : readAll(List.of(location)).thenApply(receipts -> Optional.of(receipts.getFirst()));
     }
 
-    CompletableFuture<Pledge> toPledge(PledgeView view) {
-        return read(view.getAnswerLocation()).thenApply(receipt -> {
-            Pledge.Builder pledge = view.toProto().toBuilder();
-            receipt.ifPresent(pledge::setReceipt);
-            return pledge.build();
-        });
+    CompletableFuture<Pledge> addReceipt(Pledge pledge, PledgeView view) {
+        return read(view.getAnswerLocation())
+                .thenApply(receipt -> receipt.map(
+                                found -> pledge.toBuilder().setReceipt(found).build())
+                        .orElse(pledge));
     }
 
     private Receipt readReceipt(MessageLocation location) {

@@ -3,7 +3,6 @@ package dev.troth.node.api;
 import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.node.replica.ReplicaService;
-import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Event;
 import dev.troth.proto.GetRoundRequest;
@@ -16,10 +15,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -38,34 +38,18 @@ final class RoundReads {
 
     private record PageKey(String roundId, String after, int limit) {}
 
+    private record Reader(Caller caller, CompletableFuture<Round> view) {}
+
     /** The reads of one page that have not taken their snapshot yet. */
     private static final class Batch {
-        final Map<String, CompletableFuture<Round>> viewsBySubject = new LinkedHashMap<>();
-
-        /** Null unless a caller may see every pledge. */
-        @Nullable
-        CompletableFuture<Round> fullView;
-
-        CompletableFuture<Round> addReader(Caller caller) {
-            if (caller.getRole() == Role.ROLE_AGENT) {
-                return viewsBySubject.computeIfAbsent(caller.getSubject(), _ -> new CompletableFuture<>());
-            }
-            if (fullView == null) {
-                fullView = new CompletableFuture<>();
-            }
-            return fullView;
-        }
-
-        void fail(ApiError error) {
-            ApiException failure = new ApiException(error);
-            viewsBySubject.values().forEach(view -> view.completeExceptionally(failure));
-            if (fullView != null) {
-                fullView.completeExceptionally(failure);
-            }
-        }
+        final Set<Reader> readers = new LinkedHashSet<>();
+        /** Null until the fold has reported the page's size. */
+        ViewQueue.@Nullable Reservation reservation;
     }
 
-    private record Snapshot(@Nullable RoundView view, List<AgentRounds.Agent> agents) {}
+    /** {@code fullViews} are those of the callers that may see every pledge. */
+    private record Snapshot(
+            @Nullable RoundView view, List<AgentRounds.Agent> agents, List<CompletableFuture<Round>> fullViews) {}
 
     private final ReplicaService replica;
     private final Executor apiExecutor;
@@ -74,7 +58,9 @@ final class RoundReads {
     private final ReceiptReader receipts;
     private final WaitRegistry waiters;
 
-    /** Guarded by this. */
+    private final ViewQueue smallViews = new ViewQueue();
+    private final ViewQueue largeViews = new ViewQueue();
+    /** Guarded by this, like the batches in it. */
     private final Map<PageKey, Batch> openBatches = new HashMap<>();
 
     /**
@@ -122,7 +108,7 @@ final class RoundReads {
                         ? waiters.waitForSignal(
                                 List.of(OUTCOME_KEY_PREFIX + roundId), wait, callEnded, () -> isDecided(roundId))
                         : CompletableFuture.completedFuture(false))
-                .thenCompose(_ -> joinBatch(new PageKey(roundId, request.getAfter(), limit), caller));
+                .thenCompose(_ -> joinBatch(new PageKey(roundId, request.getAfter(), limit), caller, callEnded));
     }
 
     /** Converts the result of a command. */
@@ -151,40 +137,103 @@ final class RoundReads {
                 List.of(roundId), ApiLimits.ANNOUNCEMENT_TIMEOUT, callEnded, () -> isKnown(roundId, true));
     }
 
-    /** A batch closes in a later task of the API executor, so it has every waiter that one block has woken. */
-    private synchronized CompletableFuture<Round> joinBatch(PageKey key, Caller caller) {
-        Batch batch = openBatches.get(key);
-        if (batch == null) {
-            batch = new Batch();
-            openBatches.put(key, batch);
-            apiExecutor.execute(() -> readBatch(key));
+    /** The result is cancelled when the call ends, which releases the call's charge. */
+    private CompletableFuture<Round> joinBatch(PageKey key, Caller caller, CompletionStage<?> callEnded) {
+        Batch batch;
+        boolean isNew;
+        var reader = new Reader(caller, new CompletableFuture<>());
+        synchronized (this) {
+            isNew = !openBatches.containsKey(key);
+            batch = openBatches.computeIfAbsent(key, _ -> new Batch());
+            batch.readers.add(reader);
         }
-        return batch.addReader(caller);
+        if (isNew) {
+            // A later task of the API executor, so that the batch has every waiter that one block has woken.
+            apiExecutor.execute(() -> readBatch(key, batch));
+        }
+        Futures.runFinally(callEnded, () -> {
+            if (reader.view().cancel(false)) {
+                leaveBatch(key, batch, reader);
+            }
+        });
+        return reader.view();
     }
 
-    private synchronized Batch closeBatch(PageKey key) {
-        return Objects.requireNonNull(openBatches.remove(key));
+    private synchronized void leaveBatch(PageKey key, Batch batch, Reader reader) {
+        if (batch.equals(openBatches.get(key))) {
+            batch.readers.remove(reader);
+            if (batch.readers.isEmpty()) {
+                endBatch(key, batch);
+            }
+        }
     }
 
-    private void readBatch(PageKey key) {
-        Batch batch = closeBatch(key);
+    private synchronized void endBatch(PageKey key, Batch batch) {
+        openBatches.remove(key, batch);
+        if (batch.reservation != null) {
+            batch.reservation.release();
+        }
+    }
+
+    /** A batch that finds its queue full stays open, and is read again once the queue has capacity for it. */
+    private void readBatch(PageKey key, Batch batch) {
         Futures.onCompletion(
-                replica.read(true, queries -> captureSnapshot(queries, key, batch))
-                        .thenCompose(snapshot -> sendViews(key.roundId(), snapshot, batch.fullView)),
+                replica.read(
+                                true,
+                                queries -> tryCloseBatch(queries, key, batch)
+                                        ? Optional.of(captureSnapshot(queries, key, batch))
+                                        : Optional.<Snapshot>empty())
+                        .thenCompose(snapshot -> snapshot.isEmpty()
+                                ? CompletableFuture.allOf()
+                                : sendViews(key.roundId(), snapshot.get()).thenRun(() -> endBatch(key, batch))),
                 _ -> {},
-                batch::fail);
+                error -> {
+                    endBatch(key, batch);
+                    ApiException failure = new ApiException(error);
+                    batch.readers.forEach(reader -> reader.view().completeExceptionally(failure));
+                });
+    }
+
+    /** Runs on the fold thread. Returns false if the batch must wait, or if its callers have gone. */
+    private boolean tryCloseBatch(StateQueries queries, PageKey key, Batch batch) {
+        synchronized (this) {
+            if (batch.reservation != null || !batch.equals(openBatches.get(key))) {
+                return openBatches.remove(key, batch);
+            }
+        }
+        int pledgeCount = queries.countVisitedPledges(key.roundId(), key.after(), key.limit());
+        ViewQueue.Reservation reservation = (pledgeCount <= MAX_SMALL_VIEW_PLEDGE_COUNT ? smallViews : largeViews)
+                .createReservation(pledgeCount, () -> apiExecutor.execute(() -> readBatch(key, batch)));
+        synchronized (this) {
+            batch.reservation = reservation;
+            return batch.equals(openBatches.get(key)) && reservation.tryAcquire() && openBatches.remove(key, batch);
+        }
     }
 
     private static Snapshot captureSnapshot(StateQueries queries, PageKey key, Batch batch) {
-        List<AgentRounds.Agent> agents = new ArrayList<>(batch.viewsBySubject.size());
-        batch.viewsBySubject.forEach((subject, view) ->
-                agents.add(new AgentRounds.Agent(queries.getResourceIdsOfAgent(subject), view::complete)));
-        return new Snapshot(queries.getRound(key.roundId(), key.after(), key.limit()), agents);
+        Map<String, List<CompletableFuture<Round>>> viewsBySubject = new LinkedHashMap<>();
+        List<CompletableFuture<Round>> fullViews = new ArrayList<>();
+        for (Reader reader : batch.readers) {
+            if (reader.caller().getRole() == Role.ROLE_AGENT) {
+                viewsBySubject
+                        .computeIfAbsent(reader.caller().getSubject(), _ -> new ArrayList<>(1))
+                        .add(reader.view());
+            } else {
+                fullViews.add(reader.view());
+            }
+        }
+        List<AgentRounds.Agent> agents = new ArrayList<>(viewsBySubject.size());
+        viewsBySubject.forEach((subject, views) -> agents.add(
+                new AgentRounds.Agent(queries.getResourceIdsOfAgent(subject), round -> completeViews(views, round))));
+        return new Snapshot(queries.getRound(key.roundId(), key.after(), key.limit()), agents, fullViews);
+    }
+
+    private static void completeViews(List<CompletableFuture<Round>> views, Round round) {
+        views.forEach(view -> view.complete(round));
     }
 
     /** The pledges are decoded last, so that no uncharged page waits in the queue of another executor. */
-    private CompletableFuture<Void> sendViews(
-            String roundId, Snapshot snapshot, @Nullable CompletableFuture<Round> fullView) {
+    private CompletableFuture<Void> sendViews(String roundId, Snapshot snapshot) {
         RoundView view = snapshot.view();
         if (view == null) {
             throw new ApiException(UnknownRounds.createError(replica.getOrganizationId(), roundId));
@@ -196,8 +245,8 @@ final class RoundReads {
                                 new AgentRounds(view, MAX_PAGE_TERMS_BYTES, receipt.orElse(null))
                                         .sendViews(snapshot.agents());
                             }
-                            if (fullView != null) {
-                                fullView.complete(createFullView(view, receipt));
+                            if (!snapshot.fullViews().isEmpty()) {
+                                completeViews(snapshot.fullViews(), createFullView(view, receipt));
                             }
                         },
                         selectExecutor(view));

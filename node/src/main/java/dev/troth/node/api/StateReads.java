@@ -46,6 +46,7 @@ final class StateReads {
     private final Executor smallViewExecutor;
     private final Executor bulkExecutor;
     private final ReceiptReader receipts;
+    private final PledgeDecoder decoder;
 
     /** A resource's view is built on {@code smallViewExecutor} or {@code bulkExecutor}, so that no effect waits for it. */
     StateReads(
@@ -59,6 +60,7 @@ final class StateReads {
         this.smallViewExecutor = smallViewExecutor;
         this.bulkExecutor = bulkExecutor;
         this.receipts = receipts;
+        this.decoder = new PledgeDecoder(bulkExecutor);
     }
 
     CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
@@ -150,13 +152,22 @@ final class StateReads {
         Parameters.requireName("name", request.getName());
         return read(caller, request.getStale(), queries -> queries.getPledge(request.getName()), (view, scope) -> {
             String id = Identifiers.join(replica.getOrganizationId(), request.getName());
-            if (view == null || !view.toProto().getRoundId().equals(request.getRoundId())) {
-                throw ApiErrors.createException(
-                        ErrorCode.ERROR_CODE_NOT_FOUND, "round " + request.getRoundId() + " has no pledge " + id);
+            if (view == null) {
+                throw createUnknownPledgeException(request.getRoundId(), id);
             }
-            scope.require(view.toProto().getTerms().getResource(), "the resource of pledge " + id);
-            return receipts.toPledge(view);
+            return decoder.decodePledge(view).thenCompose(pledge -> {
+                if (!pledge.getRoundId().equals(request.getRoundId())) {
+                    throw createUnknownPledgeException(request.getRoundId(), id);
+                }
+                scope.require(pledge.getTerms().getResource(), "the resource of pledge " + id);
+                return receipts.addReceipt(pledge, view);
+            });
         });
+    }
+
+    private static ApiException createUnknownPledgeException(String roundId, String pledgeId) {
+        return ApiErrors.createException(
+                ErrorCode.ERROR_CODE_NOT_FOUND, "round " + roundId + " has no pledge " + pledgeId);
     }
 
     /** Runs {@code query} on the fold thread and {@code continuation} on the query executor. */

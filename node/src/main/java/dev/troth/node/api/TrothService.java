@@ -75,6 +75,7 @@ public final class TrothService {
     private final Administration administration;
     private final PledgeDispatcher pledges;
 
+    private final PledgeDecoder decoder;
     private final StateReads stateReads;
     private final RoundReads roundReads;
     private final EffectReads effectReads;
@@ -104,6 +105,7 @@ public final class TrothService {
 
         Executor bulkExecutor = environment.createExecutor("api-bulk");
         Executor smallViewExecutor = environment.createExecutor("api-rounds");
+        decoder = new PledgeDecoder(bulkExecutor);
         stateReads = new StateReads(replica, queryExecutor, smallViewExecutor, bulkExecutor, receipts);
         roundReads = new RoundReads(replica, executor, smallViewExecutor, bulkExecutor, receipts, roundWaiters);
         effectReads = new EffectReads(
@@ -228,7 +230,7 @@ public final class TrothService {
 
     public CompletableFuture<Pledge> respondToEffect(Caller caller, RespondToEffectRequest request) {
         return commands.execute(caller, Permission.RESPOND, Command.newBuilder().setRespondToEffect(request))
-                .thenApply(result -> ((CommandResult.OfPledge) result).pledge().toProto());
+                .thenCompose(result -> decoder.decodePledge(((CommandResult.OfPledge) result).pledge()));
     }
 
     public CompletableFuture<Token> createToken(Caller caller, CreateTokenRequest request) {
@@ -285,8 +287,19 @@ public final class TrothService {
     /** The caller writes the bundle to {@code output} and ends it. Throws {@link ApiException} if it is refused. */
     public CompletableFuture<BundleSource> exportRound(
             Caller caller, ExportRoundRequest request, ResponseStream<BundleChunk> output) {
-        access.openStream(caller, Permission.EXPORT, ARCHIVE_COST, output);
-        return access.runRead(caller, Permission.EXPORT, REQUEST_COST, () -> archiveReads.exportRound(request));
+        access.openStream(caller, Permission.EXPORT, REQUEST_COST, output);
+        // The export's thread can outlive a cancelled stream, so this charge ends with the thread.
+        Charge charge = new Charge(admission, caller.getTokenName(), ARCHIVE_COST);
+        CompletableFuture<BundleSource> found =
+                access.runRead(caller, Permission.EXPORT, REQUEST_COST, () -> archiveReads.exportRound(request));
+        Futures.onCompletion(found, _ -> {}, _ -> charge.release());
+        return found.thenApply(source -> stream -> {
+            try {
+                source.writeTo(stream);
+            } finally {
+                charge.release();
+            }
+        });
     }
 
     /** Needs no quorum. */
@@ -329,7 +342,7 @@ public final class TrothService {
 
     private CompletableFuture<Pledge> dispatch(Caller caller, Command command) {
         return access.runCommand(caller, Permission.USE_RESOURCES, RequestCosts.estimateUnaryPledge(command), () -> {
-            UnaryPledgeSink sink = new UnaryPledgeSink();
+            UnaryPledgeSink sink = new UnaryPledgeSink(decoder);
             PledgeCall.Group group = new PledgeCall.Group(caller, sink);
             pledges.dispatch(group, List.of(group.add(command, 0, 0)));
             return sink.getResult();

@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class UnaryPledgeSink implements PledgeSink {
     private final CompletableFuture<Pledge> result = new CompletableFuture<>();
 
+    private final PledgeDecoder decoder;
+
+    UnaryPledgeSink(PledgeDecoder decoder) {
+        this.decoder = decoder;
+    }
+
     CompletableFuture<Pledge> getResult() {
         return result;
     }
@@ -21,10 +27,14 @@ final class UnaryPledgeSink implements PledgeSink {
         ApiError refusal = call.getRefusal(pledge);
         if (refusal != null) {
             addError(call, refusal);
-        } else if (receipt != null) {
-            result.complete(pledge.toProto().toBuilder().setReceipt(receipt).build());
         } else {
-            result.complete(pledge.toProto());
+            Futures.onCompletion(
+                    decoder.decodePledge(pledge),
+                    decoded -> result.complete(
+                            receipt == null
+                                    ? decoded
+                                    : decoded.toBuilder().setReceipt(receipt).build()),
+                    error -> addError(call, error));
         }
     }
 

@@ -82,6 +82,7 @@ public final class Replica implements ReplicaService {
     private final ExecutionPipeline pipeline;
     private final CommandRouter router;
     private final HeightWaiters waiters;
+    private final QueryScheduler queryScheduler;
     private final Readiness readiness;
     private final KeySetGuard keySetGuard;
     private final List<BlockListener> listeners = new ArrayList<>();
@@ -146,6 +147,7 @@ public final class Replica implements ReplicaService {
                 stages.publish(),
                 replicaId,
                 this::forwardCommands);
+        queryScheduler = new QueryScheduler(stages.fold(), environment::getMonotonicNanos);
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
         readiness = new Readiness(config, stages.publish(), log, clock, history, signer, repair);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, readiness::isCaughtUp);
@@ -240,7 +242,7 @@ public final class Replica implements ReplicaService {
                 .thenComposeAsync(waiters::waitForHeight, stages.publish())
                 .thenApplyAsync(
                         _ -> new Observation<>(query.apply(executor.getQueries()), pipeline.getExecutedHeight()),
-                        stages.fold())
+                        queryScheduler)
                 .thenComposeAsync(
                         observation ->
                                 waiters.waitForHeight(observation.height()).thenApply(_ -> observation.result()),

@@ -51,7 +51,7 @@ class PledgeDispatcherTest {
         });
         var dispatcher = new PledgeDispatcher(
                 environment, executor, replica, new ReceiptReader(replica, executor), roundWaiters);
-        var group = new PledgeCall.Group(Caller.getDefaultInstance(), new UnaryPledgeSink());
+        var group = new PledgeCall.Group(Caller.getDefaultInstance(), new UnaryPledgeSink(new PledgeDecoder(executor)));
         Command command = Command.newBuilder()
                 .setSubmitPledge(SubmitPledgeRequest.newBuilder()
                         .setName("p1")
@@ -74,7 +74,7 @@ class PledgeDispatcherTest {
         roundWaiters.signal(ROUND_ID);
     }
 
-    private static <T> T createStub(Class<T> type, InvocationHandler handler) {
+    static <T> T createStub(Class<T> type, InvocationHandler handler) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 }
