@@ -1,14 +1,18 @@
 package dev.troth.node.api;
 
+import dev.troth.node.clock.LocalInstant;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.Environment;
+import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the age of the {@link TokenTable}. After a linearizable read, the table has every revocation that returned before
- * the read began, so the lease runs from that instant. It needs no block and no synchronized clocks. Thread-safe.
+ * the read began, so the lease runs from that instant. It needs no block and no synchronized clocks. It ends when either
+ * local clock says so, since the monotonic one does not count a suspension. Thread-safe.
  */
 final class TokenLease {
     /** Longer than a leader election, which must not fail a stale read or end a stream. */
@@ -18,22 +22,40 @@ final class TokenLease {
 
     private final Environment environment;
     private final ReplicaService replica;
-    private final AtomicLong expiryNanos;
+
+    /** When the last successful renewal began. */
+    private volatile @Nullable LocalInstant start;
 
     TokenLease(Environment environment, ReplicaService replica) {
         this.environment = environment;
         this.replica = replica;
-        this.expiryNanos = new AtomicLong(environment.getMonotonicNanos());
     }
 
     boolean isValid() {
-        return environment.getMonotonicNanos() - expiryNanos.get() < 0;
+        LocalInstant current = start;
+        return current != null && LocalInstant.readClocks(environment).isWithin(DURATION, current);
     }
 
     /** Fails with {@code UNAVAILABLE} if this replica cannot catch up with a leader. */
     CompletableFuture<Void> renewLease() {
-        long nextNanos = environment.getMonotonicNanos() + DURATION.toNanos();
-        return replica.read(false, _ -> true)
-                .thenRun(() -> expiryNanos.updateAndGet(nanos -> nextNanos - nanos > 0 ? nextNanos : nanos));
+        LocalInstant next = LocalInstant.readClocks(environment);
+        return replica.read(false, _ -> true).thenRun(() -> {
+            advanceStart(next);
+            // A read that spans a pause of this process says nothing about the revocations during that pause.
+            if (!isValid()) {
+                throw ApiErrors.createException(
+                        ErrorCode.ERROR_CODE_UNAVAILABLE,
+                        "this replica's clocks show that its read of the tokens did not end within "
+                                + DURATION.toSeconds() + " s");
+            }
+        });
+    }
+
+    /** Renewals can complete out of order. */
+    private synchronized void advanceStart(LocalInstant next) {
+        LocalInstant current = start;
+        if (current == null || !isValid() || next.nanos() - current.nanos() > 0) {
+            start = next;
+        }
     }
 }

@@ -14,41 +14,61 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The time by a majority of the members' clocks. Any thread may call these methods.
  *
- * <p>A clock is a candidate if a majority of the members read no earlier and a majority read no later: with all clocks
- * known, that is the median. With members down, several clocks can be candidates, and the one nearest to the previous
- * result, advanced by the monotonic clock, is chosen. A clock that steps is therefore never chosen while one that did
- * not step is available.
+ * <p>Each replica keeps an estimate, which advances by its monotonic clock. A wall clock is a candidate if a majority of
+ * the members read no earlier and a majority read no later: with all clocks known, that is the median. The estimate moves
+ * only as far as it must to lie between the candidates, so a minority's clocks never pull it away from the true time.
  *
- * <p>The result itself steps only on the samples of one request. An older sample may show an error that has since been
- * corrected, so clocks that were wrong at different times could otherwise form a majority.
+ * <p>Only the samples of one request count together. An older sample may show an error that has since been corrected, so
+ * clocks that were wrong at different times could otherwise form a majority.
+ *
+ * <p>The monotonic clock can jump or stop too, so a block gets the estimate only while a majority has just confirmed it.
  */
 public final class GroupClock {
     /** Clocks that differ by no more than this agree. */
     private static final long TOLERANCE_MILLIS = 1000;
 
-    private static final Duration INITIAL_SAMPLE_INTERVAL = Duration.ofMillis(50);
+    private static final long MAX_ROUNDING_ERROR_MILLIS = 2;
+
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
-    private static final long MAX_SAMPLE_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final Duration LEADER_SAMPLE_INTERVAL = Duration.ofMillis(250);
+    private static final Duration UNCONFIRMED_SAMPLE_INTERVAL = Duration.ofMillis(50);
+    private static final Duration CONFIRMATION_LIFETIME = Duration.ofMillis(TOLERANCE_MILLIS);
+
+    /** A jump of both local clocks looks like a long round trip, so this bounds the jump that a sample can hide. */
+    private static final Duration MAX_ROUND_TRIP = Duration.ofSeconds(2);
+
+    private static final Duration MIN_DISAGREEMENT_DURATION = Duration.ofSeconds(2);
 
     private final Environment environment;
     private final GroupLinks links;
     private final SerialExecutor executor;
     private final String replicaId;
-    private final Map<String, Sample> samples = new TreeMap<>();
 
+    /** The recent requests, by their monotonic time. */
+    private final Map<Long, Request> requests = new TreeMap<>();
+
+    private volatile Runnable confirmationListener = () -> {};
     private KeySet keySet;
+    private @Nullable LocalInstant lastRequestInstant;
     private @Nullable Anchor anchor;
+
+    /** Another member's estimate. It shows this replica's skew while it has no {@link #anchor}, and confirms nothing. */
+    private @Nullable Anchor peerAnchor;
+
+    private @Nullable LocalInstant confirmationInstant;
+    private boolean confirmationAwaited;
+    private @Nullable Long disagreementStartNanos;
+    private boolean disputed;
 
     public GroupClock(Environment environment, GroupLinks links, String replicaId, KeySet members) {
         this.environment = environment;
@@ -60,7 +80,12 @@ public final class GroupClock {
     }
 
     public void start() {
-        executor.execute(this::requestSamples);
+        executor.execute(this::samplePeriodically);
+    }
+
+    /** {@code listener} runs on an I/O thread when a time that a caller found unconfirmed has been confirmed. */
+    public void setConfirmationListener(Runnable listener) {
+        confirmationListener = listener;
     }
 
     /** Reports a certified key set. One of an earlier epoch is ignored. */
@@ -71,11 +96,24 @@ public final class GroupClock {
     }
 
     /**
-     * Returns milliseconds since the Unix epoch, or nothing until a majority's clocks have first determined them. The
-     * result may decrease when the majority's clocks do. Without a majority, it advances by the monotonic clock.
+     * Returns the estimate in milliseconds since the Unix epoch, or nothing until a majority's clocks have first determined
+     * it. It may decrease, and it follows a fault of the local monotonic clock until the next samples arrive.
      */
     public synchronized OptionalLong getTimeMillis() {
-        return updateTime(_ -> true, /* mayStep= */ false);
+        Anchor known = anchor == null ? peerAnchor : anchor;
+        return known == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(known.getMillis(LocalInstant.readClocks(environment)));
+    }
+
+    /**
+     * Returns the time for a block, or nothing unless a majority has confirmed it recently by both local clocks. It
+     * requests samples as needed, so a caller that polls keeps the time confirmed.
+     */
+    public OptionalLong getConfirmedTimeMillis() {
+        OptionalLong timeMillis = findConfirmedMillis();
+        requestSamples(timeMillis.isEmpty() ? UNCONFIRMED_SAMPLE_INTERVAL : LEADER_SAMPLE_INTERVAL);
+        return timeMillis;
     }
 
     /** Returns this replica's clock minus the group's, or 0 while the group's is unknown. */
@@ -88,73 +126,44 @@ public final class GroupClock {
         return !isAgreeing(getSkewMillis(), 0);
     }
 
-    private OptionalLong updateTime(Predicate<Sample> sampleFilter, boolean mayStep) {
-        long nowNanos = environment.getMonotonicNanos();
-        long wallMillis = environment.getWallMillis();
-        OptionalLong expected = getExpectedMillis(nowNanos);
-        long referenceMillis =
-                expected.isEmpty() || isAgreeing(expected.getAsLong(), wallMillis) ? wallMillis : expected.getAsLong();
-        List<Long> candidates = findCandidates(sampleFilter, nowNanos, wallMillis, referenceMillis);
-        if (candidates.isEmpty()) {
-            return anchor == null ? OptionalLong.empty() : expected;
+    /** Returns whether a majority replies, but its clocks persistently confirm no time. */
+    public synchronized boolean isDisputed() {
+        return disputed;
+    }
+
+    private synchronized OptionalLong findConfirmedMillis() {
+        LocalInstant now = LocalInstant.readClocks(environment);
+        if (anchor != null
+                && confirmationInstant != null
+                && now.isWithin(CONFIRMATION_LIFETIME, confirmationInstant)
+                && now.isContinuousWith(confirmationInstant)) {
+            return OptionalLong.of(anchor.getMillis(now));
         }
-        if (expected.isEmpty() && !isAgreeing(candidates.getFirst(), candidates.getLast())) {
-            return OptionalLong.empty();
-        }
-        long timeMillis = candidates.stream()
-                .min(Comparator.comparingLong(candidate -> Math.abs(candidate - referenceMillis)))
-                .orElseThrow();
-        if (expected.isPresent() && !isAgreeing(expected.getAsLong(), timeMillis)) {
-            // With candidates on both sides, no majority has stepped in either direction.
-            boolean bracketed =
-                    candidates.getFirst() < expected.getAsLong() && expected.getAsLong() < candidates.getLast();
-            if (!mayStep || bracketed) {
-                return expected;
+        confirmationAwaited = true;
+        return OptionalLong.empty();
+    }
+
+    private void samplePeriodically() {
+        Duration interval = getTimeMillis().isEmpty() ? UNCONFIRMED_SAMPLE_INTERVAL : SAMPLE_INTERVAL;
+        requestSamples(interval.dividedBy(2));
+        executor.schedule(interval, this::samplePeriodically);
+    }
+
+    /** Does nothing if the last request is more recent than {@code minInterval}. */
+    private void requestSamples(Duration minInterval) {
+        LocalInstant now;
+        synchronized (this) {
+            now = LocalInstant.readClocks(environment);
+            if (lastRequestInstant != null && now.isWithin(minInterval, lastRequestInstant)) {
+                return;
             }
+            lastRequestInstant = now;
+            requests.values().removeIf(request -> !request.isUsable(now));
+            requests.putIfAbsent(now.nanos(), new Request(now, new TreeMap<>()));
         }
-        // Anchoring on every call would accumulate the rounding to whole milliseconds.
-        if (anchor == null || anchor.getMillis(nowNanos) != timeMillis) {
-            anchor = new Anchor(timeMillis, nowNanos);
-        }
-        return OptionalLong.of(timeMillis);
-    }
-
-    /** Returns the previous result advanced to now. A replica that has none yet takes another member's. */
-    private OptionalLong getExpectedMillis(long nowNanos) {
-        if (anchor != null) {
-            return OptionalLong.of(anchor.getMillis(nowNanos));
-        }
-        return samples.values().stream()
-                .filter(sample -> sample.isFresh(nowNanos) && sample.reading().hasGroupMillis())
-                .mapToLong(sample ->
-                        new Anchor(sample.reading().getGroupMillis(), sample.replyNanos()).getMillis(nowNanos))
-                .findFirst();
-    }
-
-    private List<Long> findCandidates(
-            Predicate<Sample> sampleFilter, long nowNanos, long wallMillis, long referenceMillis) {
-        List<Long> clocks = new ArrayList<>();
-        for (Member member : keySet.getMembersList()) {
-            Sample sample = samples.get(member.getId());
-            if (member.getId().equals(replicaId)) {
-                clocks.add(wallMillis);
-            } else if (sample != null && sample.isFresh(nowNanos) && sampleFilter.test(sample)) {
-                clocks.add(sample.estimateMillis(nowNanos, referenceMillis));
-            }
-        }
-        clocks.sort(null);
-        int majority = keySet.getMembersCount() / 2 + 1;
-        return clocks.size() < majority ? List.of() : clocks.subList(clocks.size() - majority, majority);
-    }
-
-    private void requestSamples() {
         links.broadcast(
                 GroupChannel.CLOCK,
-                ClockMessage.newBuilder()
-                        .setRequestNanos(environment.getMonotonicNanos())
-                        .build()
-                        .toByteString());
-        executor.schedule(getTimeMillis().isEmpty() ? INITIAL_SAMPLE_INTERVAL : SAMPLE_INTERVAL, this::requestSamples);
+                ClockMessage.newBuilder().setRequestNanos(now.nanos()).build().toByteString());
     }
 
     private void receive(String senderId, ByteString bytes) {
@@ -162,26 +171,114 @@ public final class GroupClock {
         if (message == null) {
             return;
         }
-        if (message.hasReading()) {
-            addSample(
+        if (!message.hasReading()) {
+            links.send(
                     senderId,
-                    new Sample(message.getReading(), message.getRequestNanos(), environment.getMonotonicNanos()));
-            return;
+                    GroupChannel.CLOCK,
+                    message.toBuilder().setReading(createReading()).build().toByteString());
+        } else if (addSample(senderId, message)) {
+            confirmationListener.run();
         }
-        ClockReading.Builder reading = ClockReading.newBuilder().setWallMillis(environment.getWallMillis());
-        getTimeMillis().ifPresent(reading::setGroupMillis);
-        links.send(
-                senderId,
-                GroupChannel.CLOCK,
-                message.toBuilder().setReading(reading).build().toByteString());
     }
 
-    private synchronized void addSample(String senderId, Sample sample) {
-        long roundTripNanos = sample.replyNanos() - sample.requestNanos();
-        if (roundTripNanos >= 0 && NANOSECONDS.toMillis(roundTripNanos) <= TOLERANCE_MILLIS) {
-            samples.put(senderId, sample);
-            var _ = updateTime(other -> other.requestNanos() == sample.requestNanos(), /* mayStep= */ true);
+    private synchronized ClockReading createReading() {
+        LocalInstant now = LocalInstant.readClocks(environment);
+        ClockReading.Builder reading = ClockReading.newBuilder().setWallMillis(now.wallMillis());
+        if (anchor != null) {
+            reading.setGroupMillis(anchor.getMillis(now));
         }
+        return reading.build();
+    }
+
+    /** Returns whether the sample confirmed a time that a caller awaits. */
+    private synchronized boolean addSample(String senderId, ClockMessage reply) {
+        LocalInstant now = LocalInstant.readClocks(environment);
+        Request request = requests.get(reply.getRequestNanos());
+        if (request == null || !request.isUsable(now)) {
+            return false;
+        }
+        ClockSample sample = new ClockSample(reply.getReading(), reply.getRequestNanos(), now.nanos());
+        request.samples().put(senderId, sample);
+        sample.estimateGroupMillis(now.nanos(), now.wallMillis())
+                .ifPresent(millis -> peerAnchor = new Anchor(millis, now.nanos()));
+        if (findCandidates(request, now, now.wallMillis()).isEmpty()) {
+            return false;
+        }
+        updateAnchor(request, now);
+        if (anchor == null || !isConfirmed(request, now, anchor.getMillis(now))) {
+            if (disagreementStartNanos == null) {
+                disagreementStartNanos = now.nanos();
+            }
+            disputed = now.nanos() - disagreementStartNanos >= MIN_DISAGREEMENT_DURATION.toNanos();
+            return false;
+        }
+        confirmationInstant = now;
+        disagreementStartNanos = null;
+        disputed = false;
+        boolean awaited = confirmationAwaited;
+        confirmationAwaited = false;
+        return awaited;
+    }
+
+    private void updateAnchor(Request request, LocalInstant now) {
+        List<Long> nearWall = findCandidates(request, now, now.wallMillis());
+        long nearWallMillis = Math.clamp(now.wallMillis(), nearWall.getFirst(), nearWall.getLast());
+        boolean determined = isAgreeing(nearWall.getFirst(), nearWall.getLast());
+        if (anchor == null) {
+            anchor = determined ? new Anchor(nearWallMillis, now.nanos()) : null;
+            return;
+        }
+        long expectedMillis = anchor.getMillis(now);
+        List<Long> candidates = findCandidates(request, now, expectedMillis);
+        long timeMillis = Math.clamp(expectedMillis, candidates.getFirst(), candidates.getLast());
+        if (!isAgreeing(timeMillis, expectedMillis)) {
+            confirmationInstant = null;
+            anchor = new Anchor(determined ? nearWallMillis : timeMillis, now.nanos());
+        } else if (timeMillis != expectedMillis) {
+            anchor = new Anchor(timeMillis, now.nanos());
+        }
+    }
+
+    /**
+     * A time that agrees with all candidates is confirmed. If it agrees with only some, a majority of the members must
+     * each agree with it, by their wall clocks or by their own estimates. An estimate ignores a step of the wall clock.
+     */
+    private boolean isConfirmed(Request request, LocalInstant now, long timeMillis) {
+        List<Long> candidates = findCandidates(request, now, timeMillis);
+        LongPredicate agrees = millis -> isAgreeing(millis, timeMillis);
+        int supporterCount = 0;
+        for (Member member : keySet.getMembersList()) {
+            ClockSample sample = request.samples().get(member.getId());
+            if (member.getId().equals(replicaId)
+                    || (sample != null
+                            && (agrees.test(sample.estimateWallMillis(now.nanos(), timeMillis))
+                                    || sample.estimateGroupMillis(now.nanos(), timeMillis).stream()
+                                            .anyMatch(agrees)))) {
+                supporterCount++;
+            }
+        }
+        return candidates.stream().allMatch(agrees::test)
+                || (candidates.stream().anyMatch(agrees::test) && supporterCount >= getMajority());
+    }
+
+    /** Returns the candidates in ascending order, or none if less than a majority has replied. */
+    private List<Long> findCandidates(Request request, LocalInstant now, long referenceMillis) {
+        List<Long> clocks = new ArrayList<>();
+        for (Member member : keySet.getMembersList()) {
+            ClockSample sample = request.samples().get(member.getId());
+            if (member.getId().equals(replicaId)) {
+                clocks.add(now.wallMillis());
+            } else if (sample != null) {
+                clocks.add(sample.estimateWallMillis(now.nanos(), referenceMillis));
+            }
+        }
+        clocks.sort(null);
+        int majority = getMajority();
+        return clocks.size() < majority ? List.of() : clocks.subList(clocks.size() - majority, majority);
+    }
+
+    private int getMajority() {
+        return keySet.getMembersCount() / 2 + 1;
     }
 
     private static boolean isAgreeing(long firstMillis, long secondMillis) {
@@ -190,23 +287,18 @@ public final class GroupClock {
 
     /** A time that was read at {@code nanos} on the local monotonic clock. */
     private record Anchor(long millis, long nanos) {
-        long getMillis(long nowNanos) {
-            return millis + NANOSECONDS.toMillis(nowNanos - nanos);
+        long getMillis(LocalInstant now) {
+            long advancedMillis = millis + NANOSECONDS.toMillis(now.nanos() - nanos);
+            return Math.abs(advancedMillis - now.wallMillis()) <= MAX_ROUNDING_ERROR_MILLIS
+                    ? now.wallMillis()
+                    : advancedMillis;
         }
     }
 
-    /** Another replica's clock, read at some instant between the request and the reply. */
-    private record Sample(ClockReading reading, long requestNanos, long replyNanos) {
-        boolean isFresh(long nowNanos) {
-            return nowNanos - replyNanos <= MAX_SAMPLE_AGE_NANOS;
-        }
-
-        /** Returns the possible value nearest to {@code referenceMillis}, so network delay alone never looks like skew. */
-        long estimateMillis(long nowNanos, long referenceMillis) {
-            long earliest = new Anchor(reading.getWallMillis(), replyNanos).getMillis(nowNanos);
-            // Each of the two terms was rounded down by less than a millisecond.
-            long latest = new Anchor(reading.getWallMillis(), requestNanos).getMillis(nowNanos) + 1;
-            return Math.clamp(referenceMillis, earliest, latest);
+    /** {@code samples} has the replies so far, by replica ID. */
+    private record Request(LocalInstant start, Map<String, ClockSample> samples) {
+        boolean isUsable(LocalInstant now) {
+            return now.isWithin(MAX_ROUND_TRIP, start) && now.isContinuousWith(start);
         }
     }
 }

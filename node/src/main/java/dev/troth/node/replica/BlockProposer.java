@@ -124,6 +124,7 @@ final class BlockProposer {
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
         this.sealed =
                 new Sealed(loadedState.getLoadedHeight(), /* leaderTerm= */ 0, loadedState.getLoadedNextTimerMillis());
+        clock.setConfirmationListener(this::wakeIfLeading);
     }
 
     /** Returns false if the batches are refused because too many are waiting. Any thread may call this. */
@@ -211,7 +212,7 @@ final class BlockProposer {
             return;
         }
         long nowNanos = environment.getMonotonicNanos();
-        OptionalLong clockMillis = clock.getTimeMillis();
+        OptionalLong clockMillis = clock.getConfirmedTimeMillis();
         awaitingCertificate.set(true);
         Certified lastCertified = certified;
         ChainState state = lastCertified.state();

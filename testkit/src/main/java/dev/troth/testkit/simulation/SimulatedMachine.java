@@ -17,6 +17,7 @@ public final class SimulatedMachine {
     private @Nullable SimulatedProcess process;
     private boolean poweredOn = true;
     private long clockOffsetMillis;
+    private long monotonicOffsetNanos;
     private Consumer<Throwable> haltHandler;
 
     SimulatedMachine(Simulation simulation, String organizationId, String replicaId, String address) {
@@ -125,6 +126,11 @@ public final class SimulatedMachine {
         clockOffsetMillis = offset.toMillis();
     }
 
+    /** Steps the monotonic clock, but no scheduled task. A negative step after a pause is time that it did not count. */
+    public void stepMonotonicClock(Duration step) {
+        monotonicOffsetNanos += step.toNanos();
+    }
+
     /** Replaces the default reaction to {@link Environment#halt}, which is to throw {@link SimulationFailure}. */
     public void setHaltHandler(Consumer<Throwable> handler) {
         haltHandler = handler;
@@ -132,6 +138,10 @@ public final class SimulatedMachine {
 
     long getWallMillis() {
         return simulation.getWallMillis() + clockOffsetMillis;
+    }
+
+    long getMonotonicNanos() {
+        return simulation.getElapsedNanos() + monotonicOffsetNanos;
     }
 
     boolean isPoweredOn() {

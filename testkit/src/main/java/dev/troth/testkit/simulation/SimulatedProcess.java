@@ -51,7 +51,7 @@ final class SimulatedProcess implements Environment {
 
     @Override
     public long getMonotonicNanos() {
-        return monotonicOriginNanos + simulation.getElapsedNanos() + getObservedSyncNanos();
+        return monotonicOriginNanos + machine.getMonotonicNanos() + getObservedSyncNanos();
     }
 
     @Override

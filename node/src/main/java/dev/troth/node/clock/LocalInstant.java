@@ -1,0 +1,34 @@
+package dev.troth.node.clock;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.troth.node.runtime.Environment;
+import java.time.Duration;
+
+/**
+ * A reading of both local clocks. Neither measures an interval alone: the wall clock can step, and the monotonic clock
+ * does not count a suspension of the machine.
+ */
+public record LocalInstant(long wallMillis, long nanos) {
+    private static final long MAX_DIVERGENCE_MILLIS = 50;
+
+    public static LocalInstant readClocks(Environment environment) {
+        return new LocalInstant(environment.getWallMillis(), environment.getMonotonicNanos());
+    }
+
+    /** Returns whether each clock has advanced by less than {@code duration} since {@code start}, and neither went back. */
+    public boolean isWithin(Duration duration, LocalInstant start) {
+        long elapsedMillis = wallMillis - start.wallMillis;
+        long elapsedNanos = nanos - start.nanos;
+        return elapsedMillis >= 0
+                && elapsedMillis < duration.toMillis()
+                && elapsedNanos >= 0
+                && elapsedNanos < duration.toNanos();
+    }
+
+    /** Returns whether both clocks have advanced equally since {@code start}. */
+    boolean isContinuousWith(LocalInstant start) {
+        return Math.abs(wallMillis - start.wallMillis - NANOSECONDS.toMillis(nanos - start.nanos))
+                <= MAX_DIVERGENCE_MILLIS;
+    }
+}

@@ -1,0 +1,115 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.RoundStatus;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults of the monotonic clock, and wall clocks that drift. */
+class ClockFaultTest extends TwoOrganizationScenario {
+    private int writeCount;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8, 3600})
+    void jumpOfBothClocksOfTheLeaderDoesNotMoveBlockTime(int jumpSeconds) {
+        openRound(ofMinutes(30));
+        SimulatedReplica leader = home.findLeader();
+
+        stepBothClocks(leader.getMachine(), ofSeconds(jumpSeconds));
+
+        assertWriteHasTrueTime(leader);
+        assertThat(readRound().getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_OPEN);
+    }
+
+    @Test
+    void twoReplicasWaitAfterAJumpUntilTheWallClockIsCorrected() {
+        openRound(ofMinutes(30));
+        SimulatedReplica leader = stopOneFollower();
+
+        stepBothClocks(leader.getMachine(), ofHours(1));
+        simulation.runFor(ofSeconds(20));
+
+        assertThat(leader.getStatus().getBlockTimeMillis()).isLessThan(simulation.getWallMillis());
+        leader.getMachine().setClockOffset(Duration.ZERO);
+        assertWriteHasTrueTime(leader);
+        assertThat(readRound().getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_OPEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, -400, 30})
+    void driftOfTheLeaderBesideADeadMemberNeitherMovesNorStopsBlockTime(int stepMillis) {
+        SimulatedReplica leader = stopOneFollower();
+        for (long step = 1; step <= 50; step++) {
+            leader.getMachine().setClockOffset(ofMillis(step * stepMillis));
+            simulation.runFor(ofMillis(500));
+            assertWriteHasTrueTime(leader);
+        }
+    }
+
+    @Test
+    void suspendedGroupRefusesAPledgeAfterTheDeadline() {
+        SimulatedReplica leader = home.findLeader();
+        call(leader, putResource("plant"));
+        openRound(ofSeconds(5));
+
+        suspendMachines(home.getMachines(), ofSeconds(25));
+
+        assertRefused(leader, submit(ROUND_ID, "late", "org-1:plant"), ErrorCode.ERROR_CODE_DEADLINE_PASSED);
+    }
+
+    @Test
+    void suspensionEndsTheTokenLease() {
+        SimulatedReplica follower = findFollower();
+        var request =
+                GetResourceRequest.newBuilder().setName("plant").setStale(true).build();
+        simulation.runFor(ofSeconds(2));
+        simulation.getNetwork().isolate(List.of(follower.getMachine()));
+        call(follower, service -> service.getResource(ADMIN, request));
+
+        suspendMachines(List.of(follower.getMachine()), ofSeconds(20));
+
+        assertRefused(follower, service -> service.getResource(ADMIN, request), ErrorCode.ERROR_CODE_UNAVAILABLE);
+    }
+
+    /** Returns the home's leader. */
+    private SimulatedReplica stopOneFollower() {
+        SimulatedReplica leader = home.findLeader();
+        var _ = home.getReplicas().stream()
+                .filter(replica -> !replica.equals(leader))
+                .findFirst()
+                .orElseThrow()
+                .beginOutage(SimulatedMachine::losePower);
+        simulation.runFor(ofSeconds(11));
+        return leader;
+    }
+
+    private void suspendMachines(List<SimulatedMachine> machines, Duration duration) {
+        machines.forEach(SimulatedMachine::pause);
+        simulation.runFor(duration);
+        machines.forEach(machine -> machine.stepMonotonicClock(duration.negated()));
+        machines.forEach(SimulatedMachine::resume);
+    }
+
+    private static void stepBothClocks(SimulatedMachine machine, Duration step) {
+        machine.setClockOffset(step);
+        machine.stepMonotonicClock(step);
+    }
+
+    private void assertWriteHasTrueTime(SimulatedReplica replica) {
+        call(replica, putResource("resource-" + ++writeCount));
+        assertThat(replica.getStatus().getBlockTimeMillis()).isCloseTo(simulation.getWallMillis(), within(200L));
+    }
+}
