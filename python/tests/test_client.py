@@ -57,6 +57,17 @@ def wait_until(is_satisfied: Callable[[], bool]) -> None:
 
 
 @contextlib.contextmanager
+def freeze_block_time() -> Iterator[None]:
+    """No deadline passes meanwhile, if the replicas run with the Java tests' BlockTimeAgent."""
+    freeze_file = Path(os.environ["TROTH_DIR"]) / "block-time-freeze"
+    freeze_file.touch()
+    try:
+        yield
+    finally:
+        freeze_file.unlink()
+
+
+@contextlib.contextmanager
 def pause_replicas(replicas: list[dict[str, Any]]) -> Iterator[None]:
     try:
         for replica in replicas:
@@ -123,8 +134,9 @@ class ClientTest(unittest.TestCase):
         return [holder["pledge_id"] for holder in self.agent.get_resource(self.name).get("holders", [])]
 
     def test_clears_round_and_resumes_feed(self) -> None:
-        round_id = self.open_round(deadline_seconds=5)
-        pledge = self.agent.submit_pledge(round_id, self.name, self.terms)
+        with freeze_block_time():
+            round_id = self.open_round(deadline_seconds=5)
+            pledge = self.agent.submit_pledge(round_id, self.name, self.terms)
         outcome = self.agent.await_outcome(round_id, TIMEOUT_SECONDS)
         self.assertEqual((outcome["status"], outcome["committed_kw"]), ("FINALIZED", 40))
         with self.assertRaisesRegex(VerificationError, "committed_kw=40, expected 41"):
@@ -286,9 +298,10 @@ class ClientTest(unittest.TestCase):
 
     def test_example_agent_survives_restart(self) -> None:
         cursor_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "cursor"
-        round_id = self.open_round(deadline_seconds=8)
-        with self.run_example_agent(cursor_file):
-            wait_until(lambda: bool(self.get_holder_ids()))
+        with freeze_block_time():
+            round_id = self.open_round(deadline_seconds=8)
+            with self.run_example_agent(cursor_file):
+                wait_until(lambda: bool(self.get_holder_ids()))
         with self.run_example_agent(cursor_file):
             self.assertEqual(self.agent.await_outcome(round_id, TIMEOUT_SECONDS)["committed_kw"], 100)
             wait_until(lambda: "effect_response" in self.agent.get_round(round_id)["pledges"][0])
@@ -301,7 +314,9 @@ class ClientTest(unittest.TestCase):
         self.open_round()
         with pause_replicas(self.home["replicas"]), self.run_example_agent(cursor_file):
             wait_until(cursor_file.exists)
-            round_id = self.open_round(deadline_seconds=8, operator=self.admin)
+            with freeze_block_time():
+                round_id = self.open_round(deadline_seconds=8, operator=self.admin)
+                wait_until(lambda: self.agent.get_round(round_id)["pledge_count"] > 0)
             self.assertEqual(self.agent.await_outcome(round_id, TIMEOUT_SECONDS)["status"], "FINALIZED")
 
     @contextlib.contextmanager

@@ -41,6 +41,7 @@ class CommandTest {
     static void startCluster() throws IOException {
         temporary = TemporaryCluster.create(new ClusterSpec(2, List.of(3)));
         cluster = temporary.getCluster();
+        BlockTimeFreeze.installAgent(cluster);
         cluster.start();
     }
 
@@ -66,6 +67,22 @@ class CommandTest {
                 .contains("INSUFFICIENT_CAPACITY");
         succeed("cancel org-01:changes");
         assertThat(succeed("watch org-01:changes --organization org-02")).contains("ABORTED: CANCELLED");
+    }
+
+    /** Other tests rely on this to set up their rounds on a slow machine. */
+    @Test
+    void acceptsAPledgeAfterTheRealDeadlineOnlyWhileBlockTimeIsFrozen() throws InterruptedException {
+        succeed("resource put org-02:frozen --capacity 2MW");
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            succeed("open org-01:frozen --target 1MW --deadline +1s --window +1h/1h");
+            Thread.sleep(2_000);
+            succeed("pledge org-01:frozen timely --resource org-02:frozen --power 1MW");
+        }
+
+        assertThat(succeed("watch org-01:frozen")).contains("FINALIZED: 1 MW committed");
+        assertThat(run("pledge org-01:frozen late --resource org-02:frozen --power 1MW")
+                        .err())
+                .contains("DEADLINE_PASSED");
     }
 
     @Test
@@ -375,7 +392,11 @@ class CommandTest {
         try (var output = agent.inputReader()) {
             assertThat(output.lines().anyMatch(line -> line.equals("org-01:long: PLEDGE_STATUS_ACCEPTED")))
                     .isTrue();
-            succeed("open org-01:short --product reserve --target 40MW --deadline +6s --window +1h/1h");
+            try (var _ = BlockTimeFreeze.begin(cluster)) {
+                succeed("open org-01:short --product reserve --target 40MW --deadline +6s --window +1h/1h");
+                assertThat(output.lines().anyMatch(line -> line.equals("org-01:short: PLEDGE_STATUS_ACCEPTED")))
+                        .isTrue();
+            }
 
             assertThat(succeed("watch org-01:short")).contains("FINALIZED: 40 MW committed");
             while (!succeed("show org-01:short").contains("ACKNOWLEDGED")) {

@@ -3,6 +3,7 @@ package dev.troth.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -10,7 +11,19 @@ class ReadmeTest {
     @Test
     void walkThroughFinalizesTheRound(@TempDir Path directory) throws Exception {
         try (var runner = new ManualRunner(directory)) {
-            String output = runner.runScript(String.join("", ManualRunner.readBlocks("README.md", "walk-through")));
+            List<String> blocks = ManualRunner.readBlocks("README.md", "walk-through");
+            assertThat(blocks).as("the start, the pledges and the outcome").hasSize(3);
+            Path freezeFile = BlockTimeFreeze.getFreezeFile(directory);
+            String output = runner.runScript(String.join(
+                    "\n",
+                    blocks.get(0)
+                            .replace(
+                                    "cluster start",
+                                    "cluster start --jvm-option=" + BlockTimeFreeze.createJvmOption(directory)),
+                    "touch " + freezeFile,
+                    blocks.get(1),
+                    "rm " + freezeFile,
+                    blocks.get(2)));
 
             assertThat(output)
                     .containsSubsequence(

@@ -4,6 +4,7 @@ import static dev.troth.cli.api.SharedCluster.HOME;
 import static dev.troth.client.TrothClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.proto.EffectResponse;
@@ -18,6 +19,7 @@ import dev.troth.proto.Window;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -99,24 +101,27 @@ class ExampleAgentTest {
 
     /** The window starts at the round's deadline. */
     private static void clearRound(TrothClient client, String name, long windowMillis) {
-        long deadlineMillis = System.currentTimeMillis() + 4_000;
-        await(client.openRound(OpenRoundRequest.newBuilder()
-                .setName(name)
-                .setTerms(RoundTerms.newBuilder()
-                        .setTargetKw(1)
-                        .setProduct(RESOURCE_NAME)
-                        .setDeadlineMillis(deadlineMillis)
-                        .setWindow(Window.newBuilder()
-                                .setStartMillis(deadlineMillis)
-                                .setEndMillis(deadlineMillis + windowMillis)))
-                .build()));
-        await(client.submitPledge(SubmitPledgeRequest.newBuilder()
-                .setRoundId(HOME + ":" + name)
-                .setName(name)
-                .setTerms(PledgeTerms.newBuilder().setResource(RESOURCE_ID).setKw(1))
-                .build()));
-        assertThat(await(client.awaitOutcome(HOME + ":" + name)).getCommittedKw())
-                .isEqualTo(1);
+        try (var freeze = BlockTimeFreeze.begin(cluster)) {
+            long deadlineMillis = System.currentTimeMillis() + 4_000;
+            await(client.openRound(OpenRoundRequest.newBuilder()
+                    .setName(name)
+                    .setTerms(RoundTerms.newBuilder()
+                            .setTargetKw(1)
+                            .setProduct(RESOURCE_NAME)
+                            .setDeadlineMillis(deadlineMillis)
+                            .setWindow(Window.newBuilder()
+                                    .setStartMillis(deadlineMillis)
+                                    .setEndMillis(deadlineMillis + windowMillis)))
+                    .build()));
+            await(client.submitPledge(SubmitPledgeRequest.newBuilder()
+                    .setRoundId(HOME + ":" + name)
+                    .setName(name)
+                    .setTerms(PledgeTerms.newBuilder().setResource(RESOURCE_ID).setKw(1))
+                    .build()));
+            freeze.advanceTo(Instant.ofEpochMilli(deadlineMillis + 1));
+            assertThat(await(client.awaitOutcome(HOME + ":" + name)).getCommittedKw())
+                    .isEqualTo(1);
+        }
     }
 
     static Process startAgent(Path federationFile, String language, String resourceId, String token, Path cursorFile)

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleVerifier;
+import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.Receipts;
 import dev.troth.node.deployment.Cluster;
@@ -70,13 +71,18 @@ class HttpApiTest {
         HttpTestClient second = createToken("second", "AGENT");
         putResource("battery-1", "\"first\"");
         putResource("battery-2", "\"second\"");
-        JsonNode opened = openRound("peak", 80_000, Duration.ofSeconds(6));
         String pledge = """
                 {"resource": "org-02:battery-%d", "kw": 40000, "escrow": "FIRM",
                  "condition": {"all_of": {"conditions": [{"total_at_least_kw": 80000}]}}}""";
-        JsonNode accepted = first.put("/v1/rounds/org-01:peak/pledges/peak-1", pledge.formatted(1))
-                .assertOk();
-        second.put("/v1/rounds/org-01:peak/pledges/peak-2", pledge.formatted(2)).assertOk();
+        JsonNode opened;
+        JsonNode accepted;
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            opened = openRound("peak", 80_000, Duration.ofSeconds(6));
+            accepted = first.put("/v1/rounds/org-01:peak/pledges/peak-1", pledge.formatted(1))
+                    .assertOk();
+            second.put("/v1/rounds/org-01:peak/pledges/peak-2", pledge.formatted(2))
+                    .assertOk();
+        }
 
         assertThat(opened.toString())
                 .contains("\"id\":\"org-01:peak\"", "\"status\":\"OPEN\"", "\"committed_kw\":0", "\"pledges\":[]");

@@ -1,5 +1,6 @@
 package dev.troth.cli.api;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,16 +23,27 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 
 /** Calls one replica over HTTP, and checks every JSON exchange against the OpenAPI document that it serves. */
 record HttpTestClient(HttpClient http, String url, String token, JsonNode openApi) {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
 
-    record Response(int status, JsonNode json, HttpResponse<byte[]> raw) {
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+
+    record Response(int status, JsonNode json, HttpResponse<byte[]> raw, Supplier<Response> retry) {
+        /** Repeats the request while the API says to, as it does during an election or before a home has answered. */
         JsonNode assertOk() {
-            assertThat(status).as("%s", json).isEqualTo(200);
-            return json;
+            long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+            Response last = this;
+            while ((last.status == 202 || last.json.path("retryable").asBoolean())
+                    && System.nanoTime() - deadlineNanos < 0) {
+                sleepUninterruptibly(Duration.ofMillis(100));
+                last = retry.get();
+            }
+            assertThat(last.status).as("%s", last.json).isEqualTo(200);
+            return last.json;
         }
 
         void assertError(int expectedStatus, String expectedCode, String expectedMessagePart) {
@@ -93,10 +105,11 @@ record HttpTestClient(HttpClient http, String url, String token, JsonNode openAp
         }
         HttpResponse<byte[]> raw = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
                 .join();
+        Supplier<Response> retry = () -> send(method, target, body);
         if (!raw.headers().firstValue("content-type").orElseThrow().equals("application/json")) {
-            return new Response(raw.statusCode(), MAPPER.missingNode(), raw);
+            return new Response(raw.statusCode(), MAPPER.missingNode(), raw, retry);
         }
-        Response response = new Response(raw.statusCode(), parse(raw.body()), raw);
+        Response response = new Response(raw.statusCode(), parse(raw.body()), raw, retry);
         if (target.startsWith("/v1/")) {
             assertConforms(method, raw.uri().getPath(), body, response);
         }

@@ -2,6 +2,7 @@ package dev.troth.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.cli.CommandRunner;
 import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.Cluster;
@@ -32,6 +33,7 @@ class RulesVersion2ClientTest {
     static void startCluster() throws IOException {
         temporary = TemporaryCluster.create(new ClusterSpec(2, List.of(3)).withRules(Rules.VERSION_2));
         cluster = temporary.getCluster();
+        BlockTimeFreeze.installAgent(cluster);
         cluster.start();
         commands = new CommandRunner(cluster.getDirectory());
     }
@@ -52,11 +54,13 @@ class RulesVersion2ClientTest {
         commands.succeed("resource put " + line + " --capacity 300MW --product line --agent " + language);
         String token =
                 commands.succeed("token create " + line + " --role agent").strip();
-        commands.succeed("open " + round + " --target 800MW --deadline +10s --window +1h/1h");
-        commands.succeed("pledge %s %s --resource %s --power 850MW".formatted(round, plant, plant));
-        assertThat(commands.succeed("pledge %s %s --resource %s --power 300MW --if-resource %s=500MW --json"
-                        .formatted(round, line, line, plant)))
-                .contains("\"min_kw\":500000");
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            commands.succeed("open " + round + " --target 800MW --deadline +10s --window +1h/1h");
+            commands.succeed("pledge %s %s --resource %s --power 850MW".formatted(round, plant, plant));
+            assertThat(commands.succeed("pledge %s %s --resource %s --power 300MW --if-resource %s=500MW --json"
+                            .formatted(round, line, line, plant)))
+                    .contains("\"min_kw\":500000");
+        }
         Process agent = ExampleAgentTest.startAgent(
                 cluster.getFederationFile(), language, line, token, directory.resolve("cursor"));
         try (BufferedReader output = agent.inputReader()) {

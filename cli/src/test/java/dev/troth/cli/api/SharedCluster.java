@@ -2,6 +2,7 @@ package dev.troth.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ClusterSpec;
@@ -45,6 +46,7 @@ final class SharedCluster implements ParameterResolver {
     private static TemporaryCluster start() {
         try {
             TemporaryCluster temporary = TemporaryCluster.create(new ClusterSpec(2, List.of(3)));
+            BlockTimeFreeze.installAgent(temporary.getCluster());
             temporary.getCluster().start();
             return temporary;
         } catch (IOException e) {

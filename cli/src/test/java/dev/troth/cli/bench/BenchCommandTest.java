@@ -1,17 +1,31 @@
 package dev.troth.cli.bench;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static dev.troth.client.TrothClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.cli.Main;
 import dev.troth.cli.common.ExitStatus;
+import dev.troth.client.TrothClient;
+import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
+import dev.troth.proto.ListRoundsRequest;
+import dev.troth.proto.Round;
 import io.vertx.core.json.JsonObject;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -26,6 +40,7 @@ class BenchCommandTest {
     @BeforeAll
     static void startCluster() throws IOException {
         temporary = TemporaryCluster.create(new ClusterSpec(2, List.of(3)));
+        BlockTimeFreeze.installAgent(temporary.getCluster());
         temporary.getCluster().start();
     }
 
@@ -48,7 +63,10 @@ class BenchCommandTest {
     @Test
     void tracesEachRoundToItsParticipantsAndTheirFeeds() {
         JsonObject report = runBenchmark(
-                "steady --feeds --rate 200 --warmup 1 --seconds 3 --first-pledge-lead 4s --last-pledge-lead 1s");
+                "steady --feeds --rate 200 --warmup 1 --seconds 3 --first-pledge-lead 4s --last-pledge-lead 1s",
+                rounds -> rounds.stream()
+                        .anyMatch(round ->
+                                round.getPledgedKw() >= round.getTerms().getTargetKw()));
 
         JsonObject trace = report.getJsonObject("trace").getJsonObject("all");
         assertThat(trace.getInteger("rounds")).isEqualTo(report.getInteger("rounds"));
@@ -61,7 +79,9 @@ class BenchCommandTest {
 
     @Test
     void sharedCapacityIsCommittedExactlyOnceWhileAnOrganizationIsPaused() {
-        JsonObject report = runBenchmark("gridlock --resources 4 --pause-seconds 5 --rate 20 --warmup 1");
+        JsonObject report = runBenchmark(
+                "gridlock --resources 4 --pause-seconds 5 --rate 20 --warmup 1",
+                rounds -> countRounds(rounds, 40_000, 1) == 60 && countRounds(rounds, 10_000, 2) == 60);
 
         // Two resources are each needed by 30 rounds, and two are each offered to 30 rounds that do not need them.
         JsonObject blocked = report.getJsonObject("other_rounds").getJsonObject("blocked");
@@ -89,7 +109,10 @@ class BenchCommandTest {
 
     @Test
     void timesEveryPathAndChecksItsAnswer() {
-        JsonObject report = runBenchmark("paths --seconds 1 --rates 20 --round-sizes 70 --open-rounds 30");
+        JsonObject report = runBenchmark(
+                "paths --seconds 1 --rates 20 --round-sizes 70 --open-rounds 30",
+                rounds -> rounds.stream()
+                        .anyMatch(round -> round.getId().contains("closing70") && round.getPledgeCount() == 70));
 
         assertThat(report.fieldNames()).contains("stream_highest", "unary_at_20", "http_at_20", "open_round_70");
         assertThat(report.getJsonObject("finalized_round_70").getDouble("bundle_http_ms"))
@@ -104,6 +127,47 @@ class BenchCommandTest {
 
         assertThat(output.toString()).isEmpty();
         assertThat(errors.toString()).contains("--rate=0 must be from 1 to", "--organizations describes a new cluster");
+    }
+
+    /** No deadline passes until the benchmark's undecided rounds, as their homes list them, satisfy {@code isSetUp}. */
+    private JsonObject runBenchmark(String arguments, Predicate<List<Round>> isSetUp) {
+        Cluster cluster = temporary.getCluster();
+        List<TrothClient> clients = cluster.getOrganizations().stream()
+                .map(organization -> TrothClient.newBuilder()
+                        .setUrls(organization.getUrls())
+                        .setCaFile(cluster.getCaFile())
+                        .setToken(organization.adminToken())
+                        .setFederation(cluster.getFederation())
+                        .build())
+                .toList();
+        CompletableFuture<JsonObject> report;
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            Set<String> earlierIds = listOwnRounds(clients).map(Round::getId).collect(Collectors.toSet());
+            report = CompletableFuture.supplyAsync(() -> runBenchmark(arguments), Thread.ofPlatform()::start);
+            while (!report.isDone()
+                    && !isSetUp.test(listOwnRounds(clients)
+                            .filter(round -> !earlierIds.contains(round.getId()))
+                            .toList())) {
+                sleepUninterruptibly(Duration.ofMillis(100));
+            }
+        } finally {
+            clients.forEach(TrothClient::close);
+        }
+        return report.join();
+    }
+
+    private static Stream<Round> listOwnRounds(List<TrothClient> clients) {
+        var request = ListRoundsRequest.newBuilder().setLimit(1000).build();
+        return IntStream.range(0, clients.size())
+                .boxed()
+                .flatMap(index -> await(clients.get(index).listRounds(request)).getRoundsList().stream()
+                        .filter(round -> round.getId().startsWith(ClusterSpec.formatOrganizationId(index))));
+    }
+
+    private static long countRounds(List<Round> rounds, long targetKw, int pledgeCount) {
+        return rounds.stream()
+                .filter(round -> round.getTerms().getTargetKw() == targetKw && round.getPledgeCount() == pledgeCount)
+                .count();
     }
 
     private JsonObject runBenchmark(String arguments) {

@@ -5,6 +5,7 @@ import static dev.troth.client.TrothClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ListBlocksRequest;
@@ -12,6 +13,7 @@ import dev.troth.proto.Role;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -19,15 +21,25 @@ import org.openqa.selenium.Keys;
 class ConsoleEffectsTest extends ConsoleScenario {
     private static final String ALWAYS = "{'participants_at_least': 1}";
 
+    private BlockTimeFreeze freeze;
+
+    @AfterEach
+    void endFreeze() {
+        if (freeze != null) {
+            freeze.close();
+        }
+    }
+
     @Test
     void showsWhatRemainsInEveryViewAfterAnOperatorDeclines() {
         putResource(home, "battery");
         putResource(home, "mill");
         putResource(participant, "factory");
-        String roundId = openRound("trip", measureTimeForPledges("trip"));
-        submitPledge(home, roundId, "org-01:battery", 40_000, "{'requires_pledge': 'org-02:factory'}");
-        submitPledge(home, roundId, "org-01:mill", 20_000, ALWAYS);
-        submitPledge(participant, roundId, "org-02:factory", 25_000, ALWAYS);
+        String roundId = openClosingRound("trip", id -> {
+            submitPledge(home, id, "org-01:battery", 40_000, "{'requires_pledge': 'org-02:factory'}");
+            submitPledge(home, id, "org-01:mill", 20_000, ALWAYS);
+            submitPledge(participant, id, "org-02:factory", 25_000, ALWAYS);
+        });
         signIn(PARTICIPANT, createToken(participant, "night-shift", Role.ROLE_OPERATOR));
         browser.setFragment("#/rounds/" + roundId);
         browser.waitForText("#committed", "Committed 85 MW No loss reported");
@@ -75,10 +87,11 @@ class ConsoleEffectsTest extends ConsoleScenario {
     void showsDeferredEffectsThatThenAreLateOrExpire() {
         List.of("anchor", "dependent", "short-anchor", "short-dependent").forEach(name -> putResource(home, name));
         List.of("line", "short-line").forEach(name -> putResource(participant, name));
-        Duration timeForPledges = measureTimeForPledges("deferred").multipliedBy(2);
-        Instant deadline = Instant.now().plus(timeForPledges);
+        Duration shortWindow = Duration.ofSeconds(20);
+        freeze = BlockTimeFreeze.begin(cluster);
+        Instant deadline = Instant.now().plus(TIME_TO_DEADLINE);
         String longId = openRound("long", deadline, deadline, Duration.ofHours(1));
-        String shortId = openRound("short", deadline, deadline, timeForPledges);
+        String shortId = openRound("short", deadline, deadline, shortWindow);
         for (String prefix : List.of("", "short-")) {
             String roundId = prefix.isEmpty() ? longId : shortId;
             submitPledge(participant, roundId, "org-02:" + prefix + "line", 5_000, ALWAYS);
@@ -92,6 +105,11 @@ class ConsoleEffectsTest extends ConsoleScenario {
         }
 
         runWhilePaused(cluster.getOrganization(PARTICIPANT).replicas(), () -> {
+            // The home closes both rounds, and then their grace period ends within the short window.
+            freeze.advanceTo(deadline);
+            browser.setFragment("#/rounds/" + shortId);
+            browser.waitForText("main", "Waiting for org-02");
+            freeze.advanceTo(deadline.plus(shortWindow.dividedBy(2)));
             browser.setFragment("#/rounds/" + longId);
             browser.waitForText(
                     "main",
@@ -100,7 +118,8 @@ class ConsoleEffectsTest extends ConsoleScenario {
                     "org-02:line Deferred Not issued until the organizations that it rests on confirm Not told to act");
             browser.setFragment("#/resources/dependent");
             browser.waitForText("#holders", "10 MW Consumed Not issued");
-            sleepUninterruptibly(Duration.between(Instant.now(), deadline.plus(timeForPledges)));
+            freeze.close();
+            sleepUninterruptibly(Duration.between(Instant.now(), deadline.plus(shortWindow)));
         });
 
         browser.waitForText("#holders", "10 MW Consumed Issued late");
@@ -115,10 +134,12 @@ class ConsoleEffectsTest extends ConsoleScenario {
     @Test
     void declinesBeforeTheOutcomeWhileTheHomeIsPaused() {
         putResource(participant, "pump");
-        String roundId = openRound("early", measureTimeForPledges("early"));
+        freeze = BlockTimeFreeze.begin(cluster);
+        String roundId = openRound("early", TIME_TO_DEADLINE);
         submitPledge(participant, roundId, "org-02:pump", 70_000, ALWAYS);
 
         runWhilePaused(cluster.getOrganization(HOME).replicas(), () -> {
+            freeze.close();
             signIn(PARTICIPANT, createToken(participant, "day-shift", Role.ROLE_OPERATOR));
             browser.setFragment("#/rounds/" + roundId);
             browser.waitForText("h1", "Deadline passed");
@@ -133,8 +154,7 @@ class ConsoleEffectsTest extends ConsoleScenario {
     @Test
     void neverPresentsAnUnreportedLossAsCommitted() {
         putResource(home, "kiln");
-        String roundId = openRound("old-rules", measureTimeForPledges("old-rules"));
-        submitPledge(home, roundId, "org-01:kiln", 70_000, ALWAYS);
+        String roundId = openClosingRound("old-rules", id -> submitPledge(home, id, "org-01:kiln", 70_000, ALWAYS));
         browser.setFragment("#/rounds/" + roundId);
         browser.waitForText("#pledges", "No response");
         // This is the API's view of a version 1 round, whose home never reports what remains.

@@ -4,13 +4,13 @@ import static dev.troth.client.TrothClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
-import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.OpenRoundRequest;
@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.Timeout;
 abstract class ConsoleScenario {
     static final String HOME = "org-01";
     static final String PARTICIPANT = "org-02";
+    static final Duration TIME_TO_DEADLINE = Duration.ofSeconds(5);
 
     @AutoClose
     static Browser browser;
@@ -61,6 +63,7 @@ abstract class ConsoleScenario {
         browser = Browser.start();
         temporaryCluster = TemporaryCluster.create(new ClusterSpec(2, List.of(3)));
         cluster = temporaryCluster.getCluster();
+        BlockTimeFreeze.installAgent(cluster);
         cluster.start();
         home = createClient(HOME);
         participant = createClient(PARTICIPANT);
@@ -105,22 +108,13 @@ abstract class ConsoleScenario {
                 .build()));
     }
 
-    /**
-     * Returns a time to the deadline that suits this machine: a multiple of what a round with a pledge from each
-     * organization takes to set up now. That also warms up the replicas.
-     */
-    static Duration measureTimeForPledges(String roundName) {
-        String name = "rehearsal-of-" + roundName;
-        putResource(home, name);
-        putResource(participant, name);
-        long startNanos = System.nanoTime();
-        String roundId = openRound(name, Duration.ofDays(1));
-        submitPledge(home, roundId, HOME + ":" + name, 1, "{'participants_at_least': 1}");
-        submitPledge(participant, roundId, PARTICIPANT + ":" + name, 1, "{'participants_at_least': 1}");
-        Duration setupTime = Duration.ofNanos(System.nanoTime() - startNanos);
-        await(home.cancelRound(
-                CancelRoundRequest.newBuilder().setRoundId(roundId).build()));
-        return setupTime.multipliedBy(10).plusSeconds(5);
+    /** Opens a round that closes soon, and no earlier than {@code setUp} returns. It receives the round's id. */
+    static String openClosingRound(String name, Consumer<String> setUp) {
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            String roundId = openRound(name, TIME_TO_DEADLINE);
+            setUp.accept(roundId);
+            return roundId;
+        }
     }
 
     /** Opens a round for 60 MW with an hour of delivery, an hour after its deadline, and returns its id. */

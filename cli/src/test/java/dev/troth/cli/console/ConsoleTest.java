@@ -230,11 +230,12 @@ class ConsoleTest extends ConsoleScenario {
         putResource(home, "battery");
         putResource(home, "cement");
         putResource(participant, "factory");
-        String roundId = openRound("outcome", measureTimeForPledges("outcome"));
-        submitPledge(home, roundId, "org-01:battery", 40_000, "{'requires_pledge': 'org-02:factory'}");
-        submitPledge(home, roundId, "org-01:cement", 10_000, "{'total_at_least_kw': 90000}");
-        submitPledge(participant, roundId, "org-02:factory", 25_000, "{'requires_resource': 'org-01:battery'}");
-        cluster.getOrganization(PARTICIPANT).replicas().forEach(ClusterReplica::kill);
+        String roundId = openClosingRound("outcome", id -> {
+            submitPledge(home, id, "org-01:battery", 40_000, "{'requires_pledge': 'org-02:factory'}");
+            submitPledge(home, id, "org-01:cement", 10_000, "{'total_at_least_kw': 90000}");
+            submitPledge(participant, id, "org-02:factory", 25_000, "{'requires_resource': 'org-01:battery'}");
+            cluster.getOrganization(PARTICIPANT).replicas().forEach(ClusterReplica::kill);
+        });
         try {
             browser.setFragment("#/rounds/" + roundId);
             browser.waitForText("main", "Closing", "Waiting for org-02 (unreachable).", "org-02 Answer outstanding");
@@ -266,9 +267,10 @@ class ConsoleTest extends ConsoleScenario {
     void showsTheShortfallAndTheFailedConditionsOfAnAbortedRound() {
         putResource(home, "pump");
         putResource(home, "kiln");
-        String roundId = openRound("short", measureTimeForPledges("short"));
-        submitPledge(home, roundId, "org-01:pump", 45_000, "{'participants_at_least': 1}");
-        submitPledge(home, roundId, "org-01:kiln", 30_000, "{'requires_resource': 'org-02:line'}");
+        String roundId = openClosingRound("short", id -> {
+            submitPledge(home, id, "org-01:pump", 45_000, "{'participants_at_least': 1}");
+            submitPledge(home, id, "org-01:kiln", 30_000, "{'requires_resource': 'org-02:line'}");
+        });
         browser.setFragment("#/rounds/" + roundId);
 
         browser.waitForText("main", "Aborted: target not met", "45 MW held, 15 MW short of the target");

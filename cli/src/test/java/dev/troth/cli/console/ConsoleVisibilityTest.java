@@ -2,6 +2,7 @@ package dev.troth.cli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.proto.Role;
 import java.time.Duration;
@@ -106,16 +107,22 @@ class ConsoleVisibilityTest extends ConsoleScenario {
     @Test
     void showsTheAmountsThatConditionsRequire() {
         List.of("base", "strict", "lenient", "large").forEach(name -> putResource(home, name));
-        String roundId = openRound(
-                "amounts",
-                Instant.now().plus(measureTimeForPledges("amounts").multipliedBy(2)),
-                Instant.now().plus(Duration.ofDays(1)),
-                Duration.ofHours(1));
-        submitPledge(home, roundId, "base", "{'resource': 'org-01:base', 'kw': 40000}");
-        submitPledge(home, roundId, "org-01:strict", 10_000, "{'requires_pledge': 'org-01:base'}");
-        submitPledge(home, roundId, "org-01:lenient", 70_000, "{'requires_pledge': 'org-01:base', 'min_kw': 20000}");
-        submitPledge(home, roundId, "org-01:large", 10_000, "{'requires_resource': 'org-01:base', 'min_kw': 30000}");
-        submitPledge(home, roundId, "smaller", "{'resource': 'org-01:base', 'kw': 20000, 'replaces': 'org-01:base'}");
+        String roundId;
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            roundId = openRound(
+                    "amounts",
+                    Instant.now().plus(TIME_TO_DEADLINE),
+                    Instant.now().plus(Duration.ofDays(1)),
+                    Duration.ofHours(1));
+            submitPledge(home, roundId, "base", "{'resource': 'org-01:base', 'kw': 40000}");
+            submitPledge(home, roundId, "org-01:strict", 10_000, "{'requires_pledge': 'org-01:base'}");
+            submitPledge(
+                    home, roundId, "org-01:lenient", 70_000, "{'requires_pledge': 'org-01:base', 'min_kw': 20000}");
+            submitPledge(
+                    home, roundId, "org-01:large", 10_000, "{'requires_resource': 'org-01:base', 'min_kw': 30000}");
+            submitPledge(
+                    home, roundId, "smaller", "{'resource': 'org-01:base', 'kw': 20000, 'replaces': 'org-01:base'}");
+        }
         browser.setFragment("#/rounds/" + roundId);
 
         browser.waitForText(
@@ -137,11 +144,13 @@ class ConsoleVisibilityTest extends ConsoleScenario {
         putResource(home, "contested");
         Instant windowStart = Instant.now().plus(Duration.ofHours(2));
         String later = openRound("later", Instant.now().plus(Duration.ofHours(1)), windowStart, Duration.ofHours(1));
-        String earlier = openRound(
-                "earlier", Instant.now().plus(measureTimeForPledges("earlier")), windowStart, Duration.ofHours(1));
-        String terms = "{'resource': 'org-01:contested', 'kw': 100000, 'escrow': 'SHARED'}";
-        submitPledge(home, earlier, "winner", terms);
-        submitPledge(home, later, "loser", terms);
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            String earlier =
+                    openRound("earlier", Instant.now().plus(TIME_TO_DEADLINE), windowStart, Duration.ofHours(1));
+            String terms = "{'resource': 'org-01:contested', 'kw': 100000, 'escrow': 'SHARED'}";
+            submitPledge(home, earlier, "winner", terms);
+            submitPledge(home, later, "loser", terms);
+        }
         browser.setFragment("#/resources/contested");
 
         browser.waitForText("#holders", "org-01:loser 100 MW Shared, does not fit", "100 MW Consumed Issued");

@@ -8,6 +8,7 @@ import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.cli.Main;
 import dev.troth.cli.openadr.TestVen.Response;
 import dev.troth.client.TrothClient;
@@ -79,6 +80,7 @@ class OpenAdrTest {
         ports = PortRange.reserve(1);
         temporaryCluster = TemporaryCluster.create(new ClusterSpec(1, List.of(3)).withRules(Rules.VERSION_2));
         cluster = temporaryCluster.getCluster();
+        BlockTimeFreeze.installAgent(cluster);
         cluster.start();
         admin = createClientBuilder().build();
         agentToken = await(admin.createToken(CreateTokenRequest.newBuilder()
@@ -89,25 +91,27 @@ class OpenAdrTest {
         RESOURCES.forEach(name -> putResource(name, "shed"));
         putResource("heater", "absorb");
 
-        long deadlineMillis = System.currentTimeMillis() + 10_000;
-        openRound("first", deadlineMillis, 0, 1);
-        openRound("overlapping", deadlineMillis + 500, 1800, 1);
-        openRound("evening", deadlineMillis, 10_000, 1);
-        openRound("aborting", deadlineMillis, 20_000, 1_000_000);
-        await(admin.submitPledge(createPledge("first", "f1", "factory", 40_000)));
-        await(admin.submitPledge(createPledge("overlapping", "f2", "factory", 10_000)));
-        await(admin.submitPledge(createPledge("evening", "f3", "factory", 5_000)));
-        await(admin.submitPledge(createPledge("aborting", "f4", "factory", 1_000)));
-        await(admin.submitPledge(createPledge("first", "p1", "pump", 300)));
-        await(admin.submitPledge(createPledge("evening", "p2", "pump", 200)));
-        await(admin.submitPledge(createPledge("evening", "l1", "line", 1)));
-        var dependent = createPledge("evening", "k1", "kiln", 1).toBuilder();
-        dependent.getTermsBuilder().getConditionBuilder().setRequiresPledge(toId("l1"));
-        await(admin.submitPledge(dependent.build()));
-        IntStream.range(0, FLEET_EFFECT_COUNT)
-                .mapToObj(index -> admin.submitPledge(createPledge("first", "v" + index, "fleet", 1)))
-                .toList()
-                .forEach(TrothClient::await);
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            long deadlineMillis = System.currentTimeMillis() + 10_000;
+            openRound("first", deadlineMillis, 0, 1);
+            openRound("overlapping", deadlineMillis + 500, 1800, 1);
+            openRound("evening", deadlineMillis, 10_000, 1);
+            openRound("aborting", deadlineMillis, 20_000, 1_000_000);
+            await(admin.submitPledge(createPledge("first", "f1", "factory", 40_000)));
+            await(admin.submitPledge(createPledge("overlapping", "f2", "factory", 10_000)));
+            await(admin.submitPledge(createPledge("evening", "f3", "factory", 5_000)));
+            await(admin.submitPledge(createPledge("aborting", "f4", "factory", 1_000)));
+            await(admin.submitPledge(createPledge("first", "p1", "pump", 300)));
+            await(admin.submitPledge(createPledge("evening", "p2", "pump", 200)));
+            await(admin.submitPledge(createPledge("evening", "l1", "line", 1)));
+            var dependent = createPledge("evening", "k1", "kiln", 1).toBuilder();
+            dependent.getTermsBuilder().getConditionBuilder().setRequiresPledge(toId("l1"));
+            await(admin.submitPledge(dependent.build()));
+            IntStream.range(0, FLEET_EFFECT_COUNT)
+                    .mapToObj(index -> admin.submitPledge(createPledge("first", "v" + index, "fleet", 1)))
+                    .toList()
+                    .forEach(TrothClient::await);
+        }
         List.of("first", "overlapping", "evening", "aborting").forEach(name -> await(admin.awaitOutcome(toId(name))));
 
         authority = new CertificateBuilder()
@@ -415,8 +419,10 @@ class OpenAdrTest {
     }
 
     private void issueEffect(String name, long offsetSeconds) {
-        openRound(name, System.currentTimeMillis() + 4_000, offsetSeconds, 1);
-        await(admin.submitPledge(createPledge(name, name, "mill", 1)));
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            openRound(name, System.currentTimeMillis() + 4_000, offsetSeconds, 1);
+            await(admin.submitPledge(createPledge(name, name, "mill", 1)));
+        }
         await(admin.awaitOutcome(toId(name)));
     }
 
