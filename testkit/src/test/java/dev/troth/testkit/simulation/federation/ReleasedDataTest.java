@@ -49,15 +49,15 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts replicas on the data directories that release 0.1.0 wrote: Raft logs, archives and RocksDB. If this test fails,
- * the change makes released data unreadable. The fixture never changes.
+ * Starts replicas on the data directories that each release wrote: Raft logs, archives and RocksDB. If this test fails,
+ * the change makes released data unreadable. The fixtures never change.
  */
 class ReleasedDataTest {
-    private static final Path FIXTURE_FILE = Path.of("src/test/fixtures/data-0.1.0.zip");
     private static final String HOME = "org-1";
     private static final String PARTICIPANT = "org-2";
     private static final String SETTLED_ROUND = "org-1:settled";
@@ -69,13 +69,15 @@ class ReleasedDataTest {
     @TempDir
     Path directory;
 
-    @Test
-    void resumesFromTheCheckpointTheArchiveAndTheRaftLog() throws IOException {
-        if (Boolean.getBoolean("troth.fixtures.write") && Files.notExists(FIXTURE_FILE)) {
-            writeFixture(directory.resolve("written"));
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void resumesFromTheCheckpointTheArchiveAndTheRaftLog(String release) throws IOException {
+        Path fixtureFile = Path.of("src/test/fixtures/data-" + release + ".zip");
+        if (Boolean.getBoolean("troth.fixtures.write") && Files.notExists(fixtureFile)) {
+            writeFixture(directory.resolve("written"), fixtureFile);
         }
         Path root = directory.resolve("released");
-        try (FileSystem zip = FileSystems.newFileSystem(FIXTURE_FILE)) {
+        try (FileSystem zip = FileSystems.newFileSystem(fixtureFile)) {
             copyFiles(zip.getPath("/"), root);
         }
         markIndexesDurable(root);
@@ -140,7 +142,7 @@ class ReleasedDataTest {
     }
 
     /** The restart moves RocksDB's first rows from its write-ahead log to a table file. */
-    private static void writeFixture(Path root) throws IOException {
+    private static void writeFixture(Path root, Path fixtureFile) throws IOException {
         try (var cluster = new MountedCluster(root, Duration.ZERO)) {
             for (int count = 0; count < LOG_OPTIONS.snapshotInterval(); count++) {
                 cluster.call(PARTICIPANT, putResource("plant"));
@@ -159,8 +161,8 @@ class ReleasedDataTest {
             cluster.stallExecutor("archive");
             cluster.call(PARTICIPANT, submit("logged"));
         }
-        Files.createDirectories(FIXTURE_FILE.getParent());
-        try (FileSystem zip = FileSystems.newFileSystem(FIXTURE_FILE, Map.of("create", "true"))) {
+        Files.createDirectories(fixtureFile.getParent());
+        try (FileSystem zip = FileSystems.newFileSystem(fixtureFile, Map.of("create", "true"))) {
             copyFiles(root, zip.getPath("/"));
         }
     }

@@ -1,0 +1,37 @@
+package dev.troth.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.cli.CommandRunner.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Release 0.2.0 wrote the backup in two runs, before and after a key rotation. The fixture never changes. */
+class ReleasedBackupTest {
+    private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures/backup-0.2.0");
+
+    @Test
+    void restoresAndReplaysToTheStateThatTheReleaseComputed(@TempDir Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(FIXTURE_DIRECTORY)) {
+            for (Path path : paths.skip(1).toList()) {
+                Files.copy(path, directory.resolve(FIXTURE_DIRECTORY.relativize(path)));
+            }
+        }
+        Path replica = directory.resolve("org-01/replica-1");
+
+        Result restore = CommandRunner.runExactly("backup restore " + directory.resolve("backup") + " " + replica);
+        Result replay = CommandRunner.runExactly("audit replay --federation " + directory.resolve("federation.json")
+                + " --archive " + replica.resolve("data/archive"));
+
+        assertThat(restore.out()).as("%s", restore).contains("restored 27 blocks");
+        assertThat(replay.exitStatus()).as("%s", replay).isZero();
+        assertThat(replay.out())
+                .contains(
+                        "header bf42c6dcf44b0ebce32dd2eb5368a885fe536f4b3b2c068b6604d7c31aecee77",
+                        "state digest b8df0858283679906fa1dfe2026d17e56ef194fd85ce1382bbc0cc4b3d027596");
+    }
+}
