@@ -32,11 +32,17 @@ public final class ActorTable<T extends Actor> {
      */
     private @Nullable Actor[] slots = new Actor[MIN_SLOTS_PER_ACTOR];
 
+    /** The last actor that {@link #peek} loaded, because one request peeks several times. It is never resident. */
+    private @Nullable T lastPeeked;
+
     public ActorTable(Function<String, @Nullable T> retiredLoader) {
         this.retiredLoader = retiredLoader;
     }
 
     public void add(T actor) {
+        if (lastPeeked != null && lastPeeked.getId().equals(actor.getId())) {
+            lastPeeked = null;
+        }
         resident.put(actor.getId(), actor);
         if (slots.length < resident.size() * MIN_SLOTS_PER_ACTOR) {
             slots = new Actor[2 * slots.length];
@@ -84,10 +90,16 @@ public final class ActorTable<T extends Actor> {
         return actor;
     }
 
-    /** Returns the actor for reading only, without retaining it. */
+    /** Returns the actor for reading only, without making it resident. */
     public @Nullable T peek(String id) {
         T actor = findResident(id);
-        return actor != null ? actor : loadRetired(id);
+        if (actor != null) {
+            return actor;
+        }
+        if (lastPeeked == null || !lastPeeked.getId().equals(id)) {
+            lastPeeked = loadRetired(id);
+        }
+        return lastPeeked;
     }
 
     /** Returns the actors that have not retired, ascending by id. */

@@ -201,7 +201,7 @@ final class Dispatcher {
         // The view includes the home's own participation, which learns of the change by a message.
         deliverLocalMessages();
         return new CommandResult.OfRound(RoundSnapshot.summarize(
-                actors, Objects.requireNonNull(actors.participations.getTable().peek(roundId))));
+                actors, Objects.requireNonNull(actors.participations.getTable().find(roundId))));
     }
 
     /** Every conflict is logged. The other conflicts are refused pledges and terms, which their resource's log holds. */

@@ -2,6 +2,7 @@ package dev.troth.core.machine;
 
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createResponse;
@@ -19,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.BlockOutput;
+import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.RoundView;
 import dev.troth.proto.Block;
 import dev.troth.proto.Command;
@@ -122,6 +124,21 @@ class LargeRowTest extends Scenario {
     }
 
     @Test
+    void executesRepeatsOfOpenRoundWithOneReadOfEachRow() {
+        openRound("home:other", createRoundTerms(1));
+        settleRound(1, NODE_COUNT);
+        federation.storeCheckpoints();
+        PreparedInput input = prepareCommands(IntStream.range(0, 1_000)
+                .mapToObj(index -> createOpen(index % 2 == 0 ? ROUND : "home:other", createRoundTerms(1)))
+                .toList());
+        StateMachine machine = StateMachine.load(createCountingStore());
+        readKeyCount = 0;
+
+        assertThat(machine.execute(input).results().getFirst()).hasOnlyElementsOfType(CommandResult.OfRound.class);
+        assertThat(readKeyCount).isEqualTo(4);
+    }
+
+    @Test
     void readsARefusedPledgeOnceForRepeatedReferencesAndDropsItsCondition() {
         storeRefusedPledge();
         PledgeTerms.Builder terms = createFirm(PLANT, 1).setCondition(repeatLeaf(requirePledge("home:late"), 1_023));
@@ -183,17 +200,20 @@ class LargeRowTest extends Scenario {
         return home.executeBlock(federation.getTimeMillis(), List.of(), List.of(batch), /* checkpoint= */ true);
     }
 
-    private PreparedInput prepareCommands(List<Command> commands) {
-        StateReader countingStore = (StateReader) Proxy.newProxyInstance(
+    private StateReader createCountingStore() {
+        return (StateReader) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {StateReader.class}, (_, method, arguments) -> {
                     readKeyCount += arguments[0] instanceof List<?> keys ? keys.size() : 1;
                     return method.invoke(home.store, arguments);
                 });
+    }
+
+    private PreparedInput prepareCommands(List<Command> commands) {
         Block block = Block.newBuilder()
                 .setRulesVersion(initialRules.getVersion())
-                .addCommandBatches(CommandBatch.newBuilder().addAllCommands(commands))
+                .addCommandBatches(CommandBatch.newBuilder().setCaller(OPERATOR).addAllCommands(commands))
                 .build();
-        return InputPreparer.prepare("home", countingStore, 1_000, block, List.of(), 0);
+        return InputPreparer.prepare("home", createCountingStore(), 1_000, block, List.of(), 0);
     }
 
     private static PledgeTerms.Builder createTerms(int nodeCount) {
