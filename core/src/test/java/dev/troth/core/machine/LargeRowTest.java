@@ -203,7 +203,7 @@ class LargeRowTest extends Scenario {
     private StateReader createCountingStore() {
         return (StateReader) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {StateReader.class}, (_, method, arguments) -> {
-                    readKeyCount += arguments[0] instanceof List<?> keys ? keys.size() : 1;
+                    readKeyCount += arguments != null && arguments[0] instanceof List<?> keys ? keys.size() : 1;
                     return method.invoke(home.store, arguments);
                 });
     }
