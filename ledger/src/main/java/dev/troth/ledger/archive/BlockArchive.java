@@ -5,10 +5,13 @@ import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * delays an append, except at a segment boundary or in a damaged segment.
  *
  * <p>A segment is synced before its successor is created, so only the last one can have a torn tail, and opening scans
- * no other.
+ * no other. Whatever is not known to be synced, and every repair, counts only once it has been read from the device.
  */
 public final class BlockArchive implements AutoCloseable {
     /** The archive's subdirectory of a replica's data directory. */
@@ -26,13 +29,14 @@ public final class BlockArchive implements AutoCloseable {
     public static final int FULL_RECORD_SIZE = 32 << 10;
 
     private static final int BLOCKS_PER_SEGMENT = 16_384;
+    private static final int COPY_BUFFER_SIZE = 1 << 20;
 
     private final Disk disk;
     private final int blocksPerSegment;
     private final RecordWriter writer = new RecordWriter();
-
-    /** Opening a file creates it, so readers look here first. */
-    private final Set<String> fileNames = ConcurrentHashMap.newKeySet();
+    private final SegmentFiles files;
+    private final DamagedHeights damage;
+    private final DamageMarkers markers;
 
     /** Guards {@code tailFile} against being closed during a sync. Taken after the monitor of this object. */
     private final Object syncLock = new Object();
@@ -45,30 +49,28 @@ public final class BlockArchive implements AutoCloseable {
     private volatile long height;
     private volatile long syncedHeight;
 
-    /** The last full segment whose index had to be rebuilt. */
-    private @Nullable SegmentIndex rebuiltIndex;
-
     BlockArchive(Disk disk, int blocksPerSegment, boolean writable) {
         this.disk = disk;
         this.blocksPerSegment = blocksPerSegment;
+        List<String> fileNames = disk.listFiles();
+        files = new SegmentFiles(disk, fileNames);
+        damage = new DamagedHeights(blocksPerSegment);
+        markers = new DamageMarkers(disk, blocksPerSegment);
         Segment tail = Segment.fromHeight(1, blocksPerSegment);
-        for (String name : disk.listFiles()) {
-            fileNames.add(name);
+        for (String name : fileNames) {
             tail = Objects.requireNonNullElse(Segment.fromLogName(name, blocksPerSegment), tail);
         }
         tailIndex = new SegmentIndex(tail, List.of());
-        if (fileNames.contains(tail.getLogName())) {
-            try (DiskFile file = disk.open(tail.getLogName())) {
-                TailRecovery recovery = TailRecovery.scan(file, tail);
-                tailIndex = recovery.index();
-                height = recovery.height();
-                tailEndPosition = recovery.endPosition();
-            }
+        if (files.hasLog(tail)) {
+            TailRecovery recovery = recoverTail(tail, writable);
+            tailIndex = recovery.index();
+            height = recovery.height();
+            tailEndPosition = recovery.endPosition();
         }
         if (writable) {
-            DiskFile file = createFile(tail.getLogName());
+            findKnownDamage();
+            DiskFile file = files.openLog(tail);
             file.truncate(tailEndPosition);
-            // A process that crashed may have left blocks that are readable and not yet durable.
             file.sync();
             disk.syncDirectory();
             tailFile = file;
@@ -114,10 +116,13 @@ public final class BlockArchive implements AutoCloseable {
 
     /** Makes every block appended before this call durable. */
     public void sync() {
+        long appendedHeight = height;
+        restoreUnlinkedTail();
         synchronized (syncLock) {
-            long appendedHeight = height;
             getTailFile().sync();
-            syncedHeight = appendedHeight;
+            if (appendedHeight > syncedHeight) {
+                syncedHeight = appendedHeight;
+            }
         }
     }
 
@@ -127,6 +132,8 @@ public final class BlockArchive implements AutoCloseable {
      */
     public synchronized void advanceTo(long certifiedHeight) {
         if (certifiedHeight > height) {
+            damage.addMissing(height + 1, certifiedHeight);
+            storeMarkers();
             moveTailTo(certifiedHeight);
             height = certifiedHeight;
             sync();
@@ -137,10 +144,10 @@ public final class BlockArchive implements AutoCloseable {
     public ArchivedBlock read(long blockHeight) {
         Segment segment = getSegment(blockHeight);
         ArchivedBlock block = null;
-        if (fileNames.contains(segment.getLogName())) {
+        if (files.hasLog(segment)) {
             // A handle of its own keeps an interrupted reader from closing the writer's channel.
-            try (DiskFile file = disk.open(segment.getLogName())) {
-                block = readFromSegment(file, segment, blockHeight);
+            try (DiskFile file = files.openLog(segment)) {
+                block = findRecord(file, segment, blockHeight, position -> Records.read(file, position, blockHeight));
             }
         }
         if (block == null) {
@@ -150,23 +157,97 @@ public final class BlockArchive implements AutoCloseable {
     }
 
     /** Durably replaces a lost block. The caller has verified {@code block}; see {@link ArchivedBlocks#verifyContent}. */
-    public synchronized void repair(long blockHeight, ArchivedBlock block) {
-        Segment segment = getSegment(blockHeight);
-        checkHeight(block, blockHeight);
+    public void repair(long blockHeight, ArchivedBlock block) {
+        repairAll(blockHeight, List.of(block));
+    }
+
+    /** Repairs consecutive blocks. Throws {@link UncheckedIOException} if the device does not return them afterwards. */
+    public synchronized void repairAll(long firstHeight, List<ArchivedBlock> blocks) {
+        storeMarkers();
         // Recovery must not truncate a torn record that precedes the repair, so none may be unsynced.
         sync();
-        if (segment.equals(tailIndex.getSegment())) {
-            appendToTail(blockHeight, List.of(block));
+        for (int start = 0; start < blocks.size(); ) {
+            Segment segment = getSegment(firstHeight + start);
+            int end = Math.clamp(segment.getLastHeight() - firstHeight + 1, start, blocks.size());
+            List<RecordHeader> headers = writeRepairs(segment, firstHeight + start, blocks.subList(start, end));
+            try (DiskFile file = disk.openUncached(segment.getLogName())) {
+                for (RecordHeader header : headers) {
+                    if (!Records.isIntact(file, header)) {
+                        throw new UncheckedIOException(new IOException(segment.getLogName()
+                                + " does not hold the block at height=" + header.firstHeight() + " after its repair"));
+                    }
+                    damage.markIntact(header.firstHeight());
+                }
+            }
+            start = end;
+        }
+        storeMarkers();
+    }
+
+    /**
+     * Reads a prefix of {@code range}, of about {@code maxBytes}, from the device, and durably records which of its blocks
+     * are damaged. Returns the last height that it has read.
+     */
+    public synchronized long verifyBlocks(HeightRange range, long maxBytes) {
+        Segment segment = getSegment(range.firstHeight());
+        long lastHeight = Math.min(range.lastHeight(), Math.min(segment.getLastHeight(), height));
+        if (lastHeight > syncedHeight) {
             sync();
-            return;
         }
-        try (DiskFile file = createFile(segment.getLogName())) {
-            SegmentIndex index = rebuildIndex(file, segment);
-            index.add(writer.write(file, file.getSize(), blockHeight, syncedHeight, List.of(block)));
-            file.sync();
-            writeIndex(index);
-            disk.syncDirectory();
+        restoreUnlinkedTail();
+        // A missing file is verified as an empty one.
+        files.openLog(segment).close();
+        long next = range.firstHeight();
+        try (DiskFile file = disk.openUncached(segment.getLogName())) {
+            RecordVerifier verifier = new RecordVerifier(file);
+            for (; next <= lastHeight && verifier.getReadBytes() < maxBytes; next++) {
+                long blockHeight = next;
+                if (findRecord(file, segment, blockHeight, position -> verifier.verifyRecord(position, blockHeight))
+                                != null
+                        && (!damage.isDamaged(blockHeight) || isReadable(blockHeight))) {
+                    damage.markIntact(blockHeight);
+                } else {
+                    reportDamage(blockHeight);
+                }
+            }
         }
+        storeMarkers();
+        return next - 1;
+    }
+
+    /** Verifies about {@code maxBytes} of the blocks that share a segment with damage. Returns false if none was left. */
+    public boolean verifySuspectBlocks(long maxBytes) {
+        HeightRange range = damage.findSuspectRange();
+        if (range != null) {
+            verifyBlocks(range, maxBytes);
+        }
+        return range != null;
+    }
+
+    /**
+     * Records that a read of the block has failed, and returns false if that was known. It performs no I/O: the next
+     * verification or repair makes the record durable.
+     */
+    public boolean reportDamage(long blockHeight) {
+        return damage.addDamaged(blockHeight, height);
+    }
+
+    public boolean isDamaged(long blockHeight) {
+        return damage.isDamaged(blockHeight);
+    }
+
+    public long getDamagedCount() {
+        return damage.getDamagedCount();
+    }
+
+    /** Returns the first run of blocks from {@code minHeight} that are known to be damaged, or null. */
+    public @Nullable HeightRange findDamagedRange(long minHeight) {
+        return damage.findDamagedRange(minHeight);
+    }
+
+    /** Returns the first damaged height, or else the first that awaits {@link #verifySuspectBlocks}, or null. */
+    public @Nullable Long findFirstUnrepairedHeight() {
+        return damage.findFirstHeight();
     }
 
     @Override
@@ -179,30 +260,127 @@ public final class BlockArchive implements AutoCloseable {
         }
     }
 
-    private @Nullable ArchivedBlock readFromSegment(DiskFile file, Segment segment, long blockHeight) {
-        SegmentIndex tail = tailIndex;
-        if (segment.equals(tail.getSegment())) {
-            return Records.read(file, tail.getPosition(blockHeight), blockHeight);
-        }
-        if (fileNames.contains(segment.getIndexName())) {
-            try (DiskFile indexFile = disk.open(segment.getIndexName())) {
-                ArchivedBlock block =
-                        Records.read(file, SegmentIndex.readPosition(indexFile, segment, blockHeight), blockHeight);
-                if (block != null) {
-                    return block;
-                }
+    private TailRecovery recoverTail(Segment tail, boolean writable) {
+        try (DiskFile file = files.openLog(tail)) {
+            if (!writable) {
+                return TailRecovery.scan(file, file, tail);
+            }
+            // A process that crashed may have left blocks that are readable and not yet durable. If its sync failed,
+            // this one succeeds without writing them.
+            file.sync();
+            try (DiskFile durableFile = disk.openUncached(tail.getLogName())) {
+                return TailRecovery.scan(file, durableFile, tail);
             }
         }
-        return Records.read(file, rebuildIndex(file, segment).getPosition(blockHeight), blockHeight);
     }
 
-    private synchronized SegmentIndex rebuildIndex(DiskFile file, Segment segment) {
-        SegmentIndex index = rebuiltIndex;
-        if (index == null || !index.getSegment().equals(segment)) {
-            index = new SegmentIndex(segment, Records.scan(file));
-            rebuiltIndex = index;
+    /** Finds the marked segments, the missing ones, and the gaps in the last one, without reading another. */
+    private void findKnownDamage() {
+        markers.listSegments().forEach(segment -> damage.addSuspect(segment, height));
+        Segment tail = tailIndex.getSegment();
+        for (long firstHeight = 1; firstHeight < tail.firstHeight(); firstHeight += blocksPerSegment) {
+            Segment segment = Segment.fromHeight(firstHeight, blocksPerSegment);
+            if (!files.hasLog(segment)) {
+                damage.addMissing(firstHeight, segment.getLastHeight());
+            }
         }
-        return index;
+        for (long blockHeight = tail.firstHeight(); blockHeight <= height; blockHeight++) {
+            if (!tailIndex.hasRecord(blockHeight)) {
+                reportDamage(blockHeight);
+            }
+        }
+        storeMarkers();
+    }
+
+    private void storeMarkers() {
+        markers.storeSegments(damage.listSegments());
+    }
+
+    private boolean isReadable(long blockHeight) {
+        try {
+            read(blockHeight);
+            return true;
+        } catch (CorruptBlockException | UncheckedIOException _) {
+            return false;
+        }
+    }
+
+    private <T> @Nullable T findRecord(
+            DiskFile file, Segment segment, long blockHeight, LongFunction<@Nullable T> reader) {
+        SegmentIndex tail = tailIndex;
+        return segment.equals(tail.getSegment())
+                ? reader.apply(tail.getPosition(blockHeight))
+                : files.findRecord(file, segment, blockHeight, reader);
+    }
+
+    /** Durably appends one record for each block to {@code segment}, and returns their headers. */
+    private List<RecordHeader> writeRepairs(Segment segment, long firstHeight, List<ArchivedBlock> blocks) {
+        boolean isTail = segment.equals(tailIndex.getSegment());
+        List<RecordHeader> headers = new ArrayList<>();
+        try (DiskFile file = files.openLog(segment)) {
+            SegmentIndex index = isTail ? tailIndex : files.rebuildIndex(file, segment);
+            // A scan would skip a record inside the stated extent of a truncated one, and the last page can be one
+            // whose
+            // sync has failed. Recovery has removed both from the tail.
+            long position = isTail
+                    ? tailEndPosition
+                    : Math.ceilDiv(Math.max(file.getSize(), index.getEndPosition()), Records.PAGE_SIZE)
+                            * Records.PAGE_SIZE;
+            for (ArchivedBlock block : blocks) {
+                long blockHeight = firstHeight + headers.size();
+                checkHeight(block, blockHeight);
+                headers.add(writer.write(
+                        isTail ? getTailFile() : file, position, blockHeight, syncedHeight, List.of(block)));
+                index.add(headers.getLast());
+                position = headers.getLast().getEndPosition();
+            }
+            if (isTail) {
+                tailEndPosition = position;
+                sync();
+            } else {
+                file.sync();
+                files.writeIndex(index);
+                // The replaced record can have valid checksums.
+                files.syncIndex(segment);
+                disk.syncDirectory();
+            }
+        }
+        return headers;
+    }
+
+    /** Writes the open tail file under its name again if it was deleted or replaced, since closing it would lose it. */
+    private void restoreUnlinkedTail() {
+        if (isTailLinked()) {
+            return;
+        }
+        synchronized (this) {
+            // A concurrent append can also have caused the difference.
+            if (isTailLinked()) {
+                return;
+            }
+            DiskFile restoredFile = files.openLog(tailIndex.getSegment());
+            ByteBuffer buffer = ByteBuffer.allocate(COPY_BUFFER_SIZE);
+            for (long position = 0; getTailFile().read(position, buffer.clear()) > 0; position += COPY_BUFFER_SIZE) {
+                restoredFile.write(position, buffer.flip());
+            }
+            restoredFile.truncate(tailEndPosition);
+            restoredFile.sync();
+            disk.syncDirectory();
+            synchronized (syncLock) {
+                getTailFile().close();
+                tailFile = restoredFile;
+            }
+        }
+    }
+
+    /** A replacement of the same size is detected after the next append. */
+    private boolean isTailLinked() {
+        synchronized (syncLock) {
+            long size = getTailFile().getSize();
+            try (DiskFile namedFile = files.openLog(tailIndex.getSegment())) {
+                return namedFile.getSize() == size;
+            }
+        }
     }
 
     /** Returns the prefix of {@code blocks} that forms the next record. */
@@ -232,26 +410,14 @@ public final class BlockArchive implements AutoCloseable {
         Segment next = Segment.fromHeight(blockHeight, blocksPerSegment);
         synchronized (syncLock) {
             sync();
-            writeIndex(tailIndex);
-            DiskFile nextFile = createFile(next.getLogName());
+            files.writeIndex(tailIndex);
+            DiskFile nextFile = files.openLog(next);
             disk.syncDirectory();
             getTailFile().close();
             tailFile = nextFile;
             tailEndPosition = 0;
             tailIndex = new SegmentIndex(next, List.of());
         }
-    }
-
-    private void writeIndex(SegmentIndex index) {
-        try (DiskFile file = createFile(index.getSegment().getIndexName())) {
-            index.write(file);
-        }
-    }
-
-    private DiskFile createFile(String name) {
-        DiskFile file = disk.open(name);
-        fileNames.add(name);
-        return file;
     }
 
     private DiskFile getTailFile() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A fixed range of heights, stored in one log file and one index file. */
 record Segment(long firstHeight, int blockCount) {
     private static final Pattern LOG_NAME = Pattern.compile("blocks-(0[0-9]{18})\\.log");
+    private static final Pattern MARKER_NAME = Pattern.compile("damaged-(0[0-9]{18})");
 
     static Segment fromHeight(long height, int blockCount) {
         return new Segment(height - (height - 1) % blockCount, blockCount);
@@ -15,12 +16,25 @@ record Segment(long firstHeight, int blockCount) {
 
     /** Returns null if {@code fileName} is not the name of a log file. */
     static @Nullable Segment fromLogName(String fileName, int blockCount) {
-        Matcher matcher = LOG_NAME.matcher(fileName);
+        return fromName(LOG_NAME, fileName, blockCount);
+    }
+
+    /** Returns null if {@code fileName} is not the name of a damage marker. */
+    static @Nullable Segment fromMarkerName(String fileName, int blockCount) {
+        return fromName(MARKER_NAME, fileName, blockCount);
+    }
+
+    private static @Nullable Segment fromName(Pattern pattern, String fileName, int blockCount) {
+        Matcher matcher = pattern.matcher(fileName);
         return matcher.matches() ? new Segment(Long.parseLong(matcher.group(1)), blockCount) : null;
     }
 
     boolean containsHeight(long height) {
         return height >= firstHeight && height - firstHeight < blockCount;
+    }
+
+    long getLastHeight() {
+        return firstHeight + blockCount - 1;
     }
 
     int getSlot(long height) {
@@ -33,6 +47,10 @@ record Segment(long firstHeight, int blockCount) {
 
     String getIndexName() {
         return formatName("index");
+    }
+
+    String getMarkerName() {
+        return String.format(Locale.ROOT, "damaged-%019d", firstHeight);
     }
 
     private String formatName(String extension) {

@@ -1,8 +1,10 @@
 package dev.troth.ledger.archive;
 
 import dev.troth.ledger.disk.DiskFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -15,15 +17,23 @@ final class SegmentIndex {
     /** Grows on demand. */
     private long[] positions = new long[0];
 
+    private final BitSet occupiedSlots = new BitSet();
+    private long endPosition;
+
     /** Of several records for one height the last one counts, because a repair appends. */
     SegmentIndex(Segment segment, List<RecordHeader> headers) {
         this.segment = segment;
         headers.forEach(this::add);
     }
 
+    /** Returns -1 if the index file is unreadable. */
     static long readPosition(DiskFile indexFile, Segment segment, long height) {
         ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES);
-        indexFile.read((long) segment.getSlot(height) * Long.BYTES, bytes);
+        try {
+            indexFile.read((long) segment.getSlot(height) * Long.BYTES, bytes);
+        } catch (UncheckedIOException _) {
+            return -1;
+        }
         return bytes.getLong(0);
     }
 
@@ -40,13 +50,24 @@ final class SegmentIndex {
                 positions = Arrays.copyOf(positions, Math.min(2 * (slot + 1), segment.blockCount()));
             }
             positions[slot] = header.position();
+            occupiedSlots.set(slot);
         }
+        endPosition = Math.max(endPosition, header.getEndPosition());
     }
 
-    /** Returns 0 for a block that has no record. The header at that position then names another height. */
+    synchronized boolean hasRecord(long height) {
+        return occupiedSlots.get(segment.getSlot(height));
+    }
+
+    /** Returns the greatest end that a header states. That of a truncated record is beyond the end of the file. */
+    synchronized long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Returns -1 for a block that has no record. */
     synchronized long getPosition(long height) {
         int slot = segment.getSlot(height);
-        return slot < positions.length ? positions[slot] : 0;
+        return occupiedSlots.get(slot) ? positions[slot] : -1;
     }
 
     synchronized void write(DiskFile indexFile) {

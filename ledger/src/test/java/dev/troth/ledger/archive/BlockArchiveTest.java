@@ -167,6 +167,72 @@ class BlockArchiveTest {
     }
 
     @Test
+    void remembersDamageInAFullSegmentUntilAllOfItIsRepaired() throws IOException {
+        appendThrough(9);
+        flipByte(getLogFile(1), 100);
+        flipByte(getLogFile(1), Files.size(getLogFile(1)) - 1);
+        try (BlockArchive archive = openArchive()) {
+            assertThat(archive.findFirstUnrepairedHeight()).isNull();
+            archive.verifyBlocks(new HeightRange(4, 4), 1);
+            archive.repair(4, BLOCKS.get(3));
+            assertThat(archive.findFirstUnrepairedHeight()).isEqualTo(1);
+        }
+
+        try (BlockArchive archive = openArchive()) {
+            assertThat(archive.verifySuspectBlocks(Long.MAX_VALUE)).isTrue();
+            assertThat(archive.findDamagedRange(1)).isEqualTo(new HeightRange(1, 1));
+            archive.repair(1, BLOCKS.getFirst());
+        }
+        try (BlockArchive archive = openArchive()) {
+            assertThat(archive.findFirstUnrepairedHeight()).isNull();
+        }
+        assertThat(listCorruptHeights(9)).isEmpty();
+    }
+
+    @Test
+    void reportsMissingSegmentsAndGapsInTheLastOneWhenItOpens() throws IOException {
+        appendThrough(11);
+        Files.delete(getLogFile(5));
+        flipByte(getLogFile(9), 3);
+
+        try (BlockArchive archive = openArchive()) {
+            assertThat(archive.findDamagedRange(1)).isEqualTo(new HeightRange(5, 9));
+            archive.repairAll(5, BLOCKS.subList(4, 9));
+            assertThat(archive.getDamagedCount()).isZero();
+        }
+        assertThat(listCorruptHeights(11)).isEmpty();
+    }
+
+    @Test
+    void findsARepairThatIsExactlyAsLongAsTheMissingPartOfATruncatedRecord() throws IOException {
+        appendThrough(1);
+        int repairSize = (int) Files.size(getLogFile(1));
+        try (BlockArchive archive = openArchive()) {
+            archive.appendAll(BLOCKS.subList(1, 5));
+        }
+        byte[] complete = Files.readAllBytes(getLogFile(1));
+        Files.write(getLogFile(1), Arrays.copyOf(complete, complete.length - repairSize));
+        flipByte(getLogFile(1), 100);
+
+        repair(List.of(1L));
+        Files.delete(directory.resolve(new Segment(1, BLOCKS_PER_SEGMENT).getIndexName()));
+
+        assertThat(listCorruptHeights(5)).containsExactly(2L, 3L, 4L);
+    }
+
+    @Test
+    void keepsEveryBlockIfTheOpenSegmentIsDeleted() throws IOException {
+        appendThrough(2);
+        try (BlockArchive archive = openArchive()) {
+            Files.delete(getLogFile(1));
+            archive.append(BLOCKS.get(2));
+            archive.sync();
+        }
+
+        assertThat(listCorruptHeights(3)).isEmpty();
+    }
+
+    @Test
     void readsPastAWrongIndex() throws IOException {
         appendThrough(9);
         Path indexFile = directory.resolve(new Segment(1, BLOCKS_PER_SEGMENT).getIndexName());

@@ -4,15 +4,17 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.ArchivedBlocks;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.CorruptBlockException;
+import dev.troth.ledger.archive.HeightRange;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.TransferPurpose;
 import dev.troth.proto.TransferResponse;
+import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.NavigableSet;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,18 +24,21 @@ import org.slf4j.LoggerFactory;
  * that nobody reads, before the other copies are lost too.
  */
 final class ArchiveRepair {
+    /** How much one task verifies, so that the archive executor's writes do not wait long. */
+    static final long VERIFICATION_STEP_BYTES = 1 << 20;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveRepair.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
     private static final int MAX_REPAIR_BLOCK_COUNT = 256;
 
-    /** Further damage is found again by the next read or scrub. */
-    private static final int MAX_DAMAGED_COUNT = 4096;
-
     private final BlockArchive archive;
     private final SerialExecutor executor;
     private final BlockTransferClient transfers;
-    private final NavigableSet<Long> damagedHeights = new ConcurrentSkipListSet<>();
+
+    // Confined to the executor.
     private long requestedHeight;
+    private int loggedDamagedCount;
+    private boolean verifying;
 
     ArchiveRepair(BlockArchive archive, SerialExecutor executor, BlockTransferClient transfers) {
         this.archive = archive;
@@ -42,22 +47,18 @@ final class ArchiveRepair {
     }
 
     void start() {
-        executor.repeat(RETRY_INTERVAL, this::requestRepair);
+        executor.repeat(RETRY_INTERVAL, this::continueRepair);
     }
 
     /** Returns how many blocks are known to be damaged. Thread-safe. */
     int getDamagedCount() {
-        return damagedHeights.size();
+        return Math.clamp(archive.getDamagedCount(), 0, Integer.MAX_VALUE);
     }
 
-    /** Returns the first block that is known to be damaged, or null. Thread-safe. */
+    /** Returns the first block that awaits repair, or verification because of damage near it, or null. Thread-safe. */
     @Nullable
     Long findFirstDamagedHeight() {
-        return damagedHeights.ceiling(0L);
-    }
-
-    boolean isReported(long height) {
-        return damagedHeights.contains(height);
+        return archive.findFirstUnrepairedHeight();
     }
 
     /** Returns the archived block, or null if it is damaged, in which case its repair starts. Thread-safe. */
@@ -65,46 +66,92 @@ final class ArchiveRepair {
     ArchivedBlock readOrReport(long height) {
         try {
             return archive.read(height);
-        } catch (CorruptBlockException _) {
-            if (damagedHeights.size() < MAX_DAMAGED_COUNT && damagedHeights.add(height)) {
-                LOGGER.warn("An archived block is damaged: height={}", height);
-                executor.execute(this::requestRepair);
+        } catch (CorruptBlockException | UncheckedIOException exception) {
+            if (archive.reportDamage(height)) {
+                LOGGER.warn("Cannot read an archived block: height={} cause={}", height, exception.getMessage());
+                executor.execute(() -> {
+                    // The error may have been transient.
+                    archive.verifyBlocks(new HeightRange(height, height), VERIFICATION_STEP_BYTES);
+                    continueRepair();
+                });
             }
             return null;
         }
     }
 
-    /** Repairs the whole run of damaged blocks that starts at the requested height. Thread-safe. */
+    /**
+     * Replaces the stored block at {@code height} unless it equals {@code executed}. No header covers some of its fields, so
+     * only its execution can verify a block that came from a backup. Call it on the executor.
+     */
+    void replaceIfDifferent(long height, ArchivedBlock executed) {
+        ArchivedBlock stored = readOrReport(height);
+        // Signature sets differ between replicas.
+        if (stored == null
+                || !stored.toBuilder()
+                        .setCertificate(executed.getCertificate())
+                        .build()
+                        .equals(executed)) {
+            archive.repair(height, executed);
+            LOGGER.warn("Replaced an archived block with the result of its execution: height={}", height);
+        }
+    }
+
+    /** Repairs the run of damaged blocks that starts at the requested height. Thread-safe. */
     void onResponse(TransferResponse response) {
         executor.execute(() -> {
-            long height = response.getRequest().getFirstHeight();
+            long firstHeight = response.getRequest().getFirstHeight();
+            List<ArchivedBlock> copies = new ArrayList<>();
             for (ArchivedBlock copy : response.getBlocksList()) {
-                if (!damagedHeights.contains(height) || !isValidCopy(height, copy)) {
-                    return;
-                }
-                archive.repair(height, copy);
-                damagedHeights.remove(height);
-                LOGGER.info("Repaired an archived block from another replica: height={}", height);
-                height++;
-                if (height > archive.getHeight() || readOrReport(height) != null) {
+                long height = firstHeight + copies.size();
+                if (!archive.isDamaged(height) || !isValidCopy(height, copy)) {
                     break;
                 }
+                copies.add(copy);
             }
-            if (response.getBlocksCount() > 0) {
-                requestRepair();
+            if (!copies.isEmpty()) {
+                archive.repairAll(firstHeight, copies);
+                for (int index = 0; index < copies.size(); index++) {
+                    LOGGER.info("Repaired an archived block from another replica: height={}", firstHeight + index);
+                }
+                continueRepair();
             }
         });
     }
 
+    private void continueRepair() {
+        if (!verifying) {
+            verifySuspectBlocks();
+        }
+        int damagedCount = getDamagedCount();
+        if (damagedCount > loggedDamagedCount) {
+            LOGGER.warn(
+                    "An archived block is damaged: height={} damaged_block_count={}",
+                    findFirstDamagedHeight(),
+                    damagedCount);
+        }
+        loggedDamagedCount = damagedCount;
+        requestRepair();
+    }
+
+    private void verifySuspectBlocks() {
+        verifying = archive.verifySuspectBlocks(VERIFICATION_STEP_BYTES);
+        if (verifying) {
+            executor.execute(this::verifySuspectBlocks);
+        }
+    }
+
     /** Takes the damaged heights in turn, so that one that no replica has does not block the others. */
     private void requestRepair() {
-        Long height = damagedHeights.higher(requestedHeight);
-        if (height == null) {
-            height = findFirstDamagedHeight();
+        HeightRange range = archive.findDamagedRange(requestedHeight + 1);
+        if (range == null) {
+            range = archive.findDamagedRange(1);
         }
-        if (height != null
-                && transfers.request(TransferPurpose.TRANSFER_PURPOSE_REPAIR, height, MAX_REPAIR_BLOCK_COUNT)) {
-            requestedHeight = height;
+        if (range != null
+                && transfers.request(
+                        TransferPurpose.TRANSFER_PURPOSE_REPAIR,
+                        range.firstHeight(),
+                        Math.clamp(range.getCount(), 1, MAX_REPAIR_BLOCK_COUNT))) {
+            requestedHeight = range.firstHeight();
         }
     }
 

@@ -1,24 +1,24 @@
 package dev.troth.node.replica;
 
 import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.archive.HeightRange;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ArchiveStatus;
-import dev.troth.proto.ArchivedBlock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the whole archive, so that {@link ArchiveRepair} learns of damage in blocks that nobody else reads. It makes a slow
- * pass each day, and a fast one when an operator is about to give up another copy. Runs on the archive executor.
+ * Reads the whole archive from the device, so that {@link ArchiveRepair} learns of damage in blocks that nobody else reads.
+ * It makes a slow pass each day, and a fast one when an operator is about to give up another copy. Runs on the archive
+ * executor.
  */
 final class ArchiveScrubber {
     private static final Duration FIRST_PASS_DELAY = Duration.ofMinutes(10);
     private static final Duration DELAY_BETWEEN_PASSES = Duration.ofDays(1);
     private static final Duration BACKGROUND_STEP_INTERVAL = Duration.ofMillis(100);
     private static final Duration REQUESTED_STEP_INTERVAL = Duration.ofMillis(1);
-    private static final long STEP_BYTES = 1 << 20;
 
     private final Environment environment;
     private final BlockArchive archive;
@@ -83,13 +83,10 @@ final class ArchiveScrubber {
                 startPass();
                 return;
             }
-            for (long readBytes = 0; readBytes < STEP_BYTES && scrubbedHeight < archive.getHeight(); ) {
-                ArchivedBlock block = repair.readOrReport(scrubbedHeight + 1);
-                readBytes += block == null ? STEP_BYTES : block.getSerializedSize();
-                // While the list of damaged blocks is full, the pass waits, so that it skips none.
-                if (block != null || repair.isReported(scrubbedHeight + 1)) {
-                    scrubbedHeight++;
-                }
+            if (scrubbedHeight < archive.getHeight()) {
+                scrubbedHeight = archive.verifyBlocks(
+                        new HeightRange(scrubbedHeight + 1, archive.getHeight()),
+                        ArchiveRepair.VERIFICATION_STEP_BYTES);
             }
             complete = scrubbedHeight >= archive.getHeight();
             executor.schedule(complete ? DELAY_BETWEEN_PASSES : stepInterval, this::runStep);

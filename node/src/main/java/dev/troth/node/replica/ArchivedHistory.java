@@ -56,12 +56,8 @@ final class ArchivedHistory implements BlockHistory {
     }
 
     void start() {
-        long lastArchivedHeight = archive.getHeight();
-        if (lastArchivedHeight < getCertifiedHeight()) {
-            // The archive has lost blocks that the checkpoint covers. Reading the first one starts their repair.
-            archive.advanceTo(getCertifiedHeight());
-            repair.readOrReport(lastArchivedHeight + 1);
-        }
+        // The archive may have lost blocks that the checkpoint covers.
+        archive.advanceTo(getCertifiedHeight());
         executor.repeat(SYNC_INTERVAL, this::sync);
     }
 
@@ -104,6 +100,10 @@ final class ArchivedHistory implements BlockHistory {
         ChainState state = chainState;
         return state == null
                 || state.getEpochEndHeights().stream().allMatch(height -> findEpochEndCertificate(height) != null);
+    }
+
+    long getDurableHeight() {
+        return archive.getSyncedHeight();
     }
 
     boolean hasBlock(long height) {
@@ -163,6 +163,9 @@ final class ArchivedHistory implements BlockHistory {
 
     private void writeQueuedBlocks() {
         // After a restart, the blocks between the checkpoint and the end of the archive are already there.
+        queuedBlocks.stream()
+                .filter(queued -> queued.height() <= archive.getHeight())
+                .forEach(queued -> repair.replaceIfDifferent(queued.height(), queued.block()));
         archive.appendAll(queuedBlocks.stream()
                 .filter(queued -> queued.height() > archive.getHeight())
                 .map(QueuedBlock::block)

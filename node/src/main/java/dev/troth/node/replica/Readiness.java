@@ -2,7 +2,6 @@ package dev.troth.node.replica;
 
 import dev.troth.core.block.ChainState;
 import dev.troth.node.clock.GroupClock;
-import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replication.LogStatus;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.SerialExecutor;
@@ -25,7 +24,7 @@ final class Readiness {
     private final SerialExecutor executor;
     private final ReplicatedLog log;
     private final GroupClock clock;
-    private final BlockHistory history;
+    private final ArchivedHistory history;
     private final BlockSigner signer;
     private final ArchiveRepair repair;
     private volatile long requiredHeight = Long.MAX_VALUE;
@@ -37,7 +36,7 @@ final class Readiness {
             SerialExecutor executor,
             ReplicatedLog log,
             GroupClock clock,
-            BlockHistory history,
+            ArchivedHistory history,
             BlockSigner signer,
             ArchiveRepair repair) {
         this.config = config;
@@ -94,6 +93,11 @@ final class Readiness {
         if (waitReason.isEmpty() && damagedHeight != null) {
             waitReason = "its archive is damaged at height=" + damagedHeight + ", and it waits for another replica's"
                     + " copy; it serves meanwhile, but erase no other disk";
+        }
+        long discardedHeight = log.getDiscardedHeight();
+        if (waitReason.isEmpty() && history.getDurableHeight() < discardedHeight) {
+            waitReason = "its archive is not yet durable up to height=" + discardedHeight
+                    + ", and its log lacks those blocks; it serves meanwhile, but erase no other disk";
         }
         String leaderId = logStatus.leaderId();
         return ReplicaStatus.newBuilder()

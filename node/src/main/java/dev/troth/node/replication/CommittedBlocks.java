@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class CommittedBlocks {
     private final NavigableMap<Long, LoggedBlock> blocks = new ConcurrentSkipListMap<>();
     private final AtomicLong archivedHeight = new AtomicLong();
+    private volatile long discardedHeight;
     private long height;
 
     @Nullable
@@ -29,6 +30,10 @@ final class CommittedBlocks {
         archivedHeight.accumulateAndGet(reported, Math::max);
     }
 
+    long getDiscardedHeight() {
+        return discardedHeight;
+    }
+
     long getHeight() {
         return height;
     }
@@ -42,6 +47,7 @@ final class CommittedBlocks {
 
     /** Discards the blocks up to {@code lastDiscardedHeight}, and returns the others. */
     List<LoggedBlock> discardUntil(long lastDiscardedHeight) {
+        discardedHeight = lastDiscardedHeight;
         blocks.headMap(lastDiscardedHeight, true).clear();
         return new ArrayList<>(blocks.values());
     }

@@ -108,6 +108,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public long getDiscardedHeight() {
+        return blocks.getDiscardedHeight();
+    }
+
+    @Override
     public void setArchivedHeight(long height) {
         blocks.setArchivedHeight(height);
     }

@@ -39,6 +39,9 @@ public interface ReplicatedLog {
     /** Reports that this replica's archive durably holds every block up to {@code height}. */
     void setArchivedHeight(long height);
 
+    /** Returns the height up to which the log no longer holds the blocks. */
+    long getDiscardedHeight();
+
     /** Reports the latest certified key set. The leader changes the group's members to match it. */
     void setKeySet(KeySet keySet);
 

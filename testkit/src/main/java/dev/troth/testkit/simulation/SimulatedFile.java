@@ -1,5 +1,7 @@
 package dev.troth.testkit.simulation;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +16,7 @@ final class SimulatedFile {
     private Contents cached = new Contents();
     private Contents durable = new Contents();
     private boolean hasLostWrites;
+    private int unreadablePosition = -1;
 
     int getSize() {
         return cached.size;
@@ -23,6 +26,9 @@ final class SimulatedFile {
         int length = Math.min(destination.remaining(), cached.size - position);
         if (length <= 0) {
             return 0;
+        }
+        if (unreadablePosition >= position && unreadablePosition - position < length) {
+            throw new UncheckedIOException(new IOException("Input/output error"));
         }
         destination.put(cached.bytes, position, length);
         return length;
@@ -75,6 +81,15 @@ final class SimulatedFile {
         }
     }
 
+    void setUnreadablePosition(int position) {
+        unreadablePosition = position;
+    }
+
+    void flipDurableBit(int position, int bitIndex) {
+        durable.flipBit(position, bitIndex);
+        hasLostWrites = true;
+    }
+
     void flipBit(int position, int bitIndex) {
         cached.flipBit(position, bitIndex);
         durable.flipBit(position, bitIndex);
@@ -107,6 +122,7 @@ final class SimulatedFile {
     SimulatedFile getDeviceView() {
         var view = new SimulatedFile();
         view.cached = durable;
+        view.unreadablePosition = unreadablePosition;
         return view;
     }
 

@@ -97,6 +97,16 @@ public final class SimulatedStorage {
         getDirectory(directoryName).getFile(fileName).flipBit(Math.toIntExact(position), random.nextInt(Byte.SIZE));
     }
 
+    /** Like {@link #corruptByte}, but the page cache keeps the correct byte until it is evicted. */
+    public void corruptDeviceByte(String directoryName, String fileName, int position) {
+        getDirectory(directoryName).getFile(fileName).flipDurableBit(position, random.nextInt(Byte.SIZE));
+    }
+
+    /** Fails every read of the file that covers {@code position}, as a bad sector does. A negative value fails none. */
+    public void setUnreadablePosition(String directoryName, String fileName, int position) {
+        getDirectory(directoryName).getFile(fileName).setUnreadablePosition(position);
+    }
+
     /** Takes an atomic snapshot of everything that has been written, synced or not. */
     public Snapshot takeSnapshot() {
         return new Snapshot(copyDirectories(directories), List.copyOf(stateBatches), hostDirectory.copy());
