@@ -1,5 +1,6 @@
 package dev.troth.audit;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.EffectResponse;
@@ -20,12 +21,12 @@ final class ClosingHistory extends ScriptedHistory {
 
     private static final long TICK_MILLIS = 400;
 
-    private ClosingHistory() {
-        super(_ -> {});
+    private ClosingHistory(Rules rules) {
+        super(rules, _ -> {});
     }
 
-    static ClosingHistory run() {
-        ClosingHistory history = new ClosingHistory();
+    static ClosingHistory run(Rules rules) {
+        ClosingHistory history = new ClosingHistory(rules);
         for (ScriptedOrganization organization : history.organizations) {
             organization.start(history.getFederation(), history.timeMillis);
             history.execute(organization, createResource("battery"));

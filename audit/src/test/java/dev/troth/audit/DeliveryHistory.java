@@ -1,5 +1,7 @@
 package dev.troth.audit;
 
+import java.util.function.Consumer;
+import java.util.Map;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -23,12 +25,26 @@ public final class DeliveryHistory extends ScriptedHistory {
     public static final String DECLINED_ROUND = "a:declined";
     public static final String STALE_ROUND = "a:stale";
 
-    private DeliveryHistory() {
-        super(Rules.VERSION_2, _ -> {});
+    private DeliveryHistory(Rules initialRules, Consumer<ScriptedOrganization> afterBlock) {
+        super(initialRules, afterBlock);
     }
 
     public static DeliveryHistory run() {
-        DeliveryHistory history = new DeliveryHistory();
+        return run(Rules.VERSION_2, _ -> {});
+    }
+
+    /** Starts with version 1. The home of most rounds, a, upgrades last, so the others have its rounds in newer blocks. */
+    static DeliveryHistory runWithUpgrades() {
+        Map<String, Integer> upgradeHeights = Map.of("a", 80, "b", 3, "c", 8);
+        return run(Rules.VERSION_1, organization -> {
+            if (organization.getBlocks().size() >= upgradeHeights.get(organization.getId())) {
+                organization.rules = Rules.VERSION_2;
+            }
+        });
+    }
+
+    static DeliveryHistory run(Rules initialRules, Consumer<ScriptedOrganization> afterBlock) {
+        DeliveryHistory history = new DeliveryHistory(initialRules, afterBlock);
         for (ScriptedOrganization organization : history.organizations) {
             organization.start(history.getFederation(), history.timeMillis);
             history.execute(organization, createResource("plant"));

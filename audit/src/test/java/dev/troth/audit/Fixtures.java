@@ -1,5 +1,6 @@
 package dev.troth.audit;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.proto.ArchivedBlock;
@@ -10,7 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Files that this release wrote and that every later one must verify and replay. */
+/** Files that a release wrote and that every later one must verify and replay. */
 public final class Fixtures {
     public static final Path DIRECTORY = Path.of("src/test/fixtures/rules-1");
     public static final Path FEDERATION_FILE = DIRECTORY.resolve("federation.json");
@@ -18,6 +19,8 @@ public final class Fixtures {
     public static final Path PLEDGE_FILE = DIRECTORY.resolve("pledge.json");
     static final Path CLOSING_DIRECTORY = DIRECTORY.resolveSibling("rules-1-closing");
     static final Path DELIVERY_DIRECTORY = DIRECTORY.resolveSibling("rules-2");
+    static final Path VERSION_2_CLOSING_DIRECTORY = DIRECTORY.resolveSibling("rules-2-closing");
+    static final Path UPGRADE_DIRECTORY = DIRECTORY.resolveSibling("rules-1-to-2");
 
     private Fixtures() {}
 
@@ -52,14 +55,20 @@ public final class Fixtures {
         }
         if (Files.notExists(CLOSING_DIRECTORY)) {
             writeHistory(
-                    CLOSING_DIRECTORY, ClosingHistory.run(), ClosingHistory.CAPPED_ROUND, ClosingHistory.PARKED_ROUND);
+                    CLOSING_DIRECTORY, ClosingHistory.run(Rules.VERSION_1), ClosingHistory.CAPPED_ROUND, ClosingHistory.PARKED_ROUND);
         }
         if (Files.notExists(DELIVERY_DIRECTORY)) {
             writeHistory(
                     DELIVERY_DIRECTORY,
                     DeliveryHistory.run(),
                     DeliveryHistory.DECLINED_ROUND,
-                    DeliveryHistory.STALE_ROUND);
+                    DeliveryHistory.STALE_ROUND, "a:deferred", "a:too-late", "c:early");
+        }
+        if (Files.notExists(VERSION_2_CLOSING_DIRECTORY)) {
+            writeHistory(VERSION_2_CLOSING_DIRECTORY, ClosingHistory.run(Rules.VERSION_2), ClosingHistory.CAPPED_ROUND, ClosingHistory.PARKED_ROUND);
+        }
+        if (Files.notExists(UPGRADE_DIRECTORY)) {
+            writeHistory(UPGRADE_DIRECTORY, DeliveryHistory.runWithUpgrades(), "a:deferred", "a:expired", "a:too-late", "c:early");
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.troth.audit;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +63,26 @@ class FixturesTest {
                 .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
                 .containsAll(EnumSet.complementOf(EnumSet.of(LockState.UNRECOGNIZED)))
                 .containsAll(EnumSet.range(Disposition.DISPOSITION_UNSPECIFIED, Disposition.DISPOSITION_SURPLUS));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rules-2, 12, 17, 5", "rules-2-closing, 10, 9, 2", "rules-1-to-2, 12, 20, 4"})
+    void auditsTheArchivesAndBundlesOfVersion2(String name, int roundCount, int effectCount, int bundleCount)
+            throws Exception {
+        Path directory = Fixtures.DIRECTORY.resolveSibling(name);
+        List<Path> bundleFiles;
+        try (Stream<Path> files = Files.list(directory)) {
+            bundleFiles = files.filter(file -> file.toString().endsWith(".bundle")).toList();
+        }
+
+        assertThat(bundleFiles).hasSize(bundleCount);
+        for (Path file : bundleFiles) {
+            VerifiedRound round = BundleVerifier.verify(
+                    Fixtures.readFederation(directory), ByteString.copyFrom(Files.readAllBytes(file)));
+            assertThat(round.isSettled()).as("%s is settled", file).isTrue();
+        }
+        assertThat(auditArchives(directory))
+                .isEqualTo(new CrossLogAudit.Report(roundCount, effectCount, 0, List.of(), List.of()));
     }
 
     @Test

@@ -70,7 +70,10 @@ public abstract class ScriptedHistory {
     }
 
     public ByteString exportRound(String roundId) {
-        ScriptedOrganization home = roundId.startsWith("a:") ? a : b;
+        ScriptedOrganization home = organizations.stream()
+                .filter(organization -> roundId.startsWith(organization.getId() + ":"))
+                .findFirst()
+                .orElseThrow();
         ByteString.Output output = ByteString.newOutput();
         try {
             long lastEventHeight = home.getQueries().getRound(roundId, "", 1).getLastEventHeight();

@@ -100,7 +100,8 @@ class EscrowRebuildTest {
         SplittableRandom random = new SplittableRandom(seed);
         for (TestFederation federation : federations) {
             for (TestOrganization organization : federation.getOrganizations()) {
-                organization.upgradeHeight = random.nextInt(2, MAX_UPGRADE_HEIGHT);
+                long upgradeHeight = random.nextInt(2, MAX_UPGRADE_HEIGHT);
+                List.of(Rules.values()).forEach(rules -> organization.upgradeHeights.put(rules, upgradeHeight));
                 organization.rebuildFilter = rebuildFilter;
             }
         }

@@ -43,9 +43,6 @@ class RandomVersion2Test {
     private static final int SEED_COUNT = Math.max(150, Integer.getInteger("troth.core.seeds", 0));
     private static final Long SELECTED_SEED = Long.getLong("troth.core.seed");
 
-    /** From soon enough for most rounds to have the new version, to about an organization's last block. */
-    private static final List<Integer> MAX_UPGRADE_HEIGHTS = List.of(15, 50, 150);
-
     @ParameterizedTest
     @EnumSource
     void keepsThePromisesUnderContention(Rules initialRules) {
@@ -155,11 +152,7 @@ class RandomVersion2Test {
     }
 
     private static TestFederation runWithUpgrades(long seed, TestFederation federation, Runnable workload) {
-        SplittableRandom random = new SplittableRandom(seed);
-        int maxHeight = MAX_UPGRADE_HEIGHTS.get(random.nextInt(MAX_UPGRADE_HEIGHTS.size()));
-        for (TestOrganization organization : federation.getOrganizations()) {
-            organization.upgradeHeight = random.nextInt(10) == 0 ? Long.MAX_VALUE : random.nextInt(2, maxHeight);
-        }
+        federation.scheduleUpgrades(seed, Rules.NEWEST);
         workload.run();
         return federation;
     }

@@ -1,5 +1,6 @@
 package dev.troth.core.machine;
 
+import java.util.EnumSet;
 import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createOpen;
@@ -38,6 +39,9 @@ import java.util.function.UnaryOperator;
  */
 final class TestFederation {
     static final String SCRIPTED = "scripted";
+
+    /** From soon enough for most rounds to have the new version, to about an organization's last block. */
+    private static final List<Integer> MAX_UPGRADE_HEIGHTS = List.of(15, 50, 150);
 
     private record InFlight(long arrivalMillis, long order, String receiver, Delivery delivery) {}
 
@@ -99,6 +103,18 @@ final class TestFederation {
             terms.addAllAudience(organizations.keySet());
         }
         execute(home.id, OPERATOR, createOpen(roundId, terms));
+    }
+
+    /** Each organization activates each version up to {@code lastRules} at a random height, or never. */
+    void scheduleUpgrades(long seed, Rules lastRules) {
+        SplittableRandom heights = new SplittableRandom(seed);
+        int maxHeight = MAX_UPGRADE_HEIGHTS.get(heights.nextInt(MAX_UPGRADE_HEIGHTS.size()));
+        for (Rules rules : EnumSet.range(Rules.VERSION_2, lastRules)) {
+            for (TestOrganization organization : organizations.values()) {
+                organization.upgradeHeights.put(
+                        rules, heights.nextInt(10) == 0 ? Long.MAX_VALUE : heights.nextInt(2, maxHeight));
+            }
+        }
     }
 
     /** Delays every message to or from the organization, including those in flight. */

@@ -1,5 +1,6 @@
 package dev.troth.core.machine;
 
+import java.util.EnumMap;
 import static dev.troth.core.machine.Requests.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,8 +67,8 @@ final class TestOrganization {
     /** Of the next block. */
     Rules rules;
 
-    /** The height from which the blocks have the newest rules. */
-    long upgradeHeight = Long.MAX_VALUE;
+    /** For each version, the height from which the organization activates it, once it has the previous one. */
+    final Map<Rules, Long> upgradeHeights = new EnumMap<>(Rules.class);
 
     /** A test of the comparison with {@link #rebuiltEscrow} withholds events from it. */
     Predicate<Event> rebuildFilter = _ -> true;
@@ -101,8 +102,8 @@ final class TestOrganization {
 
     BlockOutput executeBlock(
             long timeMillis, List<Delivery> deliveries, List<CommandBatch> batches, boolean checkpoint) {
-        if (height + 1 >= upgradeHeight) {
-            rules = Rules.NEWEST;
+        if (height + 1 >= upgradeHeights.getOrDefault(rules.findNext(), Long.MAX_VALUE)) {
+            rules = rules.findNext();
         }
         Block.Builder builder = Block.newBuilder()
                 .setTimeMillis(timeMillis)

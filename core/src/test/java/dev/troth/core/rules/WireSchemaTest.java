@@ -27,14 +27,29 @@ final class WireSchemaTest {
     /** The resource lists the schema of release 0.1.0. A new field or enum value that fails this test lacks its option. */
     @Test
     void inputsOfVersion1HaveTheFieldsOfTheRelease() throws IOException {
-        SortedMap<String, String> types = new TreeMap<>();
-        describeType(Block.getDescriptor(), types);
-        describeType(StreamMessage.getDescriptor(), types);
+        SortedMap<String, String> types = describeInputs(Rules.VERSION_1);
         // Execution ignores the first and compares the second with ACKNOWLEDGE only, so neither needs hiding.
         types.computeIfPresent("Federation", (_, fields) -> fields.replace(" 3:UINT32", ""));
         types.computeIfPresent("StreamControl", (_, values) -> values.replace(" 3", ""));
 
-        try (InputStream expected = getClass().getResourceAsStream("version-1-inputs.txt")) {
+        assertMatchesResource(types, "version-1-inputs.txt");
+    }
+
+    /** The resource lists the schema of release 0.2.0. */
+    @Test
+    void inputsOfVersion2HaveTheFieldsOfTheRelease() throws IOException {
+        assertMatchesResource(describeInputs(Rules.VERSION_2), "version-2-inputs.txt");
+    }
+
+    private static SortedMap<String, String> describeInputs(Rules rules) {
+        SortedMap<String, String> types = new TreeMap<>();
+        describeType(Block.getDescriptor(), rules, types);
+        describeType(StreamMessage.getDescriptor(), rules, types);
+        return types;
+    }
+
+    private void assertMatchesResource(SortedMap<String, String> types, String resourceName) throws IOException {
+        try (InputStream expected = getClass().getResourceAsStream(resourceName)) {
             assertThat(types.entrySet().stream().map(type -> type.getKey() + type.getValue()))
                     .containsExactlyElementsOf(
                             new String(expected.readAllBytes(), UTF_8).lines().toList());
@@ -86,21 +101,21 @@ final class WireSchemaTest {
         return command.build();
     }
 
-    private static void describeType(Descriptor type, SortedMap<String, String> types) {
+    private static void describeType(Descriptor type, Rules rules, SortedMap<String, String> types) {
         if (types.putIfAbsent(type.getName(), "") != null) {
             return;
         }
         for (FieldDescriptor field : type.getFields()) {
-            if (WireSchema.getFirstVersion(field) > 0) {
+            if (rules.precedes(WireSchema.getFirstVersion(field))) {
                 continue;
             }
             String typeName = field.getType().name();
             if (field.getType() == FieldDescriptor.Type.MESSAGE) {
                 typeName = field.getMessageType().getName();
-                describeType(field.getMessageType(), types);
+                describeType(field.getMessageType(), rules, types);
             } else if (field.getType() == FieldDescriptor.Type.ENUM) {
                 typeName = field.getEnumType().getName();
-                types.put(typeName, describeValues(field));
+                types.put(typeName, describeValues(field, rules));
             }
             types.merge(
                     type.getName(),
@@ -109,11 +124,11 @@ final class WireSchemaTest {
         }
     }
 
-    private static String describeValues(FieldDescriptor field) {
+    private static String describeValues(FieldDescriptor field, Rules rules) {
         var numbers = new StringBuilder();
         for (EnumValueDescriptor value : field.getEnumType().getValues()) {
             assertThat(value.getNumber()).isBetween(0, WireSchema.HIDDEN_ENUM_VALUE - 1);
-            if (!value.getOptions().hasExtension(OptionsProto.valueSinceRules)) {
+            if (!rules.precedes(value.getOptions().getExtension(OptionsProto.valueSinceRules))) {
                 numbers.append(' ').append(value.getNumber());
             }
         }
