@@ -40,6 +40,7 @@ class UpgradeCheck:
         self.new = new
         self.cluster = Cluster(directory / "cluster")
         self.federation_file = self.cluster.directory / "federation.json"
+        self.old_rules_version = self.cluster.read_rules_version(FIRST_IDS[0])
         self.bundle = directory / "old.bundle"
         self.backup = directory / "backup"
         self.receipts = [directory / "pledge.json", directory / "round.json"]
@@ -128,12 +129,17 @@ class UpgradeCheck:
             if organization_id == FIRST_IDS[0]:
                 self.install_release(self.old, first)
                 self.install_release(self.new, first)
-            require(self.cluster.read_rules_version(organization_id) == 1, f"{organization_id} activated early")
+            rules_version = self.cluster.read_rules_version(organization_id)
+            require(rules_version == self.old_rules_version, f"{organization_id} activated early")
             self.install_release(self.new, last)
             self.wait_for_activation(organization_id)
 
     def wait_for_activation(self, organization_id: str) -> None:
-        wait_until(lambda: self.cluster.read_rules_version(organization_id) > 1, f"{organization_id} has new rules")
+        def has_newest_rules() -> bool:
+            status = self.cluster.call_api(organization_id, "GET", "/status")
+            return bool(self.old_rules_version < status["rules_version"] == status["max_rules_version"])
+
+        wait_until(has_newest_rules, f"{organization_id} has the newest rules")
         report_step(f"{organization_id} has activated the new rules")
 
     def create_backup(self, release: Release) -> None:

@@ -1,7 +1,5 @@
 package dev.troth.audit;
 
-import java.util.function.Consumer;
-import java.util.Map;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -16,9 +14,11 @@ import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import dev.troth.proto.WithdrawPledgeRequest;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /**
- * A deterministic history under rules version 2, in which plants fail to deliver. Each step has its own time, and asserts
+ * A deterministic history in which plants fail to deliver. Each step has its own time, and asserts
  * no result, so that a build with a planted bug can write the history too.
  */
 public final class DeliveryHistory extends ScriptedHistory {
@@ -30,7 +30,7 @@ public final class DeliveryHistory extends ScriptedHistory {
     }
 
     public static DeliveryHistory run() {
-        return run(Rules.VERSION_2, _ -> {});
+        return run(Rules.NEWEST, _ -> {});
     }
 
     /** Starts with version 1. The home of most rounds, a, upgrades last, so the others have its rounds in newer blocks. */

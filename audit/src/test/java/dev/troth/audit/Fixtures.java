@@ -55,20 +55,36 @@ public final class Fixtures {
         }
         if (Files.notExists(CLOSING_DIRECTORY)) {
             writeHistory(
-                    CLOSING_DIRECTORY, ClosingHistory.run(Rules.VERSION_1), ClosingHistory.CAPPED_ROUND, ClosingHistory.PARKED_ROUND);
+                    CLOSING_DIRECTORY,
+                    ClosingHistory.run(Rules.VERSION_1),
+                    ClosingHistory.CAPPED_ROUND,
+                    ClosingHistory.PARKED_ROUND);
         }
         if (Files.notExists(DELIVERY_DIRECTORY)) {
             writeHistory(
                     DELIVERY_DIRECTORY,
-                    DeliveryHistory.run(),
+                    DeliveryHistory.run(Rules.VERSION_2, _ -> {}),
                     DeliveryHistory.DECLINED_ROUND,
-                    DeliveryHistory.STALE_ROUND, "a:deferred", "a:too-late", "c:early");
+                    DeliveryHistory.STALE_ROUND,
+                    "a:deferred",
+                    "a:too-late",
+                    "c:early");
         }
         if (Files.notExists(VERSION_2_CLOSING_DIRECTORY)) {
-            writeHistory(VERSION_2_CLOSING_DIRECTORY, ClosingHistory.run(Rules.VERSION_2), ClosingHistory.CAPPED_ROUND, ClosingHistory.PARKED_ROUND);
+            writeHistory(
+                    VERSION_2_CLOSING_DIRECTORY,
+                    ClosingHistory.run(Rules.VERSION_2),
+                    ClosingHistory.CAPPED_ROUND,
+                    ClosingHistory.PARKED_ROUND);
         }
         if (Files.notExists(UPGRADE_DIRECTORY)) {
-            writeHistory(UPGRADE_DIRECTORY, DeliveryHistory.runWithUpgrades(), "a:deferred", "a:expired", "a:too-late", "c:early");
+            writeHistory(
+                    UPGRADE_DIRECTORY,
+                    DeliveryHistory.runWithUpgrades(),
+                    "a:deferred",
+                    "a:expired",
+                    "a:too-late",
+                    "c:early");
         }
     }
 

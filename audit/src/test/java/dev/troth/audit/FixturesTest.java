@@ -1,8 +1,5 @@
 package dev.troth.audit;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,8 +33,11 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** If one of these tests fails, the change makes released logs unreadable and needs a new rules version. */
 class FixturesTest {
@@ -72,7 +72,8 @@ class FixturesTest {
         Path directory = Fixtures.DIRECTORY.resolveSibling(name);
         List<Path> bundleFiles;
         try (Stream<Path> files = Files.list(directory)) {
-            bundleFiles = files.filter(file -> file.toString().endsWith(".bundle")).toList();
+            bundleFiles =
+                    files.filter(file -> file.toString().endsWith(".bundle")).toList();
         }
 
         assertThat(bundleFiles).hasSize(bundleCount);

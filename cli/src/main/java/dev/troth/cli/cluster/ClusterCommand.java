@@ -2,6 +2,7 @@ package dev.troth.cli.cluster;
 
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.StatusText;
+import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterMonitor;
 import dev.troth.node.deployment.ClusterOrganization;
@@ -146,6 +147,10 @@ public final class ClusterCommand {
             if (Cluster.exists(directory)) {
                 Cluster cluster = Cluster.open(directory);
                 shape.requireMatch(cluster);
+                if (shape.rulesOption.getRules() != Rules.NEWEST) {
+                    // The release that created the cluster wrote no limit if that version was its newest.
+                    cluster.limitRules(shape.rulesOption.getRules());
+                }
                 return cluster;
             }
             if (shape.toSpec().hosts().size() > 1) {

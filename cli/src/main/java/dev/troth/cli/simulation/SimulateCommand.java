@@ -51,8 +51,7 @@ public final class SimulateCommand implements Callable<Integer> {
             names = "--rules-version",
             paramLabel = "VERSION",
             converter = RulesOption.Converter.class,
-            description =
-                    "A run that starts with an older version upgrades. Default: 1 for every third seed, else the newest.")
+            description = "A run that starts with an older version upgrades. Default: depends on the seed.")
     @Nullable
     Rules initialRules;
 

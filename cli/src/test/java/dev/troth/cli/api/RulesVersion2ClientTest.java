@@ -31,7 +31,7 @@ class RulesVersion2ClientTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        temporary = TemporaryCluster.create(new ClusterSpec(2, List.of(3)).withRules(Rules.VERSION_2));
+        temporary = TemporaryCluster.create(new ClusterSpec(2, List.of(3)).withRules(Rules.NEWEST));
         cluster = temporary.getCluster();
         BlockTimeFreeze.installAgent(cluster);
         cluster.start();

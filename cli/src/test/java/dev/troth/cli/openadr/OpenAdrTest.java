@@ -78,7 +78,7 @@ class OpenAdrTest {
     void clearRounds(@TempDir Path temporaryDirectory) throws Exception {
         directory = temporaryDirectory;
         ports = PortRange.reserve(1);
-        temporaryCluster = TemporaryCluster.create(new ClusterSpec(1, List.of(3)).withRules(Rules.VERSION_2));
+        temporaryCluster = TemporaryCluster.create(new ClusterSpec(1, List.of(3)).withRules(Rules.NEWEST));
         cluster = temporaryCluster.getCluster();
         BlockTimeFreeze.installAgent(cluster);
         cluster.start();

@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  */
 public enum Rules {
     VERSION_1(1),
-    VERSION_2(2);
+    VERSION_2(2),
+    VERSION_3(3);
 
-    public static final Rules NEWEST = VERSION_2;
+    public static final Rules NEWEST = VERSION_3;
 
     private final int version;
 

@@ -37,7 +37,7 @@ class CeilingTest extends ResourceScenario {
     private static final Window TODAY = createWindow(0, 24);
 
     CeilingTest() {
-        super(Rules.VERSION_2, EscrowLimits.DEFAULT);
+        super(Rules.NEWEST, EscrowLimits.DEFAULT);
     }
 
     @Test

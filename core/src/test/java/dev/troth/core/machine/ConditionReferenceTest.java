@@ -26,7 +26,7 @@ class ConditionReferenceTest extends Scenario {
     private static final String ROUND = "home:peak";
 
     ConditionReferenceTest() {
-        super(Rules.VERSION_2);
+        super(Rules.NEWEST);
     }
 
     @BeforeEach

@@ -32,7 +32,7 @@ class DeclineTest extends Scenario {
     private static final long HEAL = DEADLINE + 60_000;
 
     DeclineTest() {
-        super(Rules.VERSION_2);
+        super(Rules.NEWEST);
     }
 
     @BeforeEach

@@ -32,7 +32,7 @@ class EarlyRequestTest extends Scenario {
     private static final long HEAL = DEADLINE + 60_000;
 
     EarlyRequestTest() {
-        super(Rules.VERSION_2);
+        super(Rules.NEWEST);
     }
 
     @BeforeEach

@@ -35,12 +35,12 @@ import org.junit.jupiter.api.Test;
 /** Declines, expired effects and notices at a participant. */
 class EffectNoticeTest extends ScriptedHome {
     EffectNoticeTest() {
-        super(Rules.VERSION_2);
+        super(Rules.NEWEST);
     }
 
     @Test
     void allowsADeclineOnlyOnceAWithdrawalIsTooLate() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         submitPledge(ROUND_ID, "p", createFirm("east:plant", 40));
         assertThat(declineEffect(AGENT, "p").getRetryable()).isTrue();
         sendMessage(createAcceptance());
@@ -64,7 +64,7 @@ class EffectNoticeTest extends ScriptedHome {
 
     @Test
     void keepsTheHoldOrLockOfADeclinedPledgeConsumed() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         acceptPledge("firm", createFirm("east:plant", 40));
         acceptPledge("locked", createShared("east:plant", 20));
         acceptPledge("idle", createShared("east:plant", 10));
@@ -85,7 +85,7 @@ class EffectNoticeTest extends ScriptedHome {
 
     @Test
     void ignoresMessagesThatCrossADecline() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         acceptPledge("locked", createShared("east:plant", 20));
         acceptPledge("idle", createShared("east:plant", 10));
         sendPrepare(1);
@@ -108,7 +108,7 @@ class EffectNoticeTest extends ScriptedHome {
 
     @Test
     void neverIssuesADeclinedDeferredEffect() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         acceptPledge("p", createFirm("east:plant", 40));
         sendOutcome(createOutcome(DISPOSITION_COMMITTED), 1);
         declineEffect(AGENT, "p");
@@ -125,7 +125,7 @@ class EffectNoticeTest extends ScriptedHome {
 
     @Test
     void reportsEachExpiredEffectBeforeItsAcknowledgement() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         acceptPledge("direct", createFirm("east:plant", 40));
         acceptPledge("deferred", createFirm("east:plant", 40));
         federation.runUntil(START + 2 * HOUR);
@@ -148,7 +148,7 @@ class EffectNoticeTest extends ScriptedHome {
 
     @Test
     void issuesAnEffectUntilTheLastMillisecondOfItsWindow() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         acceptPledge("p", createFirm("east:plant", 40));
         federation.runUntil(START + 2 * HOUR - 1);
 
@@ -192,7 +192,7 @@ class EffectNoticeTest extends ScriptedHome {
 
     @Test
     void tellsEachEffectOnceWhatItHasLost() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         for (String name : List.of("lost", "declined", "plain", "cancelled", "deferred")) {
             acceptPledge(name, createFirm("east:plant", 10));
         }
@@ -226,7 +226,7 @@ class EffectNoticeTest extends ScriptedHome {
 
     @Test
     void refusesNoticesThatContradictEarlierMessages() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         acceptPledge("p", createFirm("east:plant", 40));
         sendNotice(0);
         sendOutcome(createOutcome(DISPOSITION_COMMITTED), 1);

@@ -42,7 +42,7 @@ class EscrowLimitsTest extends ResourceScenario {
 
     EscrowLimitsTest() {
         super(
-                Rules.VERSION_2,
+                Rules.NEWEST,
                 new EscrowLimits(20_000, 100_000, 64_000, MAX_WINDOW_COUNT, MAX_SHARED_WINDOW_COUNT, 40, 150));
     }
 

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The scripted outcome commits 100 kW in all. */
 class FalseOutcomeTest extends ScriptedHome {
     FalseOutcomeTest() {
-        super(Rules.VERSION_2);
+        super(Rules.NEWEST);
     }
 
     @ParameterizedTest
@@ -34,7 +34,7 @@ class FalseOutcomeTest extends ScriptedHome {
 
     @Test
     void refusesATotalThatMissesTheCondition() {
-        announceRound(Rules.VERSION_2, createRoundTerms(100));
+        announceRound(Rules.NEWEST, createRoundTerms(100));
         acceptPledge("p", createFirm("east:plant", 40).setCondition(requireTotal(101)));
 
         assertRefused(createOutcome(DISPOSITION_COMMITTED), "false condition");
@@ -42,7 +42,7 @@ class FalseOutcomeTest extends ScriptedHome {
 
     @Test
     void refusesACommitmentWithoutTheOwnPledgeThatItRequires() {
-        announceRound(Rules.VERSION_2, createRoundTerms(100));
+        announceRound(Rules.NEWEST, createRoundTerms(100));
         acceptPledge("p", createFirm("east:plant", 40).setCondition(requirePledge("east:q")));
         acceptPledge("q", createFirm("east:plant", 40));
 
@@ -51,7 +51,7 @@ class FalseOutcomeTest extends ScriptedHome {
 
     @Test
     void refusesACommitmentThatRestsOnASmallerReplacement() {
-        announceRound(Rules.VERSION_2, createRoundTerms(100));
+        announceRound(Rules.NEWEST, createRoundTerms(100));
         acceptPledge("p", createFirm("east:plant", 40).setCondition(requirePledge("east:q")));
         acceptPledge("q", createFirm("east:plant", 40));
         acceptPledge("q2", createFirm("east:plant", 39).setReplaces("east:q"));
@@ -62,7 +62,7 @@ class FalseOutcomeTest extends ScriptedHome {
 
     @Test
     void refusesAFinalizationBeforeTheDeadline() {
-        announceRound(Rules.VERSION_2, createRoundTerms(100));
+        announceRound(Rules.NEWEST, createRoundTerms(100));
         acceptPledge("p", createFirm("east:plant", 40));
         Outcome.Builder outcome = createOutcome(DISPOSITION_COMMITTED);
         outcome.getSummaryBuilder().setDecidedAtMillis(DEADLINE - 1);
@@ -72,7 +72,7 @@ class FalseOutcomeTest extends ScriptedHome {
 
     @Test
     void refusesATotalBelowItsOwnCommitments() {
-        announceRound(Rules.VERSION_2, createRoundTerms(10).setProduct("shed"));
+        announceRound(Rules.NEWEST, createRoundTerms(10).setProduct("shed"));
         acceptPledge("p", createFirm("east:plant", 40));
         Outcome.Builder outcome = createOutcome(DISPOSITION_COMMITTED);
         outcome.getSummaryBuilder().setCommittedKw(39);
@@ -82,7 +82,7 @@ class FalseOutcomeTest extends ScriptedHome {
 
     @Test
     void refusesAPartialCallWithoutACap() {
-        announceRound(Rules.VERSION_2, createRoundTerms(100));
+        announceRound(Rules.NEWEST, createRoundTerms(100));
         acceptPledge("p", createFirm("east:plant", 40).setMinKw(10));
         Outcome.Builder outcome = createOutcome(DISPOSITION_COMMITTED);
         outcome.getDispositionsBuilder().addDetailsBuilder().setNumber(1).setCommittedKw(20);
@@ -92,7 +92,7 @@ class FalseOutcomeTest extends ScriptedHome {
 
     @Test
     void assumesThatWhatItCannotSeeHolds() {
-        announceRound(Rules.VERSION_2, createRoundTerms(100));
+        announceRound(Rules.NEWEST, createRoundTerms(100));
         Condition either = Condition.newBuilder()
                 .setAnyOf(ConditionList.newBuilder()
                         .addConditions(requireTotal(101))

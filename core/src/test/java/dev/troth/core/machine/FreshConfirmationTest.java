@@ -26,7 +26,7 @@ class FreshConfirmationTest extends Scenario {
     private static final long HEAL = DEADLINE + 60_000;
 
     FreshConfirmationTest() {
-        super(Rules.VERSION_2);
+        super(Rules.NEWEST);
     }
 
     @BeforeEach

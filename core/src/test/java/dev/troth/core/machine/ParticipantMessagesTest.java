@@ -26,12 +26,12 @@ import org.junit.jupiter.api.Test;
 /** What a participant answers to, and refuses of, the messages that rules version 2 adds or changes. */
 class ParticipantMessagesTest extends ScriptedHome {
     ParticipantMessagesTest() {
-        super(Rules.VERSION_2);
+        super(Rules.NEWEST);
     }
 
     @Test
     void certifiesTheTermsAndTheOutcome() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         acceptPledge("p", createFirm("east:plant", 40));
         Outcome.Builder outcome = createOutcome(DISPOSITION_COMMITTED);
         sendOutcome(outcome);
@@ -41,12 +41,12 @@ class ParticipantMessagesTest extends ScriptedHome {
                 .isNotEmpty();
         assertThat(listSent().getLast().getApplied().getOutcomeHash())
                 .isEqualTo(RoundHashes.hashOutcome(getTermsHash(), outcome.getSummary(), LOG_HASH));
-        assertThat(getRound("east", ROUND_ID).getRulesVersion()).isEqualTo(2);
+        assertThat(getRound("east", ROUND_ID).getRulesVersion()).isEqualTo(Rules.NEWEST.getVersion());
     }
 
     @Test
     void refusesAnAcceptanceUnderOtherTerms() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         submitPledge(ROUND_ID, "p", createFirm("east:plant", 40));
 
         sendMessage(createAcceptance()
@@ -59,7 +59,7 @@ class ParticipantMessagesTest extends ScriptedHome {
 
     @Test
     void refusesAnOutcomeWithoutTheHashOfItsLog() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         acceptPledge("p", createFirm("east:plant", 40));
 
         sendOutcome(createOutcome(DISPOSITION_COMMITTED).clearLogHash());
@@ -70,7 +70,7 @@ class ParticipantMessagesTest extends ScriptedHome {
 
     @Test
     void echoesThePreparesTimeOnlyInTheFirstVotes() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         acceptPledge("p", createShared("east:plant", 40));
 
         sendPrepare(1);
@@ -85,7 +85,7 @@ class ParticipantMessagesTest extends ScriptedHome {
 
     @Test
     void answersConfirmWhileOpenAndAfterRetiring() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         sendConfirm(7);
         acceptPledge("p", createFirm("east:plant", 40));
         sendOutcome(createOutcome(DISPOSITION_COMMITTED));
@@ -102,7 +102,7 @@ class ParticipantMessagesTest extends ScriptedHome {
 
     @Test
     void acknowledgesActivateOnce() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         acceptPledge("p", createFirm("east:plant", 40));
         sendOutcome(createOutcome(DISPOSITION_COMMITTED), 1);
         assertThat(east.listEffects()).isEmpty();
@@ -156,7 +156,7 @@ class ParticipantMessagesTest extends ScriptedHome {
 
     @Test
     void refusesToWithdrawAReplacedPledge() {
-        announceRound(Rules.VERSION_2, createRoundTerms(80));
+        announceRound(Rules.NEWEST, createRoundTerms(80));
         acceptPledge("old", createFirm("east:plant", 30));
         acceptPledge("new", createFirm("east:plant", 40).setReplaces("east:old"));
 

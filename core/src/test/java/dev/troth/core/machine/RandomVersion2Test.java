@@ -27,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -36,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Runs the random workloads under rules version 2, and with organizations that upgrade at different heights or never. Set
+ * Runs the random workloads from each rules version, with organizations that upgrade at different heights or never. Set
  * {@code -Dtroth.core.seeds} for a longer run, and {@code -Dtroth.core.seed} to repeat one seed.
  */
 class RandomVersion2Test {
@@ -71,7 +70,7 @@ class RandomVersion2Test {
             return runWithUpgrades(seed, workload.federation, workload::run);
         });
 
-        if (initialRules == Rules.NEWEST) {
+        if (initialRules != Rules.VERSION_1) {
             assertThat(observed)
                     .as("the workload reaches every kind of event")
                     .containsAll(

@@ -1,13 +1,13 @@
 package dev.troth.core.machine;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
-import dev.troth.core.rules.Rules;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A released rules version gives the same events, messages and rows as the release that computed the expected checksums:
@@ -48,7 +48,12 @@ class ReleasedOutputTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"VERSION_2, false, 522396383414366410", "VERSION_2, true, 818405371765164445", "VERSION_1, false, 5376141993986027264", "VERSION_1, true, 3126722076993561925"})
+    @CsvSource({
+        "VERSION_2, false, 522396383414366410",
+        "VERSION_2, true, 818405371765164445",
+        "VERSION_1, false, 5376141993986027264",
+        "VERSION_1, true, 3126722076993561925"
+    })
     void matchesUpToVersion2OnContendedTraffic(Rules initialRules, boolean faulty, long expected) {
         assertThat(computeChecksum(seed -> {
                     RandomWorkload workload = new RandomWorkload(seed, initialRules);
@@ -68,7 +73,12 @@ class ReleasedOutputTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"VERSION_2, false, 3675257373861363444", "VERSION_2, true, 4343918998098315434", "VERSION_1, false, -4648955484177273864", "VERSION_1, true, 2294054749014090473"})
+    @CsvSource({
+        "VERSION_2, false, 3675257373861363444",
+        "VERSION_2, true, 4343918998098315434",
+        "VERSION_1, false, -4648955484177273864",
+        "VERSION_1, true, 2294054749014090473"
+    })
     void matchesUpToVersion2WhenPlantsFailToDeliver(Rules initialRules, boolean faulty, long expected) {
         assertThat(computeChecksum(seed -> {
                     DisruptedWorkload workload = new DisruptedWorkload(seed, initialRules);

@@ -1,6 +1,5 @@
 package dev.troth.core.machine;
 
-import java.util.EnumSet;
 import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createOpen;
@@ -24,6 +23,7 @@ import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.troth.core.machine;
 
-import java.util.EnumMap;
 import static dev.troth.core.machine.Requests.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +33,7 @@ import dev.troth.proto.StreamMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -102,7 +102,7 @@ final class TestOrganization {
 
     BlockOutput executeBlock(
             long timeMillis, List<Delivery> deliveries, List<CommandBatch> batches, boolean checkpoint) {
-        if (height + 1 >= upgradeHeights.getOrDefault(rules.findNext(), Long.MAX_VALUE)) {
+        while (height + 1 >= upgradeHeights.getOrDefault(rules.findNext(), Long.MAX_VALUE)) {
             rules = rules.findNext();
         }
         Block.Builder builder = Block.newBuilder()

@@ -4,7 +4,6 @@ import dev.troth.core.rules.Rules;
 import dev.troth.proto.ClusterSummary;
 import dev.troth.proto.Federation;
 import dev.troth.proto.LaunchSettings;
-import dev.troth.proto.NodeConfig;
 import dev.troth.proto.Organization;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
@@ -66,11 +65,7 @@ public final class Cluster {
                 cluster.getFederationFile(),
                 Federations.assemble("cluster-" + UUID.randomUUID(), spec.rules(), publicParts));
         if (spec.rules() != Rules.NEWEST) {
-            // The replicas would otherwise activate the next version as soon as they start.
-            NodeConfig limit = NodeConfig.newBuilder()
-                    .setMaxRulesVersion(spec.rules().getVersion())
-                    .build();
-            cluster.getReplicas().forEach(replica -> replica.overrideConfig(limit));
+            cluster.limitRules(spec.rules());
         }
         cluster.setLaunchSettings(LaunchSettings.getDefaultInstance());
         cluster.writeSummary();
@@ -87,6 +82,11 @@ public final class Cluster {
                     directory + " has no " + SUMMARY_FILE + "; create a cluster there with `troth cluster start`");
         }
         return new Cluster(directory);
+    }
+
+    /** Sets {@code max_rules_version} where it is unset. A replica without it activates the newest version at its start. */
+    public void limitRules(Rules rules) {
+        getReplicas().forEach(replica -> replica.limitRulesVersion(rules.getVersion()));
     }
 
     public Path getDirectory() {

@@ -99,6 +99,12 @@ public final class ClusterReplica {
         });
     }
 
+    void limitRulesVersion(int version) {
+        if (directory.readConfig().getMaxRulesVersion() == 0) {
+            overrideConfig(NodeConfig.newBuilder().setMaxRulesVersion(version).build());
+        }
+    }
+
     /** Replaces the fields of {@code node.json} that are set in {@code overrides}. */
     void overrideConfig(NodeConfig overrides) {
         if (!overrides.equals(NodeConfig.getDefaultInstance())) {

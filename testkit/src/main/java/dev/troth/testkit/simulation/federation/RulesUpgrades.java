@@ -14,11 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Upgrades a federation that starts with older rules, one replica at a time and regardless of faults. A replica whose
- * {@code max_rules_version} is the initial version stands for the old release: neither answers a leader that asks for more.
+ * {@code max_rules_version} is not the newest stands for an old release: neither answers a leader that asks for more.
  */
 final class RulesUpgrades {
     /** A confirmation's lifetime, and the most by which a block's time may lead. */
@@ -33,7 +34,7 @@ final class RulesUpgrades {
     private final Choices choices;
     private final SimulatedFederation federation;
     private final Map<SimulatedReplica, Long> rollbackMillis = new HashMap<>();
-    private final SortedSet<String> activatedIds = new TreeSet<>();
+    private final Map<String, Rules> activatedRules = new HashMap<>();
     private final SortedSet<String> finalRoundHomeIds = new TreeSet<>();
     private final long maxGapMillis;
 
@@ -80,7 +81,7 @@ final class RulesUpgrades {
 
     private @Nullable String describeUnfinishedUpgrade() {
         for (SimulatedOrganization organization : federation.getOrganizations()) {
-            if (!activatedIds.contains(organization.getId())) {
+            if (activatedRules.get(organization.getId()) != Rules.NEWEST) {
                 return organization + " has not activated the new rules";
             }
         }
@@ -100,7 +101,9 @@ final class RulesUpgrades {
         if (!candidates.isEmpty()) {
             SimulatedOrganization organization = choices.drawElement(candidates);
             SimulatedReplica replica = choices.drawElement(organization.getReplicas());
-            if (!hasOldRelease(replica) && remainingRollbackCount > 0 && !activatedIds.contains(organization.getId())) {
+            if (!hasOldRelease(replica)
+                    && remainingRollbackCount > 0
+                    && !activatedRules.containsKey(organization.getId())) {
                 remainingRollbackCount--;
                 rollbackMillis.put(replica, context.getSimulation().getWallMillis());
                 installRelease(replica, context.getInitialRules(), "replica.rollback");
@@ -108,12 +111,14 @@ final class RulesUpgrades {
                 context.schedule(Duration.ofMillis(ROLLBACK_WINDOW_MILLIS), this::replaceNextRelease);
                 return;
             }
-            installRelease(
-                    choices.drawElement(organization.getReplicas().stream()
-                            .filter(this::hasOldRelease)
-                            .toList()),
-                    Rules.NEWEST,
-                    "replica.upgrade");
+            SimulatedReplica upgraded = choices.drawElement(organization.getReplicas().stream()
+                    .filter(this::hasOldRelease)
+                    .toList());
+            // Some replicas skip a release, so a federation can have every version at once.
+            List<Rules> laterRules = Stream.of(Rules.values())
+                    .filter(rules -> !upgraded.getMaxRules().includes(rules))
+                    .toList();
+            installRelease(upgraded, choices.drawElement(laterRules), "replica.upgrade");
         }
         context.schedule(choices.drawDuration(20, maxGapMillis), this::replaceNextRelease);
     }
@@ -151,16 +156,15 @@ final class RulesUpgrades {
     private void checkActivation(CertifiedBlock block) {
         BlockHeader header = block.sealed().getHeader();
         context.recordStep("upgrade.activation", header.getOrganizationId());
-        if (header.getRulesVersion() == Rules.NEWEST.getVersion()) {
-            activatedIds.add(header.getOrganizationId());
-        }
+        Rules rules = Rules.decode(header.getRulesVersion());
+        activatedRules.put(header.getOrganizationId(), rules);
         List<String> memberIds = block.sealed().getSigningKeySet().getMembersList().stream()
                 .map(Member::getId)
                 .toList();
         for (SimulatedReplica replica :
                 federation.getOrganization(header.getOrganizationId()).getReplicas()) {
             if (memberIds.contains(replica.getId())
-                    && hasOldRelease(replica)
+                    && !replica.getMaxRules().includes(rules)
                     && header.getTimeMillis() > rollbackMillis.getOrDefault(replica, 0L) + ROLLBACK_WINDOW_MILLIS) {
                 throw context.createFailure(header.getOrganizationId() + " activated rules_version="
                         + header.getRulesVersion() + " while " + replica + " had the old release");

@@ -69,11 +69,11 @@ public final class Scenario {
     /**
      * Runs {@code seed} with {@code profile}, and gives {@code timeline} one line for each fault and restart.
      *
-     * @param initialRules a run that starts with older rules upgrades; null selects version 1 for every third seed
+     * @param initialRules a run that starts with older rules upgrades; null selects them by the seed
      * @throws SimulationFailure if a check fails
      */
     public static Result run(long seed, Profile profile, @Nullable Rules initialRules, Consumer<String> timeline) {
-        Rules defaultRules = seed % UPGRADE_SEED_INTERVAL == 0 ? Rules.VERSION_1 : Rules.NEWEST;
+        Rules defaultRules = selectInitialRules(seed);
         var context = new RunContext(seed, profile, Objects.requireNonNullElse(initialRules, defaultRules), timeline);
         try {
             var scenario = new Scenario(context);
@@ -88,6 +88,13 @@ public final class Scenario {
         }
         Simulation simulation = context.getSimulation();
         return new Result(simulation.getTraceHash(), simulation.getEventCount(), context.getCounters());
+    }
+
+    private static Rules selectInitialRules(long seed) {
+        if (seed % UPGRADE_SEED_INTERVAL == 0) {
+            return Rules.VERSION_1;
+        }
+        return seed % (2 * UPGRADE_SEED_INTERVAL) == 2 ? Rules.VERSION_2 : Rules.NEWEST;
     }
 
     private void startFederation() {

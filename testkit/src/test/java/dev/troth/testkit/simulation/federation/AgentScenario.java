@@ -29,7 +29,7 @@ abstract class AgentScenario extends TwoOrganizationScenario {
 
     @Override
     Rules getRules() {
-        return Rules.VERSION_2;
+        return Rules.NEWEST;
     }
 
     static Caller createCaller(String name, Role role) {
