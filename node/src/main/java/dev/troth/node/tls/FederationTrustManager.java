@@ -1,5 +1,8 @@
 package dev.troth.node.tls;
 
+import java.util.Collections;
+import java.util.Date;
+import java.time.Instant;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import java.security.GeneralSecurityException;
@@ -40,8 +43,15 @@ public final class FederationTrustManager implements X509TrustManager {
         return new X509Certificate[0];
     }
 
-    /** Requires that the CA of the organization that {@code certificate} names issued it, and that it has not expired. */
+    /**
+     * Requires that the CA of the organization that {@code certificate} names issued it, and that it has not expired.
+     * Its start of validity is not enforced: a replica whose clock is far behind must still reach its group.
+     */
     public static void verifyIssuer(Federation federation, X509Certificate certificate) throws CertificateException {
+        verifyIssuer(federation, certificate, Instant.now());
+    }
+
+    static void verifyIssuer(Federation federation, X509Certificate certificate, Instant now) throws CertificateException {
         ReplicaName name = ReplicaName.fromCertificate(certificate);
         Organization organization = federation.getOrganizationsList().stream()
                 .filter(candidate -> candidate.getId().equals(name.organizationId()))
@@ -54,11 +64,12 @@ public final class FederationTrustManager implements X509TrustManager {
                     .map(authority -> new TrustAnchor(authority, null))
                     .collect(Collectors.toSet()));
             parameters.setRevocationEnabled(false);
+            parameters.setDate(Collections.max(List.of(Date.from(now), certificate.getNotBefore())));
             var path = CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificate));
             CertPathValidator.getInstance("PKIX").validate(path, parameters);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new CertificateException(
-                    "the certificate of " + name + " is not valid under its organization's CA: " + e.getMessage(), e);
+                    "the certificate of " + name + " is not valid under its organization's CA: " + e.getMessage() + " (this machine's clock reads " + now + ")", e);
         }
     }
 }
