@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ final class TlsConnection implements Connection {
     private final EventLoopExecutor eventLoop;
     private final Queue<ByteString> queuedFrames = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
+    private final AtomicLong receivedBytes = new AtomicLong();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private volatile boolean closed;
 
@@ -82,6 +84,11 @@ final class TlsConnection implements Connection {
     }
 
     @Override
+    public long getReceivedBytes() {
+        return receivedBytes.get();
+    }
+
+    @Override
     public void close() {
         closed = true;
         eventLoop.execute(() -> {
@@ -117,6 +124,7 @@ final class TlsConnection implements Connection {
         channel = authenticated;
         var decoder = new LengthFieldBasedFrameDecoder(
                 LENGTH_BYTES + Network.MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+        authenticated.pipeline().addFirst(new ByteCounter());
         authenticated.pipeline().addBefore(TlsNetwork.HANDSHAKE_HANDLER, "decoder", decoder);
         authenticated.pipeline().addAfter("decoder", "frames", new FrameHandler());
         authenticated.closeFuture().addListener(_ -> close());
@@ -161,6 +169,15 @@ final class TlsConnection implements Connection {
         Listener current = listener;
         if (current != null) {
             eventLoop.runGuarded(() -> notification.accept(current));
+        }
+    }
+
+    /** Precedes decryption, because one TLS record takes half a second at 256 kbit/s. */
+    private final class ByteCounter extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            receivedBytes.addAndGet(((ByteBuf) message).readableBytes());
+            context.fireChannelRead(message);
         }
     }
 

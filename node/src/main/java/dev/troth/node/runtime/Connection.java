@@ -17,6 +17,14 @@ public interface Connection {
     /** Returns the bytes queued and not yet written to the socket. The sender uses it to bound that queue. */
     long getQueuedBytes();
 
+    /**
+     * Returns the bytes received so far, including those of an incomplete frame, so it shows that a slow link works.
+     * A connection without a socket of its own returns 0.
+     */
+    default long getReceivedBytes() {
+        return 0;
+    }
+
     void close();
 
     /** Called serially on an I/O thread, which the listener must not block. */

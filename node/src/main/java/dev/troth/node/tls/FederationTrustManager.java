@@ -1,8 +1,5 @@
 package dev.troth.node.tls;
 
-import java.util.Collections;
-import java.util.Date;
-import java.time.Instant;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import java.security.GeneralSecurityException;
@@ -12,6 +9,9 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Date;
 import java.util.List;
 import java.util.stream.Collectors;
 import javax.net.ssl.X509TrustManager;
@@ -51,7 +51,8 @@ public final class FederationTrustManager implements X509TrustManager {
         verifyIssuer(federation, certificate, Instant.now());
     }
 
-    static void verifyIssuer(Federation federation, X509Certificate certificate, Instant now) throws CertificateException {
+    static void verifyIssuer(Federation federation, X509Certificate certificate, Instant now)
+            throws CertificateException {
         ReplicaName name = ReplicaName.fromCertificate(certificate);
         Organization organization = federation.getOrganizationsList().stream()
                 .filter(candidate -> candidate.getId().equals(name.organizationId()))
@@ -69,7 +70,9 @@ public final class FederationTrustManager implements X509TrustManager {
             CertPathValidator.getInstance("PKIX").validate(path, parameters);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new CertificateException(
-                    "the certificate of " + name + " is not valid under its organization's CA: " + e.getMessage() + " (this machine's clock reads " + now + ")", e);
+                    "the certificate of " + name + " is not valid under its organization's CA: " + e.getMessage()
+                            + " (this machine's clock reads " + now + ")",
+                    e);
         }
     }
 }

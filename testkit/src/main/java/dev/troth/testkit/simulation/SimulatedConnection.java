@@ -28,6 +28,12 @@ final class SimulatedConnection implements Connection {
     private @Nullable SimulatedConnection peer;
     private @Nullable Listener listener;
     private long unreadBytes;
+    private long receivedBytes;
+
+    /** The part of the first inbound packet that has passed a bottleneck. */
+    private long partialBytes;
+
+    private long lastSegmentNanos;
     private boolean opened;
     private boolean closed;
 
@@ -65,7 +71,7 @@ final class SimulatedConnection implements Connection {
         simulation.addToTrace(checksum.getValue());
         for (ByteString sent : network.getInterceptor().intercept(getMachine(), receiver.getMachine(), frame)) {
             receiver.unreadBytes += sent.size();
-            transmit(() -> receiver.readFrame(sent));
+            transmit(sent.size(), () -> receiver.readFrame(sent));
         }
     }
 
@@ -80,8 +86,14 @@ final class SimulatedConnection implements Connection {
     }
 
     @Override
+    public long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    @Override
     public void close() {
         if (!isClosed()) {
+            dropUnwrittenPackets();
             closeLocally();
             transmitClose();
         }
@@ -99,7 +111,7 @@ final class SimulatedConnection implements Connection {
         peer = client;
         opened = true;
         client.peer = this;
-        transmit(client::open);
+        transmit(0, client::open);
     }
 
     void closeUnlessOpened() {
@@ -130,12 +142,44 @@ final class SimulatedConnection implements Connection {
             return;
         }
         while (!inbound.isEmpty() && inbound.element().arrivalNanos() <= simulation.getElapsedNanos()) {
+            SimulatedBottleneck bottleneck = network.findBottleneck(sender.getMachine(), getMachine());
+            long missingBytes = getMissingFrameBytes();
+            if (bottleneck != null && missingBytes > 0 && !isClosed()) {
+                bottleneck.requestSegment(this);
+                return;
+            }
             Packet packet = inbound.remove();
+            partialBytes = 0;
             if (process.isAlive()) {
-                process.getIoExecutor(remoteOrganizationId).execute(packet.handler());
+                process.getIoExecutor(remoteOrganizationId).execute(() -> {
+                    receivedBytes += missingBytes;
+                    packet.handler().run();
+                });
             } else if (getMachine().isPoweredOn() && !sender.isClosed()) {
                 transmitClose();
             }
+        }
+    }
+
+    long getMissingFrameBytes() {
+        return inbound.isEmpty() ? 0 : Math.max(0, inbound.element().byteCount() - partialBytes);
+    }
+
+    void receiveSegment(long byteCount) {
+        partialBytes += byteCount;
+        receivedBytes += byteCount;
+        lastSegmentNanos = simulation.getElapsedNanos();
+        deliverArrivedPackets();
+    }
+
+    /** Closing discards what a bottleneck has kept out of the socket's buffer. */
+    private void dropUnwrittenPackets() {
+        if (peer == null || network.findBottleneck(getMachine(), peer.getMachine()) == null) {
+            return;
+        }
+        long byteCount = peer.inbound.stream().mapToLong(Packet::byteCount).sum() - peer.partialBytes;
+        while (byteCount > SOCKET_BUFFER_BYTES) {
+            byteCount -= peer.inbound.removeLast().byteCount();
         }
     }
 
@@ -143,7 +187,7 @@ final class SimulatedConnection implements Connection {
         return process.getMachine();
     }
 
-    private void transmit(Runnable handler) {
+    private void transmit(int byteCount, Runnable handler) {
         SimulatedConnection receiver = peer;
         if (receiver == null) {
             return;
@@ -154,20 +198,21 @@ final class SimulatedConnection implements Connection {
                 + network.drawLatencyNanos(getMachine(), receiver.getMachine());
         if (!receiver.inbound.isEmpty()) {
             arrivalNanos = Math.max(arrivalNanos, receiver.inbound.getLast().arrivalNanos());
-            if (nowNanos - receiver.inbound.getFirst().arrivalNanos() > SILENCE_TIMEOUT.toNanos()) {
+            long silenceStartNanos = Math.max(receiver.inbound.getFirst().arrivalNanos(), receiver.lastSegmentNanos);
+            if (nowNanos - silenceStartNanos > SILENCE_TIMEOUT.toNanos()) {
                 receiver.inbound.clear();
                 receiver.closeLocally();
                 closeLocally();
                 return;
             }
         }
-        receiver.inbound.add(new Packet(arrivalNanos, handler));
+        receiver.inbound.add(new Packet(arrivalNanos, byteCount, handler));
         simulation.scheduleNanos(arrivalNanos - nowNanos, receiver::deliverArrivedPackets);
     }
 
     private void transmitClose() {
         if (peer != null) {
-            transmit(peer::closeLocally);
+            transmit(0, peer::closeLocally);
         }
     }
 
@@ -212,5 +257,5 @@ final class SimulatedConnection implements Connection {
     }
 
     /** {@code handler} runs on the receiver's I/O thread. */
-    private record Packet(long arrivalNanos, Runnable handler) {}
+    private record Packet(long arrivalNanos, int byteCount, Runnable handler) {}
 }

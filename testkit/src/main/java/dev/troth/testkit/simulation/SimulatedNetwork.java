@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +19,19 @@ import org.jspecify.annotations.Nullable;
  * order if it heals before the connection times out.
  */
 public final class SimulatedNetwork {
+    private final Simulation simulation;
     private final RandomGenerator random;
     private final Map<String, SimulatedMachine> machinesByAddress = new LinkedHashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Map<SimulatedMachine, Long> extraDelayNanos = new HashMap<>();
+    private final Map<SimulatedMachine, SimulatedBottleneck> uplinks = new HashMap<>();
+    private final Map<SimulatedMachine, SimulatedBottleneck> downlinks = new HashMap<>();
     private long localLatencyNanos = Duration.ofMillis(1).toNanos() / 4;
     private long remoteLatencyNanos = Duration.ofMillis(20).toNanos();
     private FrameInterceptor interceptor = (_, _, frame) -> List.of(frame);
 
     SimulatedNetwork(Simulation simulation) {
+        this.simulation = simulation;
         this.random = simulation.createRandom();
     }
 
@@ -39,6 +44,21 @@ public final class SimulatedNetwork {
     /** Adds {@code delay} to everything that {@code sender} sends. */
     public void setExtraDelay(SimulatedMachine sender, Duration delay) {
         extraDelayNanos.put(sender, delay.toNanos());
+    }
+
+    /** Limits each direction of the link that {@code machines} share for their connections to all other machines. */
+    public void limitBandwidth(Collection<SimulatedMachine> machines, long bitsPerSecond) {
+        var uplink = new SimulatedBottleneck(simulation, bitsPerSecond);
+        var downlink = new SimulatedBottleneck(simulation, bitsPerSecond);
+        for (SimulatedMachine machine : machines) {
+            uplinks.put(machine, uplink);
+            downlinks.put(machine, downlink);
+        }
+    }
+
+    public void removeBandwidthLimit(Collection<SimulatedMachine> machines) {
+        machines.forEach(uplinks::remove);
+        machines.forEach(downlinks::remove);
     }
 
     /** Blocks one direction. A new connection needs both. */
@@ -101,6 +121,19 @@ public final class SimulatedNetwork {
 
     boolean isBlocked(SimulatedMachine sender, SimulatedMachine receiver) {
         return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(sender, receiver));
+    }
+
+    /** Returns the narrower of the sender's uplink and the receiver's downlink, or null if neither limits their traffic. */
+    @Nullable
+    SimulatedBottleneck findBottleneck(SimulatedMachine sender, SimulatedMachine receiver) {
+        SimulatedBottleneck uplink = uplinks.get(sender);
+        if (Objects.equals(uplink, uplinks.get(receiver))) {
+            return null;
+        }
+        SimulatedBottleneck downlink = downlinks.get(receiver);
+        return uplink == null || (downlink != null && downlink.getBytesPerSecond() < uplink.getBytesPerSecond())
+                ? downlink
+                : uplink;
     }
 
     long drawLatencyNanos(SimulatedMachine sender, SimulatedMachine receiver) {

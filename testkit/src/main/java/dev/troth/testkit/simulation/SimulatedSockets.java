@@ -42,11 +42,13 @@ final class SimulatedSockets implements Network {
         var client = createConnection(organizationId, replicaId);
         client.setListener(listener);
         SimulatedMachine target = network.findMachine(address);
+        long handshakeNanos = 0;
         if (target != null) {
-            long handshakeNanos = 3 * network.drawLatencyNanos(process.getMachine(), target);
+            handshakeNanos = 3 * network.drawLatencyNanos(process.getMachine(), target);
             simulation.scheduleNanos(handshakeNanos, () -> performHandshake(client, target));
         }
-        simulation.schedule(CONNECT_TIMEOUT, client::closeUnlessOpened);
+        // A real connect timeout does not include the TLS handshake.
+        simulation.schedule(CONNECT_TIMEOUT.plusNanos(handshakeNanos), client::closeUnlessOpened);
         return client;
     }
 

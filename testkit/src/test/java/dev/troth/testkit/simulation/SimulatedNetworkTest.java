@@ -84,6 +84,31 @@ class SimulatedNetworkTest {
         assertThat(clientEvents).containsExactly("closed");
     }
 
+    @Test
+    void connectionsShareALimitedLinkAndCountPartialFrames() {
+        List<Connection> accepted = new ArrayList<>();
+        server.crash();
+        startNetwork(server).listen(inbound -> {
+            accepted.add(inbound);
+            return createRecorder(serverEvents);
+        });
+        simulation.getNetwork().limitBandwidth(List.of(server), 800_000);
+        for (int index = 0; index < 2; index++) {
+            clientNetwork
+                    .connect("north", "replica-2", "server:1", createRecorder(clientEvents))
+                    .send(ByteString.copyFrom(new byte[500_000]));
+        }
+
+        simulation.runFor(Duration.ofSeconds(9));
+        assertThat(serverEvents).isEmpty();
+        assertThat(accepted)
+                .hasSize(2)
+                .allSatisfy(inbound -> assertThat(inbound.getReceivedBytes()).isBetween(445_000L, 455_000L));
+
+        simulation.runFor(Duration.ofMillis(1100));
+        assertThat(serverEvents).hasSize(2);
+    }
+
     private void sendText(String text) {
         connection.send(ByteString.copyFromUtf8(text));
         simulation.runFor(SECOND);
