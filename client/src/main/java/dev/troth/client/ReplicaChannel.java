@@ -1,5 +1,6 @@
 package dev.troth.client;
 
+import dev.troth.proto.TrothGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
@@ -66,7 +67,11 @@ final class ReplicaChannel {
 
     /** Starts a call that the failure detector watches and may cancel. */
     <Q, R> Call<Q, R> startCall(MethodDescriptor<Q, R> method, String token, Listener<R> listener) {
-        return startWatchedCall(method, watchedCallOptions, token, listener);
+        // A page of blocks holds at least one, whatever its size.
+        CallOptions options = method.equals(TrothGrpc.getListBlocksMethod())
+                ? watchedCallOptions.withMaxInboundMessageSize(Integer.MAX_VALUE)
+                : watchedCallOptions;
+        return startWatchedCall(method, options, token, listener);
     }
 
     /** Like {@link #startCall}, but saves a thread hand-off: {@code listener} runs on the event loop, and must not block. */

@@ -6,6 +6,8 @@ import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.client.TrothClient;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.archive.CorruptBlockException;
+import dev.troth.ledger.archive.HeightRange;
 import dev.troth.node.deployment.ArchiveBackup;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.ReplicaDirectory;
@@ -14,6 +16,7 @@ import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListBlocksResponse;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,6 +39,7 @@ public final class BackupCommand {
         @Override
         protected int execute(TrothClient client) throws IOException, VerificationException {
             try (var backup = ArchiveBackup.open(directory, connection.readFederation(), getOrganizationId())) {
+                repairBackup(client, backup);
                 long initialHeight = backup.getHeight();
                 long targetHeight = Long.MAX_VALUE;
                 while (backup.getHeight() < targetHeight) {
@@ -57,15 +61,40 @@ public final class BackupCommand {
                     }
                 }
                 if (targetHeight < initialHeight) {
-                    throw new DeploymentException(
-                            "%s is at height %d, but the backup has %d: the organization has lost history"
-                                    .formatted(getOrganizationId(), targetHeight, initialHeight));
+                    throw createLostHistoryError(targetHeight, initialHeight);
                 }
                 backup.sync();
                 getOut().printf(
                                 "Verified and stored %d new blocks. %s holds %s up to height %d%n",
                                 backup.getHeight() - initialHeight, directory, getOrganizationId(), backup.getHeight());
                 return ExitStatus.SUCCESS;
+            } catch (CorruptBlockException e) {
+                throw new DeploymentException("the backup in " + directory + " is damaged: " + e.getMessage());
+            }
+        }
+
+        private DeploymentException createLostHistoryError(long certifiedHeight, long backupHeight) {
+            return new DeploymentException(
+                    "%s is at height %d, but the backup has %d: the organization has lost history"
+                            .formatted(getOrganizationId(), certifiedHeight, backupHeight));
+        }
+
+        private void repairBackup(TrothClient client, ArchiveBackup backup) throws VerificationException {
+            long repairedCount = 0;
+            for (HeightRange range = backup.findDamagedRange(); range != null; range = backup.findDamagedRange()) {
+                ListBlocksResponse page = await(client.listBlocks(ListBlocksRequest.newBuilder()
+                        .setFirstHeight(range.firstHeight())
+                        .build()));
+                if (page.getCertifiedHeight() < backup.getHeight()) {
+                    throw createLostHistoryError(page.getCertifiedHeight(), backup.getHeight());
+                }
+                List<ArchivedBlock> blocks =
+                        page.getBlocksList().stream().limit(range.getCount()).toList();
+                backup.repairBlocks(range.firstHeight(), blocks);
+                repairedCount += blocks.size();
+            }
+            if (repairedCount > 0) {
+                getOut().printf("Fetched %d damaged or missing blocks again.%n", repairedCount);
             }
         }
     }

@@ -1,10 +1,12 @@
 package dev.troth.node.deployment;
 
 import com.google.protobuf.ByteString;
+import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.ArchivedBlocks;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.CorruptBlockException;
+import dev.troth.ledger.archive.HeightRange;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.KeyHistory;
@@ -12,21 +14,24 @@ import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BackupManifest;
 import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.NodeConfig;
 import dev.troth.protocol.json.Json;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of an organization's block archive that holds only certified blocks in an unbroken chain from height 1. The
  * state is a function of those blocks, so nothing else is copied. An interrupted run leaves a valid, shorter backup.
  */
-public final class ArchiveBackup implements AutoCloseable {
+public final class ArchiveBackup implements Closeable {
     private static final String MANIFEST_FILE = "backup.json";
 
     private final FileChannel lock;
@@ -34,38 +39,55 @@ public final class ArchiveBackup implements AutoCloseable {
     private final @Nullable Path manifestFile;
     private final BackupManifest.Builder manifest;
     private KeyHistory keys;
-    private ByteString lastHeaderHash;
+
+    /** Null until this run has appended a block. */
+    private @Nullable ByteString lastHeaderHash;
 
     private ArchiveBackup(
-            Path directory, @Nullable Path manifestFile, BackupManifest.Builder manifest, Federation federation)
-            throws IOException, VerificationException {
+            Path directory,
+            FileChannel lock,
+            @Nullable Path manifestFile,
+            BackupManifest.Builder manifest,
+            Federation federation)
+            throws VerificationException {
+        this.lock = lock;
         this.manifestFile = manifestFile;
         this.manifest = manifest;
         this.keys = KeyHistory.verify(federation, manifest.getOrganizationId(), manifest.getKeyHistoryList());
-        this.lock = ProcessEnvironment.lockDirectory(directory.toAbsolutePath());
         this.archive = BlockArchive.open(new LocalDisk(directory.resolve(BlockArchive.DIRECTORY_NAME)));
-        this.lastHeaderHash = archive.getHeight() == 0
-                ? Hashes.ZERO
-                : Hashes.hashHeader(
-                        archive.read(archive.getHeight()).getCertificate().getHeader());
     }
 
     /** Opens the backup in {@code directory} for appending, or creates one there if it is new or empty. */
     public static ArchiveBackup open(Path directory, Federation federation, String organizationId)
             throws IOException, VerificationException {
         Path manifestFile = directory.resolve(MANIFEST_FILE);
-        if (!Files.exists(manifestFile)) {
-            ConfigFiles.createEmptyDirectory(directory);
-            // Blocks hold other parties' prices and conditions.
-            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-            ConfigFiles.writePublic(
-                    manifestFile,
-                    BackupManifest.newBuilder()
-                            .setFederationId(federation.getId())
-                            .setOrganizationId(organizationId));
+        boolean isEmpty =
+                ConfigFiles.createAndListDirectory(directory).stream().allMatch(ProcessEnvironment.LOCK_FILE::equals);
+        if (!isEmpty && !Files.exists(manifestFile)) {
+            throw ConfigFiles.createNotEmptyError(directory);
         }
-        return new ArchiveBackup(
-                directory, manifestFile, readManifest(directory, federation, organizationId), federation);
+        // Another run can change the manifest until this one has the lock.
+        FileChannel lock = ProcessEnvironment.lockDirectory(directory.toAbsolutePath());
+        Closeable opened = lock;
+        try {
+            if (!Files.exists(manifestFile)) {
+                // Blocks hold other parties' prices and conditions.
+                Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+                ConfigFiles.writePublic(
+                        manifestFile,
+                        BackupManifest.newBuilder()
+                                .setFederationId(federation.getId())
+                                .setOrganizationId(organizationId));
+            }
+            var backup = new ArchiveBackup(
+                    directory, lock, manifestFile, readManifest(directory, federation, organizationId), federation);
+            opened = backup;
+            backup.checkLastBlock(directory);
+            return backup;
+        } catch (IOException | VerificationException | RuntimeException e) {
+            opened.close();
+            throw e;
+        }
     }
 
     /** Copies a backup into the replica's new or empty data directory, verifying each block. Returns their count. */
@@ -78,7 +100,9 @@ public final class ArchiveBackup implements AutoCloseable {
         ConfigFiles.createEmptyDirectory(replica.getDataDirectory());
         try (var source = BlockArchive.openReadOnly(
                         LocalDisk.openReadOnly(directory.resolve(BlockArchive.DIRECTORY_NAME)));
-                var target = new ArchiveBackup(replica.getDataDirectory(), null, manifest, federation)) {
+                FileChannel lock = ProcessEnvironment.lockDirectory(
+                        replica.getDataDirectory().toAbsolutePath());
+                var target = new ArchiveBackup(replica.getDataDirectory(), lock, null, manifest, federation)) {
             while (target.getHeight() < source.getHeight()) {
                 target.append(source.read(target.getHeight() + 1));
             }
@@ -93,12 +117,40 @@ public final class ArchiveBackup implements AutoCloseable {
 
     /**
      * Throws {@link CorruptBlockException} if {@code archiveDirectory} belongs to a backup and has lost its last blocks.
-     * An archive alone cannot distinguish that from a torn write.
+     * An archive alone cannot distinguish that from a torn write. Throws {@link DeploymentException} if its blocks are
+     * another organization's.
      */
     public static void checkCompleteness(Path archiveDirectory, BlockArchive archive) {
         Path manifestFile = archiveDirectory.resolve("..").resolve(MANIFEST_FILE);
         if (Files.exists(manifestFile)) {
-            checkHeight(archive, Json.readFile(manifestFile, BackupManifest.newBuilder()));
+            BackupManifest.Builder manifest = Json.readFile(manifestFile, BackupManifest.newBuilder());
+            checkHeight(archive, manifest);
+            checkOwner(archiveDirectory, readLastHeader(archive), manifest);
+        }
+    }
+
+    private static BlockHeader readLastHeader(BlockArchive archive) {
+        try {
+            return Protobufs.parse(
+                    BlockHeader.parser(),
+                    archive.read(archive.getHeight()).getCertificate().getHeader(),
+                    "the header");
+        } catch (VerificationException _) {
+            throw new CorruptBlockException(archive.getHeight());
+        }
+    }
+
+    private static void checkOwner(Path directory, BlockHeader header, BackupManifest.Builder manifest) {
+        if (!header.getFederationId().equals(manifest.getFederationId())
+                || !header.getOrganizationId().equals(manifest.getOrganizationId())) {
+            throw new DeploymentException("%s holds blocks of %s in federation %s, but %s names %s in %s"
+                    .formatted(
+                            directory,
+                            header.getOrganizationId(),
+                            header.getFederationId(),
+                            MANIFEST_FILE,
+                            manifest.getOrganizationId(),
+                            manifest.getFederationId()));
         }
     }
 
@@ -127,21 +179,25 @@ public final class ArchiveBackup implements AutoCloseable {
         return archive.getHeight();
     }
 
+    /** Returns the first run of blocks that are known to be lost, or null. Repair them before appending. */
+    public @Nullable HeightRange findDamagedRange() {
+        return archive.findDamagedRange(1);
+    }
+
+    /** Durably replaces lost blocks from {@code firstHeight}, after verifying them as {@link #append} does. */
+    public void repairBlocks(long firstHeight, List<ArchivedBlock> blocks) throws VerificationException {
+        ByteString previousHash = readHeaderHash(firstHeight - 1);
+        for (int index = 0; index < blocks.size(); index++) {
+            previousHash = acceptBlock(blocks.get(index), firstHeight + index, previousHash);
+        }
+        archive.repairAll(firstHeight, blocks);
+    }
+
     /** Appends the next block after verifying its certificate, its content and its link to the previous block. */
     public void append(ArchivedBlock block) throws VerificationException {
-        BlockHeader header = keys.verifyCertificate(block.getCertificate());
-        if (header.getHeight() != getHeight() + 1 || !header.getPreviousHash().equals(lastHeaderHash)) {
-            throw new VerificationException(
-                    "the block at height=" + header.getHeight() + " does not follow the backup's block " + getHeight());
-        }
-        ArchivedBlocks.verifyContent(block, header);
-        if (header.hasNextKeySet() && header.getKeyEpoch() == manifest.getKeyHistoryCount()) {
-            keys = keys.append(block.getCertificate());
-            manifest.addKeyHistory(block.getCertificate());
-            writeManifest();
-        }
+        lastHeaderHash = acceptBlock(
+                block, getHeight() + 1, lastHeaderHash == null ? readHeaderHash(getHeight()) : lastHeaderHash);
         archive.append(block);
-        lastHeaderHash = Hashes.hashHeader(block.getCertificate().getHeader());
     }
 
     /** Makes the appended blocks durable, then records their height in the manifest. */
@@ -149,6 +205,57 @@ public final class ArchiveBackup implements AutoCloseable {
         archive.sync();
         if (getHeight() > manifest.getHeight()) {
             manifest.setHeight(getHeight());
+            writeManifest();
+        }
+    }
+
+    /** Finds the extent of any known damage, and compares the last block with the manifest. */
+    private void checkLastBlock(Path directory) throws VerificationException {
+        if (getHeight() == 0) {
+            return;
+        }
+        archive.verifyBlocks(new HeightRange(getHeight(), getHeight()), Long.MAX_VALUE);
+        while (archive.verifySuspectBlocks(Long.MAX_VALUE)) {
+            // Each call verifies at most one segment.
+        }
+        if (archive.isDamaged(getHeight())) {
+            return;
+        }
+        BlockHeader lastHeader = readLastHeader(archive);
+        checkOwner(directory, lastHeader, manifest);
+        // A manifest that release 0.2.0 or earlier wrote can lack certificates.
+        long endedEpochCount = lastHeader.getKeyEpoch() + (lastHeader.hasNextKeySet() ? 1 : 0);
+        for (long height = 1; height <= getHeight() && manifest.getKeyHistoryCount() < endedEpochCount; height++) {
+            if (!archive.isDamaged(height)) {
+                Certificate certificate = archive.read(height).getCertificate();
+                extendKeyHistory(certificate, keys.verifyCertificate(certificate));
+            }
+        }
+    }
+
+    private ByteString readHeaderHash(long height) {
+        return height == 0
+                ? Hashes.ZERO
+                : Hashes.hashHeader(archive.read(height).getCertificate().getHeader());
+    }
+
+    /** Verifies {@code block}, records the key epoch that it ends, and returns its header's hash. */
+    private ByteString acceptBlock(ArchivedBlock block, long height, ByteString previousHash)
+            throws VerificationException {
+        BlockHeader header = keys.verifyCertificate(block.getCertificate());
+        if (header.getHeight() != height || !header.getPreviousHash().equals(previousHash)) {
+            throw new VerificationException("the block at height=" + header.getHeight()
+                    + " does not follow the backup's block " + (height - 1));
+        }
+        ArchivedBlocks.verifyContent(block, header);
+        extendKeyHistory(block.getCertificate(), header);
+        return Hashes.hashHeader(block.getCertificate().getHeader());
+    }
+
+    private void extendKeyHistory(Certificate certificate, BlockHeader header) throws VerificationException {
+        if (header.hasNextKeySet() && header.getKeyEpoch() == manifest.getKeyHistoryCount()) {
+            keys = keys.append(certificate);
+            manifest.addKeyHistory(certificate);
             writeManifest();
         }
     }

@@ -12,12 +12,14 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads and writes keys and configuration. Writes are atomic and durable, because a lost key cannot be recomputed. */
 public final class ConfigFiles {
     private static final String PUBLIC_MODE = "rw-r--r--";
     private static final String PRIVATE_MODE = "rw-------";
+    private static final Pattern IGNORED_NAME = Pattern.compile("lost\\+found|\\.[0-9]+\\.tmp");
 
     private ConfigFiles() {}
 
@@ -45,16 +47,27 @@ public final class ConfigFiles {
 
     /** Creates {@code directory}, or accepts it if it is empty, so that no existing key is overwritten. */
     public static void createEmptyDirectory(Path directory) {
+        if (!createAndListDirectory(directory).isEmpty()) {
+            throw createNotEmptyError(directory);
+        }
+    }
+
+    /** Returns the names in {@code directory}, except a mount point's lost+found and the files of interrupted writes. */
+    static List<String> createAndListDirectory(Path directory) {
         try {
             createDirectories(directory.toAbsolutePath());
             try (Stream<Path> entries = Files.list(directory)) {
-                if (entries.findAny().isPresent()) {
-                    throw new DeploymentException(directory + " is not empty; choose a new or empty directory");
-                }
+                return entries.map(entry -> entry.getFileName().toString())
+                        .filter(name -> !IGNORED_NAME.matcher(name).matches())
+                        .toList();
             }
         } catch (IOException e) {
             throw new DeploymentException("cannot create " + directory, e);
         }
+    }
+
+    static DeploymentException createNotEmptyError(Path directory) {
+        return new DeploymentException(directory + " is not empty; choose a new or empty directory");
     }
 
     /** Lists the subdirectories that contain {@code fileName}, with "replica-9" before "replica-10". */
@@ -79,9 +92,13 @@ public final class ConfigFiles {
                     ".",
                     ".tmp",
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
-            Files.writeString(temporary, text);
-            sync(temporary);
-            Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+            try {
+                Files.writeString(temporary, text);
+                sync(temporary);
+                Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(temporary);
+            }
             sync(directory);
         } catch (IOException e) {
             throw new DeploymentException("cannot write " + file, e);

@@ -34,7 +34,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     /** The exit status after a {@link #halt} whose cause a restart removes: {@code EX_TEMPFAIL} of sysexits.h. */
     public static final int RESTART_EXIT_STATUS = 75;
 
-    private static final String LOCK_FILE = "lock";
+    public static final String LOCK_FILE = "lock";
 
     /** A killed process holds its lock until the kernel has freed its memory. */
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
