@@ -17,6 +17,10 @@ chained a new segment to that length. The hole appeared only when the cache was 
 - A segment of an earlier process is deleted when it is retired, and never reused as a spare: nothing is known of its pages and extents.
 - A segment that is discarded after corruption is renamed to `*.discarded`. It may hold the only copy of a block.
 
+The first version of this passed in the simulation and failed on ext4 with Linux 7.3: no replica could start again. `filefrag` showed the
+failed range still as `delalloc`, and every direct read of it returned `EIO`. So a page that the cache can supply and the device cannot now
+reads as zeros, as it would after a reboot. If a later record proves that it had been synced, the log is corrupt.
+
 Writing the doubtful tail again in place was rejected without a trial. It depends on how each file system treats an extent whose first
 write failed, and reading the device depends on nothing.
 
@@ -26,7 +30,7 @@ The membership record was already safe: it is written to a truncated temporary f
 
 The simulated disk could not show the fault, because its syncs never failed. It now fails one as Linux does.
 Without the fix, `RecoveryTest.keepsTheBlocksCommittedAfterAFailedSync` fails for 2 of its 5 seeds, with a second block at a committed height.
-`WriteAheadLogTest.keepsTheFilesOfDiscardedSegments` covers the renaming.
+`WriteAheadLogTest.keepsTheFilesOfDiscardedSegments` covers the renaming, and `dropsATailThatOnlyThePageCacheCanSupply` the `EIO`.
 
 ## Cost
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int PAGE_BYTES = 4096;
     private static final int SCAN_CHUNK_BYTES = 64 << 10;
     private static final int MAX_SYNC_MARK_SIZE =
             RaftRecord.newBuilder().setSyncedLength(-1).build().getSerializedSize();
@@ -103,7 +104,7 @@ final class Segment {
             return null;
         }
         ByteBuffer payload = ByteBuffer.allocate(header.getInt(0));
-        source.read(position + HEADER_BYTES, payload);
+        readBytes(source, position + HEADER_BYTES, payload);
         if (computeChecksum(payload.clear()) != header.getInt(Integer.BYTES)) {
             return null;
         }
@@ -136,7 +137,7 @@ final class Segment {
     private boolean hasLaterSyncMark(DiskFile source) {
         ByteBuffer chunk = ByteBuffer.allocate(SCAN_CHUNK_BYTES);
         int size = -1;
-        for (long start = length; source.read(start, chunk.clear()) > 0; start += chunk.position()) {
+        for (long start = length; readBytes(source, start, chunk.clear()) > 0; start += chunk.position()) {
             for (int index = 0; index < chunk.position(); index++) {
                 size = (size << Byte.SIZE) | Byte.toUnsignedInt(chunk.get(index));
                 if (size > 0
@@ -163,13 +164,39 @@ final class Segment {
         file.close();
     }
 
-    private static @Nullable ByteBuffer readHeader(DiskFile source, long position) {
+    private @Nullable ByteBuffer readHeader(DiskFile source, long position) {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-        if (source.read(position, header) < HEADER_BYTES) {
+        if (readBytes(source, position, header) < HEADER_BYTES) {
             return null;
         }
         int size = header.getInt(0);
         return size > 0 && size <= source.getSize() - position - HEADER_BYTES ? header : null;
+    }
+
+    /**
+     * Reads a page that only the cache can supply as zeros, which is what a reboot leaves of it. ext4 fails a direct read of the pages
+     * of a failed sync. A page that the cache cannot supply either is an I/O error.
+     */
+    private int readBytes(DiskFile source, long position, ByteBuffer destination) {
+        try {
+            return source.read(position, destination);
+        } catch (UncheckedIOException _) {
+            int byteCount = Math.clamp(source.getSize() - position, 0, destination.limit());
+            for (int offset = 0, size; offset < byteCount; offset += size) {
+                size = Math.min(byteCount - offset, PAGE_BYTES - Math.floorMod(position + offset, PAGE_BYTES));
+                try {
+                    source.read(position + offset, destination.slice(offset, size));
+                } catch (UncheckedIOException e) {
+                    if (source.equals(file)) {
+                        throw e;
+                    }
+                    file.read(position + offset, ByteBuffer.allocate(size));
+                    destination.put(offset, new byte[size]);
+                }
+            }
+            destination.position(byteCount);
+            return byteCount;
+        }
     }
 
     private int computeChecksum(ByteBuffer payload) {

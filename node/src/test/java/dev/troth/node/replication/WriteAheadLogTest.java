@@ -1,5 +1,13 @@
 package dev.troth.node.replication;
 
+import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.DiskFile;
+import dev.troth.proto.RaftBlock;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.ledger.disk.LocalDisk;
@@ -110,9 +118,50 @@ class WriteAheadLogTest {
         }
     }
 
+    @Test
+    void dropsATailThatOnlyThePageCacheCanSupply() {
+        WriteAheadLog log = open();
+        appendSegment(log, 1);
+        appendLargeEntry(log, 2);
+
+        assertThat(open(createDiskWithUnreadablePage()).isCorrupt()).isFalse();
+        assertThat(restoredIndexes).containsExactly(1L);
+
+        log.syncAndMark();
+        assertThat(open(createDiskWithUnreadablePage()).isCorrupt()).isTrue();
+    }
+
+    private static void appendLargeEntry(WriteAheadLog log, long index) {
+        RaftBlock.Builder block = RaftBlock.newBuilder().setData(ByteString.copyFromUtf8("x".repeat(10_000)));
+        log.append(RaftRecord.newBuilder().setEntry(RaftEntry.newBuilder().setIndex(index).setBlock(block)));
+    }
+
+    /** Each uncached read that covers a file's second page fails. */
+    private Disk createDiskWithUnreadablePage() {
+        Disk disk = new LocalDisk(directory);
+        return createProxy(Disk.class, (_, diskMethod, diskArguments) -> {
+            Object result = diskMethod.invoke(disk, diskArguments);
+            return !diskMethod.getName().equals("openUncached") ? result : createProxy(DiskFile.class, (_, method, arguments) -> {
+                if (method.getName().equals("read") && arguments[0] instanceof Long position
+                        && position < 8192 && position + ((ByteBuffer) arguments[1]).remaining() > 4096) {
+                    throw new UncheckedIOException(new IOException("Input/output error"));
+                }
+                return method.invoke(result, arguments);
+            });
+        });
+    }
+
+    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+
     private WriteAheadLog open() {
+        return open(new LocalDisk(directory));
+    }
+
+    private WriteAheadLog open(Disk disk) {
         restoredIndexes.clear();
-        return new WriteAheadLog(new LocalDisk(directory), (record, _) -> {
+        return new WriteAheadLog(disk, (record, _) -> {
             if (record.hasEntry()) {
                 restoredIndexes.add(record.getEntry().getIndex());
             }
