@@ -32,6 +32,11 @@ final class IndexRun implements AutoCloseable {
             super("line=" + lineIndex + " of " + run.file.getPath() + " is corrupt");
             this.run = run;
         }
+
+        CorruptLineException(IndexRun run, InternalError fault) {
+            super(run.file.getPath() + " is truncated or unreadable", fault);
+            this.run = run;
+        }
     }
 
     private static final ValueLayout.OfLong SLOT = ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -114,6 +119,14 @@ final class IndexRun implements AutoCloseable {
 
     /** Verifies every line that it reads: the kernel may have evicted the line and read it again since its last use. */
     void findCandidates(long[] hashes, List<Candidate> output) throws IOException {
+        try {
+            searchLines(hashes, output);
+        } catch (InternalError fault) {
+            throw new CorruptLineException(this, fault);
+        }
+    }
+
+    private void searchLines(long[] hashes, List<Candidate> output) throws IOException {
         long packMask = file.getPackMask();
         // No branch in this loop depends on a loaded slot, so the processor overlaps the cache misses.
         long[] homeEntries = new long[hashes.length];
@@ -154,16 +167,27 @@ final class IndexRun implements AutoCloseable {
         }
     }
 
-    /** Returns false if the line is missing or fails its checksum. */
+    /** Returns false if the line is missing, is unreadable or fails its checksum. */
+    @SuppressWarnings("ThreadPriorityCheck") // The yield is there as a native call, not for scheduling.
     private boolean tryReadLine(long lineIndex, long[] line) {
         if (lineIndex >= lineCount) {
             return false;
         }
         long start = lineIndex * (SLOTS_PER_LINE + 1);
-        for (int index = 0; index < SLOTS_PER_LINE; index++) {
-            line[index] = lines.getAtIndex(SLOT, start + index);
+        try {
+            for (int index = 0; index < SLOTS_PER_LINE; index++) {
+                line[index] = lines.getAtIndex(SLOT, start + index);
+            }
+            if (lines.getAtIndex(SLOT, start + SLOTS_PER_LINE) == RunFile.computeChecksum(line, seed, lineIndex)) {
+                return true;
+            }
+            // A load from a truncated or unreadable page raises SIGBUS. The JVM skips the load, and throws InternalError
+            // later, at the latest when a native call returns. This call keeps that inside the try block.
+            Thread.yield();
+            return false;
+        } catch (InternalError _) {
+            return false;
         }
-        return lines.getAtIndex(SLOT, start + SLOTS_PER_LINE) == RunFile.computeChecksum(line, seed, lineIndex);
     }
 
     /** Yields this run's entries in ascending order of fingerprints, re-encoded for a larger run. */

@@ -1,5 +1,6 @@
 package dev.troth.node.store;
 
+import java.util.regex.Pattern;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.Packs;
@@ -47,6 +48,10 @@ public final class RocksStateStore implements StateStore {
     private static final long MAX_BATCHED_LAZY_BYTES = 64 << 20;
 
     private static final double BLOOM_BITS_PER_KEY = 12;
+
+    /** Failed writes, locks, permissions and resource limits, which a rebuild would not end. RocksDB has no status codes for them. */
+    private static final Pattern EXTERNAL_CAUSE = Pattern.compile(
+            "(?i)sync|append|\\block\\b|permission denied|not permitted|read-only|too many open files|quota|allocate memory");
 
     static {
         loadNativeLibrary();
@@ -277,7 +282,7 @@ public final class RocksStateStore implements StateStore {
 
     private RuntimeException createFailure(String verb, Exception cause) {
         String message = "cannot " + verb + " the state store in directory=" + directory + ": " + cause.getMessage();
-        if (!isCorruption(cause)) {
+        if (!needsRebuild(cause)) {
             return new UncheckedIOException(message, new IOException(cause));
         }
         RuntimeException failure;
@@ -291,10 +296,16 @@ public final class RocksStateStore implements StateStore {
         return failure;
     }
 
-    private static boolean isCorruption(@Nullable Throwable failure) {
-        return failure instanceof RocksDBException exception
-                ? exception.getStatus() != null && exception.getStatus().getCode() == Status.Code.Corruption
-                : failure != null && isCorruption(failure.getCause());
+    /** RocksDB reports a missing or unreadable file as an I/O error, so every failure counts unless its cause is elsewhere. */
+    private boolean needsRebuild(@Nullable Throwable failure) {
+        if (!(failure instanceof RocksDBException exception)) {
+            return failure != null && needsRebuild(failure.getCause());
+        }
+        Status status = exception.getStatus();
+        return status != null
+                && (status.getCode() == Status.Code.Corruption
+                        || (status.getSubCode() != Status.SubCode.NoSpace
+                                && !EXTERNAL_CAUSE.matcher(String.valueOf(exception.getMessage()).replace(directory.toString(), "")).find()));
     }
 
     private interface Operation<T> {

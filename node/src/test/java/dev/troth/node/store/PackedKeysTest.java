@@ -165,6 +165,21 @@ class PackedKeysTest {
         }
     }
 
+    /** Repeats the fault, so that it also occurs in compiled code. */
+    @Test
+    void rebuildsAFileThatIsTruncatedWhileItIsMapped() throws IOException {
+        Path file = createDurableRun(directory);
+        try (var store = new RocksStateStore(directory)) {
+            for (int attempt = 0; attempt < 40; attempt++) {
+                try (var channel = FileChannel.open(file, WRITE)) {
+                    channel.truncate((long) attempt * PAGE_BYTES);
+                }
+                assertHoldsKeys(store, DURABLE_COUNT);
+            }
+        }
+        assertReopensWithKeys();
+    }
+
     @Test
     void detectsEveryFlippedBitOfALine() {
         long[] line = {0, 0x1234_5678_9ABC_DEF0L, 0, 0, 7, 0, 0};

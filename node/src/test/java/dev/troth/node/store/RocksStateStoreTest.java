@@ -1,5 +1,7 @@
 package dev.troth.node.store;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -112,6 +114,48 @@ class RocksStateStoreTest {
         try (var store = new RocksStateStore(directory)) {
             assertThat(store.getAll(List.of(encode("a"), encode("b"), encode("c"))))
                     .containsExactly(encode("1"), null, encode("3"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MANIFEST-*", "CURRENT", "*.sst"})
+    void discardsADatabaseWithAMissingFile(String glob) throws IOException {
+        try (var store = new RocksStateStore(directory)) {
+            store.write(List.of(createRow("a", "1")));
+        }
+        new RocksStateStore(directory).close();
+        Files.delete(findFile(glob));
+
+        assertThatThrownBy(() -> new RocksStateStore(directory).close()).isInstanceOf(RecoverableCorruptionException.class);
+        try (var store = new RocksStateStore(directory)) {
+            assertThat(store.get(encode("a"))).isNull();
+        }
+    }
+
+    @Test
+    void keepsADatabaseThatIsOnlyLocked() {
+        try (var store = new RocksStateStore(directory)) {
+            store.write(List.of(createRow("a", "1")));
+            assertThatThrownBy(() -> new RocksStateStore(directory).close()).isInstanceOf(UncheckedIOException.class);
+        }
+        try (var store = new RocksStateStore(directory)) {
+            assertThat(store.get(encode("a"))).isEqualTo(encode("1"));
+        }
+    }
+
+    /** After a failed sync these two files may be complete in the page cache only, so the next process must not rely on them. */
+    @Test
+    void replacesItsLogAndManifestWhenItOpens() throws IOException {
+        try (var store = new RocksStateStore(directory)) {
+            store.write(List.of(createRow("a", "1")));
+        }
+        List<Path> appendedFiles = List.of(findFile("*.log"), findFile("MANIFEST-*"));
+
+        new RocksStateStore(directory).close();
+
+        assertThat(appendedFiles).noneMatch(Files::exists);
+        try (var store = new RocksStateStore(directory)) {
+            assertThat(store.get(encode("a"))).isEqualTo(encode("1"));
         }
     }
 
