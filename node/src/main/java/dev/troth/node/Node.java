@@ -2,6 +2,7 @@ package dev.troth.node;
 
 import dev.troth.node.api.TrothService;
 import dev.troth.node.api.server.ApiServer;
+import dev.troth.node.deployment.FirstStartPermit;
 import dev.troth.node.deployment.ReplicaFiles;
 import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.node.replica.Replica;
@@ -68,6 +69,10 @@ public final class Node {
         CompletableFuture.allOf(storeLibrary, signatureLibrary).join();
         LoadedReplica loaded = loadReplica(environment, replicaConfig);
         loaded.replica().start();
+        FirstStartPermit permit = FirstStartPermit.ofReplica(configFile);
+        if (permit.isValid()) {
+            loaded.replica().authorizeFirstStart(permit::deleteFile);
+        }
         try (ApiServer _ = ApiServer.start(
                 loaded.service(), loaded.replica().getStageTimer(), identity, config.getApiListenAddress())) {
             LOGGER.info(

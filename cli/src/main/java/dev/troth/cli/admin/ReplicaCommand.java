@@ -38,6 +38,7 @@ import picocli.CommandLine.Spec;
         subcommands = {
             ReplicaCommand.StatusCommand.class,
             ScrubCommand.class,
+            ReplicaCommand.BootstrapCommand.class,
             ReplicaCommand.CreateCommand.class,
             ReplicaCommand.AddCommand.class,
             ReplicaCommand.RemoveCommand.class,
@@ -180,12 +181,35 @@ public final class ReplicaCommand {
             name = "declare-disk-intact",
             description =
                     "End a replica's recovery wait. If its disk has lost anything, acknowledged data can be lost.")
-    static final class DeclareDiskIntactCommand extends ClientCommand {
-        @Parameters(paramLabel = "REPLICA", description = "Such as org-01:replica-2.")
-        Reference replica = Reference.UNSET;
-
+    static final class DeclareDiskIntactCommand extends DeclarationCommand {
         @Option(names = "--reason", paramLabel = "TEXT", required = true, description = "Logged for auditors.")
         String reason = "";
+
+        @Option(names = "--accept-data-loss", description = "Continue although the replica knows that its log was cut.")
+        boolean acceptsDataLoss;
+
+        @Override
+        DeclareDiskIntactRequest.Builder createRequest() {
+            return DeclareDiskIntactRequest.newBuilder().setReason(reason).setAcceptDataLoss(acceptsDataLoss);
+        }
+    }
+
+    @Command(
+            name = "bootstrap",
+            description = "Begin the history of an organization that has never run. Run it once, for one replica.")
+    static final class BootstrapCommand extends DeclarationCommand {
+        @Override
+        DeclareDiskIntactRequest.Builder createRequest() {
+            return DeclareDiskIntactRequest.newBuilder()
+                    .setReason("the organization has never run")
+                    .setBootstrap(true);
+        }
+    }
+
+    /** A statement to one running replica, signed with its key. */
+    abstract static class DeclarationCommand extends ClientCommand {
+        @Parameters(paramLabel = "REPLICA", description = "Such as org-01:replica-2.")
+        Reference replica = Reference.UNSET;
 
         @Option(
                 names = "--replica-directory",
@@ -193,6 +217,8 @@ public final class ReplicaCommand {
                 description = "Holds the replica's node.json and keys. Default: the one in the cluster directory.")
         @Nullable
         Path replicaDirectory;
+
+        abstract DeclareDiskIntactRequest.Builder createRequest();
 
         @Override
         protected Reference getSubject() {
@@ -206,10 +232,11 @@ public final class ReplicaCommand {
                     .createBuilder(getOrganizationId())
                     .setUrls(List.of(directory.readMember().getUrl()))
                     .build()) {
-                ReplicaStatus status = await(direct.declareDiskIntact(DeclareDiskIntactRequest.newBuilder()
-                        .setReason(reason)
-                        .setSignature(directory.readSigningKey().signDiskIntact(reason))
-                        .build()));
+                DeclareDiskIntactRequest request = createRequest()
+                        .setSignedAtMillis(System.currentTimeMillis())
+                        .build();
+                ReplicaStatus status = await(
+                        direct.declareDiskIntact(directory.readSigningKey().signDeclaration(request)));
                 StatusText.print(List.of(status), json, getOut());
                 return ExitStatus.SUCCESS;
             }

@@ -35,6 +35,8 @@ final class Signatures {
 
     static final ByteString DISK_INTACT_CONTEXT = ByteString.copyFromUtf8("troth.v1.DeclareDiskIntact\0");
 
+    static final ByteString TIMED_DECLARATION_CONTEXT = ByteString.copyFromUtf8("troth.v1.TimedDeclaration\0");
+
     private static final int SIGNATURE_SIZE = 64;
     private static final String ALGORITHM = "Ed25519";
     private static final ByteString X509_PREFIX = ByteString.fromHex("302a300506032b6570032100");

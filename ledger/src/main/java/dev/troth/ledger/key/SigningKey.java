@@ -1,8 +1,10 @@
 package dev.troth.ledger.key;
 
 import com.google.protobuf.ByteString;
+import dev.troth.proto.DeclareDiskIntactRequest;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.ByteBuffer;
 import java.security.Signature;
 import java.util.Base64;
 import java.util.random.RandomGenerator;
@@ -78,6 +80,28 @@ public final class SigningKey {
     /** Signs the reason of a {@code DeclareDiskIntactRequest}, which proves access to the replica's host. */
     public synchronized ByteString signDiskIntact(String reason) {
         return Signatures.sign(signer, Signatures.DISK_INTACT_CONTEXT.concat(ByteString.copyFromUtf8(reason)));
+    }
+
+    /** Sets both signatures of {@code request}; releases before 0.3.0 know only the first. */
+    public synchronized DeclareDiskIntactRequest signDeclaration(DeclareDiskIntactRequest request) {
+        return request.toBuilder()
+                .setSignature(signDiskIntact(request.getReason()))
+                .setTimedSignature(Signatures.sign(signer, encodeTimedDeclaration(request)))
+                .build();
+    }
+
+    public static boolean isValidTimedDeclaration(ByteString publicKey, DeclareDiskIntactRequest request) {
+        return Signatures.isValid(publicKey, encodeTimedDeclaration(request), request.getTimedSignature());
+    }
+
+    private static ByteString encodeTimedDeclaration(DeclareDiskIntactRequest request) {
+        ByteBuffer fields = ByteBuffer.allocate(Long.BYTES + 2)
+                .putLong(request.getSignedAtMillis())
+                .put((byte) (request.getAcceptDataLoss() ? 1 : 0))
+                .put((byte) (request.getBootstrap() ? 1 : 0));
+        return Signatures.TIMED_DECLARATION_CONTEXT
+                .concat(ByteString.copyFrom(fields.flip()))
+                .concat(request.getReasonBytes());
     }
 
     public static boolean isValidDiskIntact(ByteString publicKey, String reason, ByteString signature) {

@@ -6,6 +6,7 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.Role;
 import dev.troth.proto.Token;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -23,6 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class AccessControl {
     /** The admission share of all requests whose token is not in the table. No token has this name. */
     static final String UNKNOWN_TOKEN = "";
+
+    /** The sender of a disk declaration whose token cannot be looked up. No token can have this name. */
+    static final Caller KEY_HOLDER = Caller.newBuilder()
+            .setTokenName("(replica key)")
+            .setSubject("(replica key)")
+            .setRole(Role.ROLE_ADMIN)
+            .build();
 
     private final ReplicaService replica;
     private final TokenTable tokens;
@@ -49,6 +57,16 @@ final class AccessControl {
                         RequestCosts.REQUEST_COST,
                         ApiMemory.COMMAND_RESERVE_BYTES,
                         () -> replica.read(false, _ -> hash).thenApply(this::getCaller)));
+    }
+
+    /**
+     * For disk declarations only. A replica with an empty or old disk knows no current token, and can learn none while it waits for
+     * the declaration. The signature by its own key then decides alone.
+     */
+    CompletableFuture<Caller> authenticateDeclaration(String secret) {
+        return tokens.find(TokenTable.hashSecret(secret)) == null && !replica.isServing()
+                ? CompletableFuture.completedFuture(KEY_HOLDER)
+                : authenticate(secret);
     }
 
     <T> CompletableFuture<T> runCommand(

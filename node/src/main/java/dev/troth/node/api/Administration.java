@@ -20,12 +20,16 @@ import dev.troth.proto.Token;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.TokenSecrets;
 import dev.troth.protocol.json.InputErrors;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The admin's commands: tokens, keys, membership and recovery. Thread-safe. */
 final class Administration {
+    private static final Duration MAX_SIGNATURE_AGE = Duration.ofMinutes(5);
+
     private final Environment environment;
     private final ReplicaService replica;
     private final Supplier<List<SigningKey>> signingKeys;
@@ -91,15 +95,34 @@ final class Administration {
             if (reason.isBlank() || reason.length() > Limits.MAX_TEXT_LENGTH) {
                 throw InputErrors.createMismatch("reason", "1 to " + Limits.MAX_TEXT_LENGTH + " characters", reason);
             }
-            if (signingKeys.get().stream()
-                    .noneMatch(
-                            key -> SigningKey.isValidDiskIntact(key.getPublicKey(), reason, request.getSignature()))) {
-                throw ApiErrors.createException(
-                        ErrorCode.ERROR_CODE_PERMISSION_DENIED,
-                        "signature is not by a key in this replica's signing_key_directory; run"
-                                + " `troth replica declare-disk-intact` on its host");
-            }
-            return replica.declareDiskIntact(caller, reason).thenApply(_ -> replica.getStatus());
+            requireSignature(caller, request);
+            return replica.declareDiskIntact(caller, request).thenApply(_ -> replica.getStatus());
         });
+    }
+
+    private void requireSignature(Caller caller, DeclareDiskIntactRequest request) {
+        boolean timed = !request.getTimedSignature().isEmpty()
+                || request.getAcceptDataLoss()
+                || request.getBootstrap()
+                || caller.equals(AccessControl.KEY_HOLDER);
+        if (signingKeys.get().stream()
+                .map(SigningKey::getPublicKey)
+                .noneMatch(key -> timed
+                        ? SigningKey.isValidTimedDeclaration(key, request)
+                        : SigningKey.isValidDiskIntact(key, request.getReason(), request.getSignature()))) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_PERMISSION_DENIED,
+                    (timed ? "timed_signature" : "signature")
+                            + " is not by a key in this replica's signing_key_directory; run" + " `troth replica "
+                            + (request.getBootstrap() ? "bootstrap" : "declare-disk-intact") + "` on its host");
+        }
+        Instant signedAt = Instant.ofEpochMilli(request.getSignedAtMillis());
+        Instant now = Instant.ofEpochMilli(environment.getWallMillis());
+        if (timed && Duration.between(signedAt, now).abs().compareTo(MAX_SIGNATURE_AGE) > 0) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_PERMISSION_DENIED,
+                    "signed_at=" + signedAt + " is more than " + MAX_SIGNATURE_AGE.toMinutes()
+                            + " minutes from this replica's clock=" + now);
+        }
     }
 }

@@ -272,6 +272,11 @@ public final class TrothService {
         return administration.addOrganization(caller, organization);
     }
 
+    /** The result is valid for {@link #declareDiskIntact} only. */
+    public CompletableFuture<Caller> authenticateDeclaration(String secret) {
+        return access.authenticateDeclaration(secret);
+    }
+
     public CompletableFuture<ReplicaStatus> declareDiskIntact(Caller caller, DeclareDiskIntactRequest request) {
         return administration.declareDiskIntact(caller, request);
     }

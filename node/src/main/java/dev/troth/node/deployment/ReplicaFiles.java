@@ -28,8 +28,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reads the files that a {@code node.json} names, and refuses those that do not belong together. */
 public final class ReplicaFiles {
@@ -37,7 +35,6 @@ public final class ReplicaFiles {
     private static final String OWNER_FILE = "owner.json";
 
     private static final String DEFAULT_MEMBERSHIP_DIRECTORY = "membership";
-    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
 
     private final Path configFile;
     private final NodeConfig config;
@@ -81,9 +78,6 @@ public final class ReplicaFiles {
     /**
      * Returns the directory for the copy of the membership record that outlives the data directory. Its name is a hash of
      * the data's owner, so that a record of another federation is never read.
-     *
-     * <p>The systemd unit of release 0.1.0 makes the default directory read-only. Such a replica must still start after an
-     * upgrade, so it keeps both copies in its data directory.
      */
     public Path createMembershipDirectory() {
         boolean configured = !config.getMembershipDirectory().isEmpty();
@@ -96,16 +90,12 @@ public final class ReplicaFiles {
             directory.getFileSystem().provider().checkAccess(directory, AccessMode.WRITE);
             return directory;
         } catch (IOException | UncheckedIOException e) {
-            if (configured) {
-                throw new DeploymentException("cannot write to membership_directory=" + parent, e);
-            }
-            LOGGER.error(
-                    "Cannot write to membership_directory={}, so the replica will forget its group's members if its"
-                            + " data directory is lost. Install the current troth.service, or set the field in {}: {}",
-                    parent,
-                    configFile,
-                    e.toString());
-            return getDataDirectory().resolve("membership-fallback");
+            throw new DeploymentException(
+                    "cannot write to membership_directory=" + parent
+                            + (configured
+                                    ? ""
+                                    : " (install the current troth.service, or set the field in " + configFile + ")"),
+                    e);
         }
     }
 

@@ -62,7 +62,9 @@ final class BlockSource {
     }
 
     private @Nullable CommittedBlock findBlock(long height) {
-        ArchivedBlock stored = fetchedBlocks.remove(height);
+        // A fetched block waits for the Raft log, so that an archive that is ahead of the log proves that the log was
+        // cut.
+        ArchivedBlock stored = height <= committedHeight ? fetchedBlocks.remove(height) : null;
         if (stored == null) {
             stored = history.findBlock(height);
         }

@@ -26,16 +26,18 @@ import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ArchiveStatus;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Block;
 import dev.troth.proto.BlockSignature;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandTraffic;
+import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.Federation;
 import dev.troth.proto.ForwardedBatches;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.KeySetTraffic;
-import dev.troth.proto.OperatorAction;
 import dev.troth.proto.RefusedBatches;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RulesTraffic;
@@ -85,6 +87,8 @@ public final class Replica implements ReplicaService {
     private final QueryScheduler queryScheduler;
     private final Readiness readiness;
     private final KeySetGuard keySetGuard;
+    private final DiskDeclarations declarations;
+    private final long initialCertifiedHeight;
     private final List<BlockListener> listeners = new ArrayList<>();
 
     /** Loads the last checkpoint. Nothing runs until {@link #start}. */
@@ -151,6 +155,9 @@ public final class Replica implements ReplicaService {
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
         readiness = new Readiness(config, stages.publish(), log, clock, history, signer, repair);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, readiness::isCaughtUp);
+        declarations = new DiskDeclarations(
+                environment.openDisk(DiskDeclarations.DIRECTORY_NAME), replicaId, log, router, stages.publish());
+        initialCertifiedHeight = Math.max(archive.getHeight(), executor.getLoadedHeight());
         addListener(peers);
     }
 
@@ -199,7 +206,7 @@ public final class Replica implements ReplicaService {
         if (loadedState != null) {
             applyKeySet(loadedState.getKeySet());
         }
-        log.start(new LogListener(), loadedState != null || history.hasBlock(1));
+        log.start(new LogListener(), initialCertifiedHeight);
         history.start();
         repair.start();
         scrubber.start();
@@ -215,6 +222,16 @@ public final class Replica implements ReplicaService {
         links.start();
         stages.publish().repeat(TICK_INTERVAL, formerMembers::closeRevokedConnections);
         stages.publish().repeat(TICK_INTERVAL, this::onTick);
+    }
+
+    /**
+     * Lets the group begin a history, unless it is known to have one. Call it after {@link #start}.
+     *
+     * @param onObsolete runs before this replica takes part in any history, and must keep later processes from calling this method
+     */
+    public void authorizeFirstStart(Runnable onObsolete) {
+        log.runWhenHandshakeEnds(onObsolete);
+        var _ = log.authorizeFirstStart(() -> {});
     }
 
     @Override
@@ -292,19 +309,8 @@ public final class Replica implements ReplicaService {
     }
 
     @Override
-    public CompletableFuture<Void> declareDiskIntact(Caller caller, String reason) {
-        log.declareDiskIntact();
-        OperatorAction action = OperatorAction.newBuilder()
-                .setReplicaId(config.replicaId())
-                .setAction("declare-disk-intact")
-                .setReason(reason)
-                .build();
-        CompletableFuture<List<CommandResult>> result = new CompletableFuture<>();
-        router.submit(
-                caller,
-                List.of(Command.newBuilder().setRecordOperatorAction(action).build()),
-                result);
-        return result.thenAccept(_ -> {});
+    public CompletableFuture<Void> declareDiskIntact(Caller caller, DeclareDiskIntactRequest request) {
+        return declarations.applyDeclaration(caller, request);
     }
 
     @Override
@@ -381,6 +387,9 @@ public final class Replica implements ReplicaService {
         waiters.expireWaiters();
         readiness.probeLeader();
         certificates.onTick();
+        if (readiness.isCaughtUp()) {
+            declarations.submitPendingBatches();
+        }
     }
 
     private void onTransferResponse(TransferResponse response) {
@@ -424,6 +433,15 @@ public final class Replica implements ReplicaService {
         @Override
         public void onReceived(ByteString block) {
             peers.verifyAhead(block);
+        }
+
+        @Override
+        public long readLeaderTerm(long height) {
+            ArchivedBlock archived = history.findBlock(height);
+            Block block = archived == null
+                    ? null
+                    : GroupMessages.parse(Block.parser(), config.replicaId(), archived.getBlock());
+            return block == null ? 0 : block.getLeaderTerm();
         }
 
         @Override

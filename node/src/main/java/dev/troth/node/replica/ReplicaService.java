@@ -6,6 +6,7 @@ import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.ArchiveStatus;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
+import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ReplicaStatus;
 import java.time.Duration;
@@ -63,7 +64,7 @@ public interface ReplicaService {
     void requestAnnouncements(String homeId);
 
     /** Ends this replica's recovery wait. The future completes when the decision is in the organization's log. */
-    CompletableFuture<Void> declareDiskIntact(Caller caller, String reason);
+    CompletableFuture<Void> declareDiskIntact(Caller caller, DeclareDiskIntactRequest request);
 
     BlockHistory getHistory();
 }

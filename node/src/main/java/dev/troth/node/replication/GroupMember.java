@@ -6,7 +6,9 @@ import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftReplicaState;
+import dev.troth.proto.RaftSnapshot;
 import dev.troth.proto.RaftVote;
+import dev.troth.proto.RaftVoters;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.StateProbe;
 import io.microraft.persistence.RestoredRaftState;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A replica from the moment its disk is read: it runs the recovery handshake, and then a {@link RaftParticipant}. */
@@ -31,8 +34,17 @@ final class GroupMember {
     private final Recovery recovery;
     private final QuorumGate gate;
     private final long incarnation;
-    private final boolean hasArchive;
+    private final long certifiedHeight;
+    private final DeclarationRules declarationRules;
     private final Map<String, Long> answeredIncarnations = new TreeMap<>();
+
+    /**
+     * The processes to which this one passes on an operator's authorization of the first start, or null without one. It covers one
+     * process of each replica, so that a replica that was cut off ever since cannot authorize a later installation.
+     */
+    private @Nullable Map<String, Long> authorizedIncarnations;
+
+    private Runnable onHandshakeEnded = () -> {};
     private @Nullable RaftParticipant participant;
 
     GroupMember(
@@ -44,19 +56,25 @@ final class GroupMember {
             LogOptions options,
             CommittedBlocks blocks,
             MembershipStore membership,
-            boolean hasArchive) {
+            long certifiedHeight) {
         this.environment = environment;
         this.executor = executor;
         this.mesh = mesh;
         this.replicaId = replicaId;
         this.initialKeySet = initialKeySet;
-        this.hasArchive = hasArchive;
+        this.certifiedHeight = certifiedHeight;
         FailureLatch failures = new FailureLatch();
         local = new LocalLog(
-                options, new LogStore(environment, options, failures, restored), membership, blocks, failures);
+                options,
+                new LogStore(environment, options, failures, restored, certifiedHeight),
+                membership,
+                blocks,
+                failures);
         mesh.setKeySet(initialKeySet);
         restored.getKeySets().forEach(mesh::setKeySet);
         recovery = new Recovery(replicaId, describeState().build());
+        declarationRules =
+                new DeclarationRules(replicaId, recovery, local.store().getLoss());
         gate = new QuorumGate(environment.getRandom());
         incarnation = environment.getRandom().nextLong();
         executor.execute(this::requestAnswers);
@@ -75,12 +93,43 @@ final class GroupMember {
             recovery.addAnswer(senderId, probe.getState());
             if (recovery.isFirstStart()) {
                 local.membership().saveRoster();
+                local.store().clearLoss();
             }
         }
     }
 
-    void declareDiskIntact() {
-        recovery.declareDiskIntact();
+    DeclarationRules getDeclarationRules() {
+        return declarationRules;
+    }
+
+    /**
+     * A replica that has lost its log still waits for the most recent one that remains, or continues from its archive if that is
+     * further. Requires that the {@link DeclarationRules} allow it.
+     */
+    void declareDiskIntact(LongUnaryOperator leaderTermReader) {
+        if (recovery.isRecovered() || recovery.hasKeptOwnDisk()) {
+            recovery.declareBound(LogPosition.EMPTY);
+        } else if (recovery.hasLogWithCertifiedBlocks()) {
+            recovery.declareBound(LogPosition.of(recovery.findLatestState()));
+        } else {
+            replaceLogWithArchive(Math.toIntExact(leaderTermReader.applyAsLong(certifiedHeight)));
+            recovery.declareBound(restored.getLastPosition());
+        }
+    }
+
+    void authorizeFirstStart() {
+        if (!recovery.isHistoryKnown()) {
+            authorizedIncarnations = new TreeMap<>();
+            recovery.authorizeFirstStart();
+        }
+    }
+
+    void runWhenHandshakeEnds(Runnable action) {
+        if (participant == null) {
+            onHandshakeEnded = action;
+        } else {
+            action.run();
+        }
     }
 
     void tick() {
@@ -93,12 +142,19 @@ final class GroupMember {
 
     /** Reacts to the task that has just run. */
     void advance() {
-        if (participant == null && recovery.isBounded()) {
+        LogPosition minimumPosition = recovery.getMinimumPosition();
+        if (minimumPosition == null) {
+            return;
+        }
+        if (participant == null) {
             participant = startParticipant();
         }
-        if (participant != null) {
-            participant.advance();
-            recovery.observeOwnPosition(participant.getLastPosition());
+        participant.advance();
+        recovery.observeOwnPosition(participant.getLastPosition());
+        if (recovery.isRecovered()) {
+            local.store().clearLoss();
+        } else {
+            local.store().getLoss().setRequiredPosition(minimumPosition);
         }
     }
 
@@ -111,7 +167,7 @@ final class GroupMember {
             waitReason = "waiting for a key set change, because key epoch " + keySet.getEpoch() + " does not list "
                     + replicaId;
         } else if (!recovery.isRecovered()) {
-            waitReason = recovery.describeWait(local.store().isCorrupt());
+            waitReason = recovery.describeWait(local.store().getLoss().isCorruption(), leaderId != null);
         }
         ReplicaRole role =
                 replicaId.equals(leaderId) ? ReplicaRole.REPLICA_ROLE_LEADER : ReplicaRole.REPLICA_ROLE_FOLLOWER;
@@ -147,6 +203,10 @@ final class GroupMember {
         // The requester will wait for the reported position, so it must not be one that a power loss takes back.
         local.store().flush();
         RaftReplicaState.Builder state = describeState().setRecovered(recovery.isRecovered());
+        if (authorizedIncarnations != null && !recovery.isRecovered()) {
+            long authorized = authorizedIncarnations.computeIfAbsent(senderId, _ -> request.getNonce());
+            state.setFirstStartAuthorized(authorized == request.getNonce());
+        }
         mesh.send(
                 senderId,
                 GroupChannel.RECOVERY,
@@ -155,11 +215,18 @@ final class GroupMember {
 
     private RaftReplicaState.Builder describeState() {
         RaftReplicaState.Builder state = participant == null ? describeRestoredState() : participant.describeState();
+        LogLoss loss = local.store().getLoss();
+        LogPosition requiredPosition = loss.findRequiredPosition();
+        if (requiredPosition != null) {
+            state.setRequiredPosition(requiredPosition.encode());
+        }
         // A data directory of release 0.1.0 has a log and no membership record.
-        boolean hasIntactLog = state.getLastLogIndex() > 0 && !local.store().isCorrupt();
+        boolean hasData = local.membership().hasDataCopy() || state.getLastLogIndex() > 0;
         return state.setRecordedVoters(local.membership().getVoters().encode())
-                .setDiskKept(local.membership().hasDataCopy() || hasIntactLog)
-                .setHasArchive(hasArchive)
+                .setDiskKept(hasData && !loss.isRecorded())
+                .setHasArchive(certifiedHeight > 0)
+                .setCertifiedHeight(certifiedHeight)
+                .setLastLogHeight(participant == null ? restored.getLastHeight() : participant.getLastHeight())
                 .setKeySet(mesh.getKeySet());
     }
 
@@ -171,7 +238,42 @@ final class GroupMember {
                 .addAllVoterIds(restored.getVoterIds(GroupMesh.getMemberIds(initialKeySet)));
     }
 
+    /** Makes the archive a snapshot that is more recent than every log, so that each replica installs it and fetches the blocks. */
+    private void replaceLogWithArchive(int leaderTerm) {
+        int term = 1
+                + Math.max(
+                        leaderTerm,
+                        Math.max(
+                                recovery.getHighestTerm(),
+                                local.store().getVote().getTerm()));
+        long lastIndex = recovery.getStates().values().stream()
+                .mapToLong(RaftReplicaState::getLastLogIndex)
+                .max()
+                .orElseThrow();
+        int interval = local.options().snapshotInterval();
+        long index = Math.ceilDiv(lastIndex + certifiedHeight, interval) * interval;
+        KeySet keySet = mesh.getKeySet();
+        RaftSnapshot manifest = RaftSnapshot.newBuilder()
+                .setIndex(index)
+                .setTerm(term)
+                .setVotersIndex(index)
+                .setVoters(RaftVoters.newBuilder()
+                        .addAllIds(recovery.getLatestVoters().ids()))
+                .setArchivedHeight(certifiedHeight)
+                .setHeight(certifiedHeight)
+                .addAllKeySets(keySet.getEpoch() == 0 ? List.of() : List.of(keySet))
+                .build();
+        local.store()
+                .writeVote(RaftVote.newBuilder()
+                        .setTerm(term)
+                        .setCandidateId(replicaId)
+                        .build());
+        local.store().saveSnapshot(manifest, /* installed= */ true);
+        restored.installSnapshot(manifest);
+    }
+
     private RaftParticipant startParticipant() {
+        onHandshakeEnded.run();
         local.membership().save(recovery.getLatestVoters());
         // The replica may have voted in this term. A vote for itself, which no candidacy uses, prevents a second one.
         int highestTerm = recovery.getHighestTerm();

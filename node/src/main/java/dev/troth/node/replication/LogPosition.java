@@ -1,6 +1,7 @@
 package dev.troth.node.replication;
 
 import dev.troth.proto.RaftCandidacy;
+import dev.troth.proto.RaftPosition;
 import dev.troth.proto.RaftReplicaState;
 import io.microraft.model.log.BaseLogEntry;
 
@@ -18,6 +19,14 @@ record LogPosition(int term, long index) implements Comparable<LogPosition> {
 
     static LogPosition of(RaftCandidacy candidacy) {
         return new LogPosition(candidacy.getLastLogTerm(), candidacy.getLastLogIndex());
+    }
+
+    static LogPosition decode(RaftPosition position) {
+        return new LogPosition(position.getTerm(), position.getIndex());
+    }
+
+    RaftPosition encode() {
+        return RaftPosition.newBuilder().setTerm(term).setIndex(index).build();
     }
 
     boolean isBefore(LogPosition other) {

@@ -1,5 +1,6 @@
 package dev.troth.node.replication;
 
+import dev.troth.ledger.disk.Disk;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.RaftRecord;
 import dev.troth.proto.RaftSnapshot;
@@ -22,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores Raft state in a {@link WriteAheadLog}. A block is written once: a snapshot refers to the records of its tail,
- * which keeps their segments. Corruption needs no repair protocol of its own, because the valid prefix is an old disk,
- * and every start recovers from one.
+ * which keeps their segments. Corruption needs no repair protocol of its own, because the valid prefix counts as a lost
+ * disk, and every start can recover from one.
  */
 final class LogStore implements RaftStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
@@ -33,7 +34,7 @@ final class LogStore implements RaftStore {
     private final LogOptions options;
     private final FailureLatch failures;
     private final WriteAheadLog log;
-    private final boolean corrupt;
+    private final LogLoss loss;
     private final Deque<LoggedBlock> cachedBlocks = new ArrayDeque<>();
     private final long[] recentSyncNanos = new long[SYNC_SAMPLE_COUNT];
 
@@ -46,21 +47,36 @@ final class LogStore implements RaftStore {
     private long snapshotSegmentNumber;
     private long compactedIndex;
 
-    /** Opens the store and reads its contents into {@code restored}. They are durable when this returns. */
-    LogStore(Environment environment, LogOptions options, FailureLatch failures, RestoredLog restored) {
+    /**
+     * Opens the store and reads its contents into {@code restored}. They are durable when this returns.
+     *
+     * @param certifiedHeight a replica executes only blocks that its log has committed, so a log that ends before this was cut
+     */
+    LogStore(
+            Environment environment,
+            LogOptions options,
+            FailureLatch failures,
+            RestoredLog restored,
+            long certifiedHeight) {
         this.environment = environment;
         this.options = options;
         this.failures = failures;
-        log = new WriteAheadLog(environment.openDisk("raft"), restored::applyRecord);
-        corrupt = log.isCorrupt() || !restored.isComplete();
+        Disk disk = environment.openDisk("raft");
+        loss = new LogLoss(disk);
+        log = new WriteAheadLog(disk, restored::applyRecord);
         if (!restored.isComplete()) {
             restored.clear();
             log.discardAll();
         }
+        boolean corrupt =
+                log.isCorrupt() || (!log.isEmpty() && !loss.isRecorded() && restored.getLastHeight() < certifiedHeight);
         if (corrupt) {
             LOGGER.warn(
                     "The Raft log is corrupt after index {}; the other replicas will supply the rest",
                     restored.getLastPosition().index());
+        }
+        if (corrupt || log.isEmpty()) {
+            loss.recordLoss(corrupt);
         }
         vote = restored.getVote();
         snapshot = restored.getSnapshot();
@@ -69,9 +85,16 @@ final class LogStore implements RaftStore {
         startSegment();
     }
 
-    /** Returns whether opening the store found that it had lost durable records. */
-    boolean isCorrupt() {
-        return corrupt;
+    LogLoss getLoss() {
+        return loss;
+    }
+
+    /** Records that the log lacks nothing that it once had. */
+    void clearLoss() {
+        if (loss.isRecorded()) {
+            flush();
+            loss.clear();
+        }
     }
 
     RaftVote getVote() {

@@ -82,6 +82,16 @@ final class RaftParticipant {
         return LogPosition.of(node.state().log().lastLogOrSnapshotEntry());
     }
 
+    /** Returns the height of the last block, committed or not. */
+    long getLastHeight() {
+        for (long index = getLastPosition().index(); index > node.state().lastApplied(); index--) {
+            if (node.state().log().getLogEntry(index).getOperation() instanceof LoggedBlock block) {
+                return block.getHeight();
+            }
+        }
+        return local.blocks().getHeight();
+    }
+
     /** Returns the leader, or null if it is unknown or is this replica and has resigned. */
     @Nullable
     String getLeaderId() {

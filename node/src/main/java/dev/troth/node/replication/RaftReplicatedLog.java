@@ -7,11 +7,13 @@ import dev.troth.node.group.GroupMesh;
 import dev.troth.node.group.GroupMessages;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftEntry;
 import dev.troth.proto.RaftEnvelope;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.StateProbe;
+import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The thread-safe interface to a {@link GroupMember}: it moves calls and messages to one executor, and reports changes. */
@@ -72,13 +75,21 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public void start(Listener logListener, boolean hasArchive) {
+    public void start(Listener logListener, long certifiedHeight) {
         // This precedes the first connection, so that a revoked replica is never trusted again after a restart.
         var membership = new MembershipStore(environment, mesh, GroupMesh.getMemberIds(initialKeySet));
         executor.execute(() -> {
             listener = logListener;
             GroupMember started = new GroupMember(
-                    environment, executor, mesh, replicaId, initialKeySet, options, blocks, membership, hasArchive);
+                    environment,
+                    executor,
+                    mesh,
+                    replicaId,
+                    initialKeySet,
+                    options,
+                    blocks,
+                    membership,
+                    certifiedHeight);
             member = started;
             executor.repeat(TICK_INTERVAL, () -> {
                 readHeights.retryRound();
@@ -123,12 +134,24 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public void declareDiskIntact() {
-        executor.execute(() -> {
-            if (member != null) {
-                member.declareDiskIntact();
-            }
+    public CompletableFuture<Void> declareDiskIntact(boolean acceptsDataLoss, Runnable beforeEffect) {
+        return applyDeclaration(rules -> rules.findDiskRefusal(acceptsDataLoss), started -> {
+            beforeEffect.run();
+            started.declareDiskIntact(Objects.requireNonNull(listener)::readLeaderTerm);
         });
+    }
+
+    @Override
+    public CompletableFuture<Void> authorizeFirstStart(Runnable beforeEffect) {
+        return applyDeclaration(DeclarationRules::findFirstStartRefusal, started -> {
+            beforeEffect.run();
+            started.authorizeFirstStart();
+        });
+    }
+
+    @Override
+    public void runWhenHandshakeEnds(Runnable action) {
+        executor.execute(() -> Objects.requireNonNull(member).runWhenHandshakeEnds(action));
     }
 
     @Override
@@ -139,6 +162,24 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     @Override
     public LogStatus getStatus() {
         return status;
+    }
+
+    private CompletableFuture<Void> applyDeclaration(
+            Function<DeclarationRules, @Nullable String> refusalFinder, Consumer<GroupMember> effect) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        executor.execute(() -> {
+            GroupMember started = Objects.requireNonNull(member);
+            String refusal = refusalFinder.apply(started.getDeclarationRules());
+            if (refusal == null) {
+                effect.accept(started);
+                result.complete(null);
+            } else {
+                result.completeExceptionally(ApiErrors.createException(
+                        ErrorCode.ERROR_CODE_INVALID_STATE,
+                        "replica " + replicaId + " refuses the declaration: " + refusal));
+            }
+        });
+        return result;
     }
 
     private <T> void register(GroupChannel channel, Parser<T> parser, BiConsumer<String, T> receiver) {

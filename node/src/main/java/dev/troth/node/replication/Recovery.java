@@ -3,10 +3,12 @@ package dev.troth.node.replication;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftReplicaState;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,20 +21,21 @@ import org.jspecify.annotations.Nullable;
  * They do when they come from a majority of the voters that have themselves recovered, or from all the other voters.
  *
  * <p>The voters that it knows may have been replaced long ago. So the answers must suffice for the voters of the most
- * recent log and for those of the most recent {@link MembershipStore}. And except at the group's first start, the answers
- * of all voters count only if enough of them have kept their disks that one would know of a replacement.
+ * recent log and for those of the most recent {@link MembershipStore}. And except at a first start that an operator has authorized,
+ * the answers of all voters count only if enough of them have kept their disks that one would know of a replacement.
  *
  * <p>From then on the replica accepts entries, but it supports no candidate, itself included, whose log ends before the
  * <em>minimum position</em>. It has recovered when its own log reaches that position.
  */
 final class Recovery {
     private final String replicaId;
-    private final boolean startedWithDisk;
+    private final RaftReplicaState ownState;
     private final Map<String, RaftReplicaState> answers = new TreeMap<>();
     private VoterSet logVoters;
     private VoterSet latestVoters;
     private KeySet latestKeySet;
     private boolean historyKnown;
+    private boolean firstStartAuthorized;
     private boolean firstStartSeen;
     private @Nullable LogPosition minimumPosition;
     private boolean recovered;
@@ -40,7 +43,7 @@ final class Recovery {
     /** @param ownState what this replica would answer */
     Recovery(String replicaId, RaftReplicaState ownState) {
         this.replicaId = replicaId;
-        this.startedWithDisk = hasKeptDisk(ownState);
+        this.ownState = ownState;
         this.logVoters = VoterSet.ofLog(ownState);
         this.latestVoters = logVoters;
         this.latestKeySet = ownState.getKeySet();
@@ -62,6 +65,7 @@ final class Recovery {
     void addAnswer(String senderId, RaftReplicaState answer) {
         answers.put(senderId, answer);
         observeState(answer);
+        firstStartAuthorized |= answer.getFirstStartAuthorized();
         firstStartSeen |= isFirstStart();
         LogPosition logBound = findBound(logVoters.ids());
         LogPosition latestBound = findBound(latestVoters.ids());
@@ -72,15 +76,54 @@ final class Recovery {
         }
     }
 
-    /** A replica that started without a disk still waits for the most recent log that has answered. */
-    void declareDiskIntact() {
-        minimumPosition = findLowest(
-                minimumPosition, startedWithDisk ? LogPosition.EMPTY : findLatestPosition(answers.values().stream()));
+    /** Ends the wait for answers, on an operator's word that no committed entry is beyond {@code position}. */
+    void declareBound(LogPosition position) {
+        minimumPosition = findLowest(minimumPosition, position);
     }
 
-    /** Returns whether all voters have answered and none knows of an entry or a block, so nothing can be forgotten. */
+    void authorizeFirstStart() {
+        firstStartAuthorized = true;
+    }
+
+    boolean isFirstStartAuthorized() {
+        return firstStartAuthorized;
+    }
+
+    /** Returns whether any answer, or this replica, knows of a log entry or a block. */
+    boolean isHistoryKnown() {
+        return historyKnown;
+    }
+
+    /**
+     * Returns whether nothing can have been forgotten: all voters have answered, and none knows of an entry or a block. Empty
+     * disks would answer the same years later, so that takes an operator's authorization, or a majority of kept disks.
+     */
     boolean isFirstStart() {
-        return !historyKnown && getSilentIds(latestVoters.ids()).isEmpty();
+        List<String> voterIds = latestVoters.ids();
+        return !historyKnown
+                && getSilentIds(voterIds).isEmpty()
+                && (firstStartAuthorized || 2 * getDisklessIds(voterIds).size() < voterIds.size());
+    }
+
+    /** Returns the latest answer of each replica, and this replica's state at its start. */
+    SortedMap<String, RaftReplicaState> getStates() {
+        SortedMap<String, RaftReplicaState> states = new TreeMap<>(answers);
+        states.put(replicaId, ownState);
+        return states;
+    }
+
+    /** Returns whether this replica started with its log, or has had none to lose. */
+    boolean hasKeptOwnDisk() {
+        return firstStartSeen || hasKeptDisk(ownState);
+    }
+
+    List<String> getSilentVoterIds() {
+        return getSilentIds(List.copyOf(getVoterIds()));
+    }
+
+    @Nullable
+    LogPosition getMinimumPosition() {
+        return minimumPosition;
     }
 
     /** Returns whether the answers suffice for the replica to take part in Raft. */
@@ -92,8 +135,7 @@ final class Recovery {
     int getHighestTerm() {
         return answers.values().stream()
                 .mapToInt(RaftReplicaState::getTerm)
-                .max()
-                .orElse(0);
+                .reduce(latestVoters.position().term(), Math::max);
     }
 
     /** The vote filter. */
@@ -109,10 +151,14 @@ final class Recovery {
         return recovered;
     }
 
-    String describeWait(boolean corrupt) {
-        List<String> silentIds = getSilentIds(List.copyOf(getVoterIds()));
+    String describeWait(boolean corrupt, boolean hasLeader) {
+        List<String> silentIds = getSilentVoterIds();
         if (minimumPosition == null && isFirstStart()) {
             return "waiting for the other replicas to confirm the organization's first start";
+        }
+        if (minimumPosition == null && !historyKnown && silentIds.isEmpty()) {
+            return "waiting for an operator, because no replica that has answered has a history. If the organization has never"
+                    + " run, `troth replica bootstrap` begins one. Otherwise start its current members";
         }
         if (minimumPosition == null && silentIds.isEmpty()) {
             return "waiting for other members, because the organization has a history and replicas "
@@ -124,11 +170,18 @@ final class Recovery {
         String wait = minimumPosition == null
                 ? "waiting for replicas " + String.join(", ", silentIds) + " to report their logs"
                 : "waiting for a leader to supply the log up to index " + minimumPosition.index();
-        return corrupt
-                ? wait + ", because this replica's log is corrupt. `troth replica declare-disk-intact` ends the wait,"
-                        + " but may lose acknowledged data"
-                : wait + ", because this replica's disk may be empty or old. If the wait cannot end and the disk has"
-                        + " lost nothing, run `troth replica declare-disk-intact`";
+        String cause = corrupt
+                ? ", because this replica's log is corrupt"
+                : ", because this replica's disk may be empty or old";
+        if (!historyKnown || (minimumPosition != null && hasLeader)) {
+            return wait + cause;
+        }
+        return wait
+                + cause
+                + (corrupt
+                        ? ". `troth replica declare-disk-intact --accept-data-loss` ends the wait, but may lose acknowledged data"
+                        : ". If the wait cannot end and the disk has lost nothing, run `troth replica declare-disk-intact`; with an old or damaged"
+                                + " disk that may lose acknowledged data");
     }
 
     private void observeState(RaftReplicaState state) {
@@ -138,6 +191,24 @@ final class Recovery {
             latestKeySet = state.getKeySet();
         }
         historyKnown |= state.getHasArchive() || LogPosition.EMPTY.isBefore(latestVoters.position());
+    }
+
+    /** Returns the state with the most recent log, which may be this replica's. */
+    RaftReplicaState findLatestState() {
+        return Collections.max(getStates().values(), Comparator.comparing(LogPosition::of));
+    }
+
+    long getCertifiedHeight() {
+        return getStates().values().stream()
+                .mapToLong(RaftReplicaState::getCertifiedHeight)
+                .max()
+                .orElseThrow();
+    }
+
+    /** A leader whose log ends before a certified block would commit another at that height. */
+    boolean hasLogWithCertifiedBlocks() {
+        RaftReplicaState latest = findLatestState();
+        return !latest.hasLastLogHeight() || latest.getLastLogHeight() >= getCertifiedHeight();
     }
 
     private boolean isReached(LogPosition position) {
@@ -160,11 +231,11 @@ final class Recovery {
 
     private @Nullable LogPosition findBoundFromAll(List<String> voterIds) {
         // A history starts only once every voter has a membership record. Otherwise one that was merely slow would
-        // later
-        // count as a lost disk.
+        // later count as a lost disk.
         boolean hasEnoughDisks = historyKnown
-                ? getDisklessIds(voterIds).size() <= getMaxDisklessCount(voterIds)
-                : getAnswers(voterIds).noneMatch(answer -> answer.hasDiskKept() && !answer.getDiskKept());
+                ? getDisklessIds(voterIds).size() <= getMaxDisklessCount(voterIds) && hasLogWithCertifiedBlocks()
+                : isFirstStart()
+                        && getAnswers(voterIds).noneMatch(answer -> answer.hasDiskKept() && !answer.getDiskKept());
         return hasEnoughDisks && getSilentIds(voterIds).isEmpty() ? findLatestPosition(getAnswers(voterIds)) : null;
     }
 
@@ -191,9 +262,16 @@ final class Recovery {
     private List<String> getDisklessIds(List<String> voterIds) {
         return voterIds.stream()
                 .filter(id -> id.equals(replicaId)
-                        ? !startedWithDisk && !firstStartSeen
-                        : !hasKeptDisk(answers.getOrDefault(id, RaftReplicaState.getDefaultInstance())))
+                        ? !firstStartSeen && isDiskless(ownState)
+                        : isDiskless(answers.getOrDefault(id, RaftReplicaState.getDefaultInstance())))
                 .toList();
+    }
+
+    /** A log that is still being refilled counts as lost, unless another is known to hold everything that it lacks. */
+    private boolean isDiskless(RaftReplicaState state) {
+        return !hasKeptDisk(state)
+                && (!state.hasRequiredPosition()
+                        || LogPosition.of(findLatestState()).isBefore(LogPosition.decode(state.getRequiredPosition())));
     }
 
     /** A replica of release 0.1.0 does not set {@code disk_kept}. */

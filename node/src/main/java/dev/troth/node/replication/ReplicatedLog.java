@@ -13,9 +13,9 @@ public interface ReplicatedLog {
     /**
      * Restores the log from disk and starts the recovery handshake. Call it before the replica accepts connections.
      *
-     * @param hasArchive whether the replica has a certified block, which shows that this is not the group's first start
+     * @param certifiedHeight the highest certified block that the replica's disk holds, or 0
      */
-    void start(Listener listener, boolean hasArchive);
+    void start(Listener listener, long certifiedHeight);
 
     /**
      * Appends {@code block} if this replica still leads in {@code term}. The blocks proposed in one term get
@@ -45,8 +45,20 @@ public interface ReplicatedLog {
     /** Reports the latest certified key set. The leader changes the group's members to match it. */
     void setKeySet(KeySet keySet);
 
-    /** Ends a recovery wait on an operator's word that this replica's disk has lost nothing. */
-    void declareDiskIntact();
+    /**
+     * Ends a recovery wait on an operator's word that this replica's disk has lost nothing. The future fails with an
+     * {@code INVALID_STATE} {@code ApiException} if the replica knows better; otherwise {@code beforeEffect} runs first.
+     */
+    CompletableFuture<Void> declareDiskIntact(boolean acceptsDataLoss, Runnable beforeEffect);
+
+    /**
+     * Lets the running processes of this group begin a history on empty disks, on an operator's word that it has never had one. Fails, or
+     * runs {@code beforeEffect}, as {@link #declareDiskIntact} does.
+     */
+    CompletableFuture<Void> authorizeFirstStart(Runnable beforeEffect);
+
+    /** Runs {@code action} before this replica takes part in Raft, or at once if it already does. Call it at most once. */
+    void runWhenHandshakeEnds(Runnable action);
 
     /** Hands leadership to another member, if this replica leads. */
     void transferLeadership();
@@ -57,6 +69,11 @@ public interface ReplicatedLog {
     interface Listener {
         /** A leader has sent {@code block}, which is not yet durable here and may never be committed. */
         default void onReceived(ByteString block) {}
+
+        /** Returns the Raft term in which the archived block at {@code height} was proposed, or 0 if it is unreadable. */
+        default long readLeaderTerm(long height) {
+            return 0;
+        }
 
         /** Every block up to {@code height} is committed. Heights ascend, and may skip. */
         void onCommitted(long height);

@@ -84,6 +84,22 @@ final class RestoredLog {
                 : LogPosition.of(entries.lastEntry().getValue());
     }
 
+    /** Returns the height of the last block, committed or not. */
+    long getLastHeight() {
+        for (LogEntry entry : entries.descendingMap().values()) {
+            if (entry.getOperation() instanceof LoggedBlock block) {
+                return block.getHeight();
+            }
+        }
+        return snapshot.getHeight();
+    }
+
+    /** Replaces all entries with {@code manifest}, which must have no tail. */
+    void installSnapshot(RaftSnapshot manifest) {
+        clear();
+        snapshot = manifest;
+    }
+
     /** Returns the voters as of the last entry. */
     List<String> getVoterIds(List<String> initialVoterIds) {
         for (LogEntry entry : entries.descendingMap().values()) {

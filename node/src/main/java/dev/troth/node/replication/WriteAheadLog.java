@@ -65,6 +65,10 @@ final class WriteAheadLog {
         return corrupt;
     }
 
+    boolean isEmpty() {
+        return segments.isEmpty();
+    }
+
     /** Seals the current segment, which makes it durable, and continues in a new one. */
     void startSegment() {
         removeDiscardedFiles();

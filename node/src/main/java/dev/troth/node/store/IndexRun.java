@@ -181,7 +181,8 @@ final class IndexRun implements AutoCloseable {
             if (lines.getAtIndex(SLOT, start + SLOTS_PER_LINE) == RunFile.computeChecksum(line, seed, lineIndex)) {
                 return true;
             }
-            // A load from a truncated or unreadable page raises SIGBUS. The JVM skips the load, and throws InternalError
+            // A load from a truncated or unreadable page raises SIGBUS. The JVM skips the load, and throws
+            // InternalError
             // later, at the latest when a native call returns. This call keeps that inside the try block.
             Thread.yield();
             return false;

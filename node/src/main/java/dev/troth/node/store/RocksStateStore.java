@@ -1,6 +1,5 @@
 package dev.troth.node.store;
 
-import java.util.regex.Pattern;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.Packs;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -305,7 +305,10 @@ public final class RocksStateStore implements StateStore {
         return status != null
                 && (status.getCode() == Status.Code.Corruption
                         || (status.getSubCode() != Status.SubCode.NoSpace
-                                && !EXTERNAL_CAUSE.matcher(String.valueOf(exception.getMessage()).replace(directory.toString(), "")).find()));
+                                && !EXTERNAL_CAUSE
+                                        .matcher(String.valueOf(exception.getMessage())
+                                                .replace(directory.toString(), ""))
+                                        .find()));
     }
 
     private interface Operation<T> {

@@ -9,6 +9,7 @@ import dev.troth.proto.Organization;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,10 +96,11 @@ class ReplicaFilesTest {
     }
 
     @Test
-    void refusesAnUnusableMembershipDirectoryOnlyIfItIsConfigured() throws IOException {
+    void refusesAnUnusableMembershipDirectory() throws IOException {
         Files.createFile(directory.resolve("north/replica-1/membership"));
         ReplicaFiles files = openReplica("north");
-        assertThat(files.createMembershipDirectory()).hasParentRaw(files.getDataDirectory());
+        assertThatThrownBy(files::createMembershipDirectory)
+                .hasMessageContainingAll("cannot write to membership_directory=", "troth.service");
 
         ConfigFiles.writePublic(
                 directory.resolve("north/replica-1/node.json"),
@@ -106,6 +108,20 @@ class ReplicaFilesTest {
 
         assertThatThrownBy(openReplica("north")::createMembershipDirectory)
                 .hasMessageContaining("cannot write to membership_directory=");
+    }
+
+    @Test
+    void acceptsNoCopyOfAFirstStartPermit() throws IOException {
+        FirstStartPermit permit = FirstStartPermit.ofReplica(directory.resolve("north/replica-1/node.json"));
+        assertThat(permit.isValid()).isTrue();
+        Path file = directory.resolve("north/first-start");
+        Path copy = Files.copy(file, directory.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
+
+        permit.deleteFile();
+        assertThat(permit.isValid()).isFalse();
+        Files.move(copy, file);
+
+        assertThat(permit.isValid()).isFalse();
     }
 
     @Test

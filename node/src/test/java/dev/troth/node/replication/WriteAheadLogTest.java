@@ -1,19 +1,19 @@
 package dev.troth.node.replication;
 
-import dev.troth.ledger.disk.Disk;
-import dev.troth.ledger.disk.DiskFile;
-import dev.troth.proto.RaftBlock;
-import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
-import java.io.UncheckedIOException;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.DiskFile;
 import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.proto.RaftBlock;
 import dev.troth.proto.RaftEntry;
 import dev.troth.proto.RaftRecord;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -133,7 +133,8 @@ class WriteAheadLogTest {
 
     private static void appendLargeEntry(WriteAheadLog log, long index) {
         RaftBlock.Builder block = RaftBlock.newBuilder().setData(ByteString.copyFromUtf8("x".repeat(10_000)));
-        log.append(RaftRecord.newBuilder().setEntry(RaftEntry.newBuilder().setIndex(index).setBlock(block)));
+        log.append(RaftRecord.newBuilder()
+                .setEntry(RaftEntry.newBuilder().setIndex(index).setBlock(block)));
     }
 
     /** Each uncached read that covers a file's second page fails. */
@@ -141,13 +142,17 @@ class WriteAheadLogTest {
         Disk disk = new LocalDisk(directory);
         return createProxy(Disk.class, (_, diskMethod, diskArguments) -> {
             Object result = diskMethod.invoke(disk, diskArguments);
-            return !diskMethod.getName().equals("openUncached") ? result : createProxy(DiskFile.class, (_, method, arguments) -> {
-                if (method.getName().equals("read") && arguments[0] instanceof Long position
-                        && position < 8192 && position + ((ByteBuffer) arguments[1]).remaining() > 4096) {
-                    throw new UncheckedIOException(new IOException("Input/output error"));
-                }
-                return method.invoke(result, arguments);
-            });
+            return !diskMethod.getName().equals("openUncached")
+                    ? result
+                    : createProxy(DiskFile.class, (_, method, arguments) -> {
+                        if (method.getName().equals("read")
+                                && arguments[0] instanceof Long position
+                                && position < 8192
+                                && position + ((ByteBuffer) arguments[1]).remaining() > 4096) {
+                            throw new UncheckedIOException(new IOException("Input/output error"));
+                        }
+                        return method.invoke(result, arguments);
+                    });
         });
     }
 

@@ -1,7 +1,5 @@
 package dev.troth.node.store;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksStateStoreTest {
     @TempDir
@@ -126,7 +126,8 @@ class RocksStateStoreTest {
         new RocksStateStore(directory).close();
         Files.delete(findFile(glob));
 
-        assertThatThrownBy(() -> new RocksStateStore(directory).close()).isInstanceOf(RecoverableCorruptionException.class);
+        assertThatThrownBy(() -> new RocksStateStore(directory).close())
+                .isInstanceOf(RecoverableCorruptionException.class);
         try (var store = new RocksStateStore(directory)) {
             assertThat(store.get(encode("a"))).isNull();
         }

@@ -175,6 +175,7 @@ final class GrowthFederation {
                         Duration.ZERO));
         var service = new TrothService(environment, replica);
         replica.start();
+        replica.authorizeFirstStart(() -> {});
         return new RunningReplica(machine, replica, service);
     }
 

@@ -162,7 +162,7 @@ final class RandomFaults {
         if (!replica.getMachine().isRunning()) {
             replica.start();
             if (skipsRecovery) {
-                replica.getLog().declareDiskIntact();
+                replica.declareDiskIntact();
             }
         }
     }

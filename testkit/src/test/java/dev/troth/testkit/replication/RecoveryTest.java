@@ -46,7 +46,7 @@ class RecoveryTest {
         assertThat(restarted.isRecovered()).isFalse();
         assertThat(restarted.getStatus().waitReason()).contains(dead.getId(), "troth replica declare-disk-intact");
 
-        restarted.getLog().declareDiskIntact();
+        restarted.declareDiskIntact();
         group.waitUntilCommitting(group.getMembersExcept(dead));
     }
 

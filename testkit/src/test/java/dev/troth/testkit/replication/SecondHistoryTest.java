@@ -131,7 +131,7 @@ class SecondHistoryTest {
         assertWaiting(group, group.getMembers());
 
         group.isolate(survivor);
-        erased.forEach(replica -> replica.getLog().declareDiskIntact());
+        erased.forEach(TestReplica::declareDiskIntact);
         assertWaiting(group, erased);
 
         group.getNetwork().heal();
@@ -271,7 +271,7 @@ class SecondHistoryTest {
     }
 
     /** Returns null unless {@code frame} is an answer in the recovery handshake. */
-    private static StateProbe parseAnswer(ByteString frame) {
+    static StateProbe parseAnswer(ByteString frame) {
         StateProbe probe = frame.byteAt(0) == GroupChannel.RECOVERY.getCode()
                 ? GroupMessages.parse(StateProbe.parser(), "any", frame.substring(1))
                 : null;

@@ -25,6 +25,7 @@ final class SimulatedGroup {
     private KeySet keySet;
     private boolean proposing = true;
     private boolean archiving = true;
+    private boolean bootstrapping = true;
 
     private SimulatedGroup(long seed, int size) {
         simulation = new Simulation(seed);
@@ -125,6 +126,15 @@ final class SimulatedGroup {
         List<TestReplica> others = new ArrayList<>(members);
         others.removeAll(List.of(excluded));
         return others;
+    }
+
+    /** Returns whether an operator authorizes the first start at each replica that starts. That ends with the first block. */
+    boolean isBootstrapping() {
+        return bootstrapping && checker.getCommittedHeight() == 0;
+    }
+
+    void disableBootstrapping() {
+        bootstrapping = false;
     }
 
     boolean isProposing() {

@@ -13,6 +13,7 @@ import dev.troth.proto.Organization;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
+import java.util.concurrent.CompletableFuture;
 
 /** A machine that runs the mesh, the log and the clock. Its archive is only a height, which survives with its disk. */
 final class TestReplica {
@@ -49,9 +50,20 @@ final class TestReplica {
                         .addOrganizations(Organization.newBuilder().setId(machine.getOrganizationId()))
                         .build());
         environment.getNetwork().listen(mesh::accept);
-        log.start(user, archivedHeight > 0);
+        log.start(user, archivedHeight);
+        if (group.isBootstrapping()) {
+            var _ = log.authorizeFirstStart(() -> {});
+        }
         clock.start();
         mesh.start();
+    }
+
+    CompletableFuture<Void> declareDisk(boolean acceptsDataLoss) {
+        return log.declareDiskIntact(acceptsDataLoss, () -> {});
+    }
+
+    void declareDiskIntact() {
+        var _ = declareDisk(false);
     }
 
     void eraseDisk() {

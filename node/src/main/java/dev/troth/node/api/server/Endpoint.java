@@ -4,8 +4,10 @@ import com.google.protobuf.Message;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.Caller;
+import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.protocol.ApiException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One unary RPC: its route, and the method of the service that answers it. */
@@ -36,5 +38,11 @@ record Endpoint<T extends Message>(Route route, T requestPrototype, Operation<T>
             });
             return response.thenApply(responses::<Message>reserve);
         });
+    }
+
+    Function<String, CompletableFuture<Caller>> getAuthenticator(TrothService service) {
+        return requestPrototype instanceof DeclareDiskIntactRequest
+                ? service::authenticateDeclaration
+                : service::authenticate;
     }
 }

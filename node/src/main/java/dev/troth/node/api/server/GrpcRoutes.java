@@ -85,6 +85,7 @@ final class GrpcRoutes {
         Parser<? extends Message> parser = endpoint.requestPrototype().getParserForType();
         addAuthenticated(
                 endpoint.route().rpc().getName(),
+                endpoint.getAuthenticator(service),
                 GrpcRoutes::encodeMessage,
                 (GrpcCall<Message> call, Caller caller) -> call.readSingle(
                         parser,
@@ -136,11 +137,19 @@ final class GrpcRoutes {
 
     private <R> void addAuthenticated(
             String methodName, Function<R, ByteBuffer> encoder, BiConsumer<GrpcCall<R>, Caller> handler) {
+        addAuthenticated(methodName, service::authenticate, encoder, handler);
+    }
+
+    private <R> void addAuthenticated(
+            String methodName,
+            Function<String, CompletableFuture<Caller>> authenticator,
+            Function<R, ByteBuffer> encoder,
+            BiConsumer<GrpcCall<R>, Caller> handler) {
         add(
                 Route.SERVICE.getFullName(),
                 methodName,
                 encoder,
-                (GrpcCall<R> call) -> call.authenticate(caller -> handler.accept(call, caller)));
+                (GrpcCall<R> call) -> call.authenticate(authenticator, caller -> handler.accept(call, caller)));
     }
 
     private <R> void add(

@@ -28,6 +28,7 @@ import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.HttpException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,49 +55,61 @@ final class HttpCall {
 
     void serve(Endpoint<?> endpoint, PrometheusMetrics metrics) {
         Route route = endpoint.route();
-        authenticate(caller -> readBody(
-                caller,
-                body -> Requests.continueOn(
-                        context,
-                        endpoint.call(
-                                service,
-                                metrics,
-                                caller,
-                                responses,
-                                () -> parseRequest(
-                                                route,
-                                                endpoint.requestPrototype().newBuilderForType(),
-                                                body)
-                                        .build()),
-                        response -> sendMessage(route, response),
-                        this::sendError)));
+        authenticate(
+                endpoint.getAuthenticator(service),
+                caller -> readBody(
+                        caller,
+                        body -> Requests.continueOn(
+                                context,
+                                endpoint.call(
+                                        service,
+                                        metrics,
+                                        caller,
+                                        responses,
+                                        () -> parseRequest(
+                                                        route,
+                                                        endpoint.requestPrototype()
+                                                                .newBuilderForType(),
+                                                        body)
+                                                .build()),
+                                response -> sendMessage(route, response),
+                                this::sendError)));
     }
 
     void serveBundle() {
-        authenticate(caller -> readBody(caller, body -> {
-            try {
-                ExportRoundRequest export = parseRequest(Endpoints.EXPORT_ROUND, ExportRoundRequest.newBuilder(), body)
-                        .build();
-                BundleTransfer.start(
-                        service, caller, export, new HttpBundleStream(this, routing.response(), responses));
-            } catch (RuntimeException e) {
-                sendError(Futures.toApiError(e));
-            }
-        }));
+        authenticate(
+                service::authenticate,
+                caller -> readBody(caller, body -> {
+                    try {
+                        ExportRoundRequest export = parseRequest(
+                                        Endpoints.EXPORT_ROUND, ExportRoundRequest.newBuilder(), body)
+                                .build();
+                        BundleTransfer.start(
+                                service, caller, export, new HttpBundleStream(this, routing.response(), responses));
+                    } catch (RuntimeException e) {
+                        sendError(Futures.toApiError(e));
+                    }
+                }));
     }
 
     void serveMetrics(PrometheusMetrics metrics) {
-        authenticate(caller -> Requests.continueOn(
-                context,
-                service.readMetrics(caller),
-                snapshot -> sendFromWorker(
-                        200, PrometheusMetrics.CONTENT_TYPE, null, () -> Buffer.buffer(metrics.scrape(snapshot))),
-                this::sendError));
+        authenticate(
+                service::authenticate,
+                caller -> Requests.continueOn(
+                        context,
+                        service.readMetrics(caller),
+                        snapshot -> sendFromWorker(
+                                200,
+                                PrometheusMetrics.CONTENT_TYPE,
+                                null,
+                                () -> Buffer.buffer(metrics.scrape(snapshot))),
+                        this::sendError));
     }
 
     /** No body is read before its sender is authenticated. */
-    private void authenticate(Consumer<Caller> continuation) {
-        CompletableFuture<Caller> caller = Requests.authenticate(service, request.headers());
+    private void authenticate(
+            Function<String, CompletableFuture<Caller>> authenticator, Consumer<Caller> continuation) {
+        CompletableFuture<Caller> caller = Requests.authenticate(authenticator, request.headers());
         if (caller.state() == CompletableFuture.State.SUCCESS) {
             continueAs(caller.resultNow(), continuation);
         } else {

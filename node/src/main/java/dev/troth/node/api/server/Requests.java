@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** What both protocols do for every request. */
@@ -29,13 +30,14 @@ final class Requests {
 
     private Requests() {}
 
-    static CompletableFuture<Caller> authenticate(TrothService service, MultiMap headers) {
+    static CompletableFuture<Caller> authenticate(
+            Function<String, CompletableFuture<Caller>> authenticator, MultiMap headers) {
         String value = headers.get(HttpHeaders.AUTHORIZATION);
         if (value == null || !value.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             return CompletableFuture.failedFuture(ApiErrors.createException(
                     ErrorCode.ERROR_CODE_UNAUTHENTICATED, "the Authorization header must be \"Bearer TOKEN\""));
         }
-        return service.authenticate(value.substring(BEARER_PREFIX.length()).strip());
+        return authenticator.apply(value.substring(BEARER_PREFIX.length()).strip());
     }
 
     static void addBlockTime(TrothService service, MultiMap headers) {

@@ -36,7 +36,6 @@ final class SimulatedReplica {
     private long requestCount;
     private int outageCount;
     private boolean decommissioned;
-    private boolean publishedBlock;
 
     /** {@code requiredHeight} is the last height that the organization had certified when the process started. */
     private record Program(Replica replica, TrothService service, long requiredHeight) {}
@@ -86,9 +85,12 @@ final class SimulatedReplica {
         program = machine.startProgram(environment -> {
             var replica = new Replica(environment, config);
             replica.addListener(monitor);
-            replica.addListener(_ -> publishedBlock = true);
             var service = new TrothService(environment, replica);
             replica.start();
+            // The operator repeats the bootstrap until the organization has a block.
+            if (monitor.getHeaders(config.organizationId()).isEmpty()) {
+                replica.authorizeFirstStart(() -> {});
+            }
             return new Program(
                     replica,
                     service,
@@ -112,11 +114,6 @@ final class SimulatedReplica {
         decommissioned = true;
         machine.losePower();
         resetClientConnections();
-    }
-
-    /** Returns whether any process of this replica has. */
-    boolean hasPublishedBlock() {
-        return publishedBlock;
     }
 
     boolean isDecommissioned() {
@@ -146,6 +143,10 @@ final class SimulatedReplica {
                 .setReason(reason)
                 .setSignature(config.signingKeys().get().getFirst().signDiskIntact(reason))
                 .build();
+    }
+
+    DeclareDiskIntactRequest signDeclaration(DeclareDiskIntactRequest.Builder request) {
+        return config.signingKeys().get().getFirst().signDeclaration(request.build());
     }
 
     /** Runs {@code task} in the process, if there is one. */

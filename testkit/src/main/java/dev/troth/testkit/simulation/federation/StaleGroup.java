@@ -72,11 +72,7 @@ final class StaleGroup {
                 storage.restoreSnapshot(snapshots.get(remaining.indexOf(replica)));
             } else {
                 storage.erase();
-                // Two new machines beside a replica that died before it knew of any block are a first start, to any
-                // protocol. The host directories are then the only evidence.
-                if (retired.hasPublishedBlock()) {
-                    storage.eraseHostDirectory();
-                }
+                storage.eraseHostDirectory();
             }
             context.recordStep("data_loss", replica);
             budget.recordLoss(

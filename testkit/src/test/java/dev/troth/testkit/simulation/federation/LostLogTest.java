@@ -3,11 +3,9 @@ package dev.troth.testkit.simulation.federation;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.troth.ledger.InvariantViolation;
-import dev.troth.proto.ReplicaRole;
+import dev.troth.proto.ErrorCode;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
@@ -15,10 +13,10 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A loss outside the fault model, after which an organization must halt instead of starting a second history. */
+/** A loss outside the fault model, after which an organization must wait for an operator instead of starting a second history. */
 class LostLogTest extends TwoOrganizationScenario {
     @Test
-    void leaderHaltsWhenItsRaftLogEndsBeforeAnArchiveThatItHasNotExecuted() {
+    void noLeaderIsElectedWhenEveryRaftLogEndsBeforeAnArchiveThatIsNotExecuted() {
         simulation.runFor(ofSeconds(3));
         long archivedHeight = participant.getCertifiedHeight();
         List<Runnable> restarts = participant.getReplicas().stream()
@@ -34,15 +32,23 @@ class LostLogTest extends TwoOrganizationScenario {
         // The executed height stays 0, so only the archive's height shows the loss.
         participant.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, ofSeconds(20)));
 
-        assertThatThrownBy(() -> simulation.runFor(ofSeconds(10)))
-                .rootCause()
-                .isInstanceOf(InvariantViolation.class)
-                .hasMessageContaining("The Raft log ends at height=0")
-                .hasMessageContaining("archived height=" + archivedHeight + ":");
+        simulation.runFor(ofSeconds(30));
+
+        assertThat(participant.getCertifiedHeight()).isEqualTo(archivedHeight);
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            assertThat(replica.getStatus().getWaitReason()).contains("have lost their disks");
+            assertThat(replica.getStatus().getTerm()).isZero();
+            var declaration = replica.signDiskIntact("a false declaration");
+            assertRefused(
+                    replica,
+                    service -> service.declareDiskIntact(ADMIN, declaration),
+                    ErrorCode.ERROR_CODE_INVALID_STATE);
+        }
     }
 
+    /** Otherwise it could later lead with a log that ends before blocks of a term that it never saw. */
     @Test
-    void leaderHaltsWhenItsRaftLogEndsBeforeBlocksThatItFetchedSinceItsStart() {
+    void replicaExecutesNoFetchedBlockBeyondItsRaftLog() {
         assumeTrue(getProfile() == Profile.VARIED, "only this profile can stall Raft without its connections");
         SimulatedReplica survivor = findFollower();
         Runnable restart = survivor.beginOutage(SimulatedMachine::crash);
@@ -54,33 +60,15 @@ class LostLogTest extends TwoOrganizationScenario {
         survivor.getMachine().stallThreads("raft"::equals, ofSeconds(40));
         produceBlocks(200);
         long certifiedHeight = participant.getCertifiedHeight();
+        simulation.runFor(ofSeconds(30));
+
+        assertThat(survivor.getStatus().getCertifiedHeight())
+                .isEqualTo(survivor.getStatus().getCommittedHeight())
+                .isBetween(300L, certifiedHeight - 200);
         simulation.runUntil(
-                "the survivor has fetched all blocks",
+                "the survivor has all blocks",
                 () -> survivor.getStatus().getCertifiedHeight() >= certifiedHeight,
                 ofSeconds(30));
-        assertThat(survivor.getStatus().getCommittedHeight()).isLessThan(certifiedHeight);
-
-        List<Runnable> restarts = participant.getReplicas().stream()
-                .filter(replica -> !replica.equals(survivor))
-                .map(replica -> replica.beginOutage(machine -> {
-                    machine.crash();
-                    machine.getStorage().erase();
-                }))
-                .toList();
-        restarts.forEach(Runnable::run);
-        simulation.runFor(ofSeconds(60));
-        for (SimulatedReplica replica : participant.getReplicas()) {
-            if (!replica.equals(survivor)) {
-                assertThat(replica.getStatus().getRole()).isEqualTo(ReplicaRole.REPLICA_ROLE_RECOVERING);
-                var declaration = replica.signDiskIntact("a false declaration");
-                replica.call(service -> service.declareDiskIntact(ADMIN, declaration), _ -> {});
-            }
-        }
-
-        assertThatThrownBy(() -> simulation.runFor(ofSeconds(60)))
-                .rootCause()
-                .isInstanceOf(InvariantViolation.class)
-                .hasMessageContaining("archived height=" + certifiedHeight + ":");
     }
 
     @Test

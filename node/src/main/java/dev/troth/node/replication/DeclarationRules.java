@@ -1,0 +1,59 @@
+package dev.troth.node.replication;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses an operator's declaration that contradicts what the replica knows. */
+record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
+    /** Returns why the disk cannot be declared intact, or null if it can. */
+    @Nullable
+    String findDiskRefusal(boolean acceptsDataLoss) {
+        if (recovery.isRecovered() || recovery.hasKeptOwnDisk()) {
+            return null;
+        }
+        if (!recovery.isHistoryKnown()) {
+            return recovery.isFirstStartAuthorized()
+                    ? null
+                    : "its disk is empty, and no replica with a history has answered it. Start the current members. If the"
+                            + " organization has never run, use `troth replica bootstrap`";
+        }
+        if (loss.isCorruption() && !acceptsDataLoss) {
+            return "its log is corrupt, so its disk is not intact. Start the other members. If none can supply the log,"
+                    + " --accept-data-loss continues from what remains, and may lose acknowledged data";
+        }
+        if (!loss.isCorruption() && recovery.findLatestState().getLastLogIndex() == 0) {
+            return "its log is empty, and no replica with a log has answered it. Start the current members";
+        }
+        return recovery.hasLogWithCertifiedBlocks() ? null : findArchiveRefusal(acceptsDataLoss);
+    }
+
+    /** Returns why the organization's history cannot begin, or null if it can, or has begun on this authorization. */
+    @Nullable
+    String findFirstStartRefusal() {
+        return recovery.isFirstStartAuthorized() || !(recovery.isHistoryKnown() || recovery.isRecovered())
+                ? null
+                : "the organization already has a history";
+    }
+
+    /** Only a replica with the highest archive may replace the logs with it. */
+    private @Nullable String findArchiveRefusal(boolean acceptsDataLoss) {
+        long height = recovery.getCertifiedHeight();
+        List<String> holderIds = recovery.getStates().entrySet().stream()
+                .filter(entry -> entry.getValue().getCertifiedHeight() == height)
+                .map(Map.Entry::getKey)
+                .toList();
+        String cause = "the most recent log ends at height="
+                + recovery.findLatestState().getLastLogHeight() + ", before certified_height=" + height;
+        if (!holderIds.contains(replicaId)) {
+            return cause + ". Declare the disk of " + holderIds.getFirst() + " first, whose archive has those blocks";
+        }
+        if (recovery.isBounded()) {
+            return cause + ". Restart this replica, and declare its disk again to continue from its archive";
+        }
+        return acceptsDataLoss || recovery.getSilentVoterIds().isEmpty()
+                ? null
+                : cause + ". Start " + String.join(", ", recovery.getSilentVoterIds())
+                        + ". If that is impossible, --accept-data-loss continues from this archive, and may lose acknowledged data";
+    }
+}

@@ -1,0 +1,170 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.proto.Caller;
+import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import dev.troth.testkit.simulation.SimulatedStorage;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class DiskDeclarationTest extends TwoOrganizationScenario {
+    @Test
+    void continuesFromArchivesThatAreAheadOfTheSurvivingLog() {
+        loseMajorityBesideLaggingReplica(DiskDeclarationTest::keepOnlyArchive, DiskDeclarationTest::keepOnlyArchive);
+
+        var _ = declareDisk(getReplica(1), createRequest("restored"));
+
+        assertNothingWasLost();
+    }
+
+    @Test
+    void continuesFromTheArchiveOfACorruptLogOnlyIfDataLossIsAccepted() {
+        loseMajorityBesideLaggingReplica(
+                storage -> storage.openDisk("raft").listFiles().forEach(name -> storage.corruptByte("raft", name, 9)),
+                SimulatedStorage::erase);
+        assertThatThrownBy(() -> await(declareDisk(getReplica(2), createRequest("erased"))))
+                .hasMessageContaining("Declare the disk of " + getReplica(1).getId() + " first");
+        assertThatThrownBy(() -> await(declareDisk(getReplica(1), createRequest("corrupt"))))
+                .hasMessageContaining("log is corrupt");
+
+        var _ = declareDisk(getReplica(1), createRequest("corrupt").setAcceptDataLoss(true));
+
+        assertNothingWasLost();
+        assertThat(readLogText(getReplica(1)))
+                .contains("declare-disk-intact --accept-data-loss")
+                .doesNotContain("erased");
+    }
+
+    @Test
+    void logsADeclarationThatTookEffectWithoutALeaderBeforeARestart() {
+        getReplica(2).decommission();
+        restartReplica(getReplica(0));
+        restartReplica(getReplica(1));
+        assertThatThrownBy(() -> await(declareDisk(getReplica(0), createRequest("first reason"))))
+                .hasMessageContaining("has taken effect");
+        restartReplica(getReplica(0));
+        var _ = declareDisk(getReplica(0), createRequest("second reason"));
+        simulation.runFor(ofSeconds(30));
+
+        var _ = declareDisk(getReplica(1), createRequest("third reason"));
+        simulation.runFor(ofSeconds(30));
+
+        assertThat(readLogText(getReplica(1)))
+                .containsOnlyOnce("first reason")
+                .containsOnlyOnce("second reason")
+                .contains("third reason");
+    }
+
+    @Test
+    void emptyReplicaAcceptsARecentSignatureWithATokenThatItCannotKnow() {
+        SimulatedReplica erased = getReplica(1);
+        call(getReplica(0), putResource("late"));
+        loseMajority(SimulatedStorage::erase, SimulatedStorage::erase);
+        Caller caller = await(erased.getService().authenticateDeclaration("a rotated token"));
+        DeclareDiskIntactRequest signed = erased.signDeclaration(createRequest("erased"));
+        long expiredMillis = simulation.getWallMillis() - Duration.ofMinutes(6).toMillis();
+        for (DeclareDiskIntactRequest invalid : List.of(
+                erased.signDiskIntact("erased"),
+                erased.signDeclaration(createRequest("erased").setSignedAtMillis(expiredMillis)),
+                signed.toBuilder().setAcceptDataLoss(true).build(),
+                signed.toBuilder().setBootstrap(true).build(),
+                getReplica(2).signDeclaration(createRequest("erased")))) {
+            assertRefused(
+                    erased,
+                    service -> service.declareDiskIntact(caller, invalid),
+                    ErrorCode.ERROR_CODE_PERMISSION_DENIED);
+        }
+
+        var _ = send(erased, service -> service.declareDiskIntact(caller, signed));
+
+        assertNothingWasLost();
+        assertRefused(
+                erased,
+                service -> service.authenticateDeclaration("a rotated token"),
+                ErrorCode.ERROR_CODE_UNAUTHENTICATED);
+    }
+
+    private void loseMajorityBesideLaggingReplica(
+            Consumer<SimulatedStorage> firstDamage, Consumer<SimulatedStorage> secondDamage) {
+        Runnable restartLagging = getReplica(0).beginOutage(SimulatedMachine::crash);
+        simulation.runFor(ofSeconds(3));
+        for (int index = 0; index < 20; index++) {
+            call(participant.findLeader(), putResource("plant-" + index));
+        }
+        call(participant.findLeader(), putResource("late"));
+        loseMajority(firstDamage, secondDamage);
+        restartLagging.run();
+        simulation.runFor(ofSeconds(5));
+        assertThat(getReplica(0).getStatus().getWaitReason()).contains("have lost their disks");
+    }
+
+    private void loseMajority(Consumer<SimulatedStorage> firstDamage, Consumer<SimulatedStorage> secondDamage) {
+        simulation.runFor(ofSeconds(1));
+        List<Runnable> restarts = List.of(
+                getReplica(1).beginOutage(SimulatedMachine::crash),
+                getReplica(2).beginOutage(SimulatedMachine::crash));
+        firstDamage.accept(getReplica(1).getMachine().getStorage());
+        secondDamage.accept(getReplica(2).getMachine().getStorage());
+        restarts.forEach(Runnable::run);
+        simulation.runFor(ofSeconds(5));
+    }
+
+    /** Leaves what the restoration of a backup does. */
+    private static void keepOnlyArchive(SimulatedStorage storage) {
+        DiskFaults.deleteFiles(storage, "raft");
+        DiskFaults.deleteFiles(storage, "membership");
+        storage.eraseStateStore();
+    }
+
+    /** The block monitor fails the run if any height gets a second block. */
+    private void assertNothingWasLost() {
+        waitUntilReady(participant);
+        call(participant.findLeader(), putResource("next"));
+        participant.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::losePower))
+                .toList()
+                .forEach(Runnable::run);
+        waitUntilReady(participant);
+        var request = GetResourceRequest.newBuilder().setName("late").build();
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            assertThat(call(replica, service -> service.getResource(ADMIN, request))
+                            .getId())
+                    .isEqualTo("org-2:late");
+        }
+    }
+
+    private void restartReplica(SimulatedReplica replica) {
+        replica.beginOutage(SimulatedMachine::losePower).run();
+        simulation.runFor(ofSeconds(2));
+    }
+
+    private DeclareDiskIntactRequest.Builder createRequest(String reason) {
+        return DeclareDiskIntactRequest.newBuilder().setReason(reason).setSignedAtMillis(simulation.getWallMillis());
+    }
+
+    private static CompletableFuture<ReplicaStatus> declareDisk(
+            SimulatedReplica replica, DeclareDiskIntactRequest.Builder request) {
+        return send(replica, service -> service.declareDiskIntact(ADMIN, replica.signDeclaration(request)));
+    }
+
+    private static String readLogText(SimulatedReplica replica) {
+        return LongStream.rangeClosed(1, replica.getHistory().getCertifiedHeight())
+                .mapToObj(height ->
+                        replica.getHistory().readBlock(height).getBlock().toString(ISO_8859_1))
+                .collect(Collectors.joining());
+    }
+}
