@@ -37,6 +37,7 @@ final class ArchiveRepair {
 
     // Confined to the executor.
     private long requestedHeight;
+    private int emptyResponseCount;
     private int loggedDamagedCount;
     private boolean verifying;
 
@@ -113,7 +114,11 @@ final class ArchiveRepair {
                 for (int index = 0; index < copies.size(); index++) {
                     LOGGER.info("Repaired an archived block from another replica: height={}", firstHeight + index);
                 }
+            }
+            if (!archive.isDamaged(firstHeight)) {
                 continueRepair();
+            } else if (firstHeight == requestedHeight && !response.hasChunk()) {
+                emptyResponseCount++;
             }
         });
     }
@@ -140,9 +145,10 @@ final class ArchiveRepair {
         }
     }
 
-    /** Takes the damaged heights in turn, so that one that no replica has does not block the others. */
+    /** Asks every replica for each damaged height in turn, so that one that no replica has does not block the others. */
     private void requestRepair() {
-        HeightRange range = archive.findDamagedRange(requestedHeight + 1);
+        boolean hasAskedAll = emptyResponseCount >= transfers.getReplicaCount();
+        HeightRange range = archive.findDamagedRange(hasAskedAll ? requestedHeight + 1 : requestedHeight);
         if (range == null) {
             range = archive.findDamagedRange(1);
         }
@@ -151,6 +157,9 @@ final class ArchiveRepair {
                         TransferPurpose.TRANSFER_PURPOSE_REPAIR,
                         range.firstHeight(),
                         Math.clamp(range.getCount(), 1, MAX_REPAIR_BLOCK_COUNT))) {
+            if (hasAskedAll || range.firstHeight() != requestedHeight) {
+                emptyResponseCount = 0;
+            }
             requestedHeight = range.firstHeight();
         }
     }

@@ -84,6 +84,15 @@ final class ArchivedHistory implements BlockHistory {
         });
     }
 
+    /** Makes the block that {@link #append} will get next durable, then runs {@code onStored} on the archive executor. */
+    void storeBeforePublishing(long height, ArchivedBlock block, Runnable onStored) {
+        executor.execute(() -> {
+            queuedBlocks.add(new QueuedBlock(height, block, () -> {}));
+            sync();
+            onStored.run();
+        });
+    }
+
     /** Makes every appended block durable. Call it on the archive executor. */
     void sync() {
         writeQueuedBlocks();

@@ -120,7 +120,8 @@ public final class Replica implements ReplicaService {
                 store,
                 config.signingKeys());
         BlockSigner signer = new BlockSigner(config);
-        certifier = new Certifier(stages.publish(), links, signer, executor.getLoadedHeight(), this::publishBlock);
+        var barrier = new EpochEndBarrier(stages.publish(), history, this::publishBlock);
+        certifier = new Certifier(stages.publish(), links, signer, executor.getLoadedHeight(), barrier::onCertified);
         certificates = new CertificateFetcher(certifier, transfers, history);
         activator = new RulesActivator(
                 replicaId, config.maxRules(), links, environment::getMonotonicNanos, this::listMemberIds);
@@ -183,7 +184,7 @@ public final class Replica implements ReplicaService {
 
     public void start() {
         SerialExecutor transferExecutor = environment.createExecutor("transfer");
-        BlockTransferServer transferServer = new BlockTransferServer(links, history, log);
+        BlockTransferServer transferServer = new BlockTransferServer(transferExecutor, links, history, log);
         registerHandler(
                 GroupChannel.CERTIFICATION,
                 BlockSignature.parser(),
@@ -197,7 +198,7 @@ public final class Replica implements ReplicaService {
                     if (traffic.hasRequest()) {
                         transferServer.serve(senderId, traffic.getRequest());
                     } else {
-                        onTransferResponse(traffic.getResponse());
+                        onTransferResponse(transfers.onResponse(senderId, traffic.getResponse()));
                     }
                 });
 
@@ -393,7 +394,6 @@ public final class Replica implements ReplicaService {
     }
 
     private void onTransferResponse(TransferResponse response) {
-        transfers.onResponse(response);
         switch (response.getRequest().getPurpose()) {
             case TRANSFER_PURPOSE_CERTIFY -> stages.publish().execute(() -> certificates.onResponse(response));
             case TRANSFER_PURPOSE_EXECUTE -> pipeline.onFetchResponse(response);

@@ -3,6 +3,8 @@ package dev.troth.testkit.simulation.federation;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
@@ -140,6 +142,25 @@ class KeySetChangeTest {
 
         assertAccepted();
         assertAccepted();
+    }
+
+    @Test
+    void showsAnEpochOnlyOnceTheCertificateThatBeginsItIsDurable() {
+        next.getMembersBuilderList()
+                .forEach(member -> member.setPublicKey(
+                        organization.generateKey(member.getId()).getPublicKey()));
+        SimulatedReplica replica = organization.getReplicas().getFirst();
+        replica.call(service -> service.changeKeySet(ADMIN, next.build()), _ -> {});
+        simulation.runUntil(
+                "the epoch shows", () -> replica.getStatus().getKeySet().getEpoch() == next.getEpoch(), TIMEOUT);
+        long epochEndHeight =
+                replica.getHistory().getChainState().getEpochEndHeights().getLast();
+
+        Runnable restart = replica.beginOutage(SimulatedMachine::losePower);
+
+        Disk disk = replica.getMachine().getStorage().openDisk(BlockArchive.DIRECTORY_NAME);
+        assertThat(BlockArchive.openReadOnly(disk).getHeight()).isGreaterThanOrEqualTo(epochEndHeight);
+        restart.run();
     }
 
     private void setUnknownKey(int memberIndex) {
