@@ -11,6 +11,9 @@ public final class ApiMemory {
     /** The part of the request pool that reads leave free, so that waiting polls cannot crowd out pledges. */
     static final long COMMAND_RESERVE_BYTES = 32 << 20;
 
+    /** The part of the connection pool that connections without a valid token leave free. */
+    private static final long AUTHENTICATED_RESERVE_BYTES = 48 << 20;
+
     private static final long LARGE_RESPONSE_CAPACITY_BYTES = 128 << 20;
 
     private final AdmissionControl bodies = new AdmissionControl("partial request bodies", 64 << 20);
@@ -24,8 +27,8 @@ public final class ApiMemory {
     private final AdmissionControl connections = new AdmissionControl("open streams", 96 << 20);
 
     /** Throws {@link ApiException} with OVERLOADED if the connection would exceed its share. */
-    public Charge chargeConnection(String connectionName, long bytes) {
-        return new Charge(connections, connectionName, bytes);
+    public Charge chargeConnection(String connectionName, long bytes, boolean isAuthenticated) {
+        return new Charge(connections, connectionName, bytes, isAuthenticated ? 0 : AUTHENTICATED_RESERVE_BYTES);
     }
 
     public BodyAccount createBodyAccount() {

@@ -8,9 +8,14 @@ public final class Charge {
 
     /** Throws {@link ApiException} with OVERLOADED if the token would exceed its share. */
     Charge(AdmissionControl pool, String tokenName, long bytes) {
+        this(pool, tokenName, bytes, 0);
+    }
+
+    /** Charges a pool that is smaller by {@code reservedBytes}. */
+    Charge(AdmissionControl pool, String tokenName, long bytes, long reservedBytes) {
         this.pool = pool;
         this.tokenName = tokenName;
-        pool.acquire(tokenName, bytes);
+        pool.acquire(tokenName, bytes, reservedBytes);
         heldBytes = bytes;
     }
 

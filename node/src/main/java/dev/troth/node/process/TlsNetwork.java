@@ -5,6 +5,7 @@ import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.tls.FederationTrustManager;
 import dev.troth.node.tls.ReplicaName;
+import dev.troth.node.tls.SocketLimiter;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.proto.Federation;
 import dev.troth.protocol.HostPort;
@@ -109,12 +110,16 @@ final class TlsNetwork implements Network, AutoCloseable {
 
     @Override
     public void listen(Function<Connection, Connection.Listener> acceptor) {
+        SocketLimiter limiter = SocketLimiter.createForPeers();
         ChannelFuture binding = new ServerBootstrap()
+                .handler(limiter)
                 .group(peerLoop.eventLoop())
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(
-                        createInitializer(serverContext, (channel, remote) -> acceptChannel(channel, remote, acceptor)))
+                .childHandler(createInitializer(serverContext, (channel, remote) -> {
+                    limiter.markAuthenticated(channel);
+                    acceptChannel(channel, remote, acceptor);
+                }))
                 .bind(resolveAddress(listenAddress))
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {

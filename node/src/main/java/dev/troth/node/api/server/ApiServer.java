@@ -3,6 +3,7 @@ package dev.troth.node.api.server;
 import dev.troth.node.api.ApiMemory;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.replica.StageTimer;
+import dev.troth.node.tls.SocketLimiter;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.protocol.HostPort;
 import io.netty.channel.ChannelHandlerContext;
@@ -52,18 +53,23 @@ public final class ApiServer implements AutoCloseable {
             TrothService service, StageTimer stageTimer, TlsIdentity identity, String listenAddress) {
         HttpServerOptions options = createOptions(identity, HostPort.parse(listenAddress));
         int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOP_COUNT);
-        Vertx vertx = Vertx.vertx(new VertxOptions()
+        SocketLimiter limiter = SocketLimiter.createForClients();
+        VertxOptions vertxOptions = new VertxOptions()
                 .setEventLoopPoolSize(eventLoopCount)
                 .setWorkerPoolSize(WORKER_COUNT)
-                .setPreferNativeTransport(true)
+
                 // The default copies class path resources to a temporary directory, which a killed process leaks.
                 .setFileSystemOptions(new FileSystemOptions()
                         .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
+                        .setFileCachingEnabled(false));
+        Vertx vertx = Vertx.builder()
+                .with(vertxOptions)
+                .withTransport(new LimitedTransport(limiter))
+                .build();
         PrometheusMetrics metrics = new PrometheusMetrics();
         stageTimer.setListener(metrics.createStageRecorder());
         Supplier<Deployable> listener = () -> _ -> vertx.createHttpServer(options)
-                .connectionHandler(connection -> configureConnection(connection, service.getMemory()))
+                .connectionHandler(connection -> configureConnection(connection, service.getMemory(), limiter))
                 .requestHandler(createHandler(vertx, service, metrics))
                 .listen();
         try {
@@ -88,9 +94,9 @@ public final class ApiServer implements AutoCloseable {
      * Vert.x flushes each frame: three TLS records and system calls for one gRPC response. A block answers many calls of
      * a connection at once, so the flushes wait until the event loop has run its queued tasks.
      */
-    private static void configureConnection(HttpConnection connection, ApiMemory memory) {
+    private static void configureConnection(HttpConnection connection, ApiMemory memory, SocketLimiter limiter) {
         ChannelHandlerContext context = ((ConnectionBase) connection).channelHandlerContext();
-        ConnectionAccount account = ConnectionAccount.open(memory, context.channel());
+        ConnectionAccount account = ConnectionAccount.open(memory, limiter, context.channel());
         if (context.handler() instanceof Http2ConnectionHandler http2) {
             http2.connection().addListener(account);
             context.pipeline()

@@ -82,7 +82,8 @@ final class GrpcCall<R> implements ResponseStream<R> {
 
     /** No message is read before its sender is authenticated. {@code continuation} may throw {@link ApiException}. */
     void authenticate(Function<String, CompletableFuture<Caller>> authenticator, Consumer<Caller> continuation) {
-        CompletableFuture<Caller> caller = Requests.authenticate(authenticator, request.headers());
+        CompletableFuture<Caller> caller =
+                Requests.authenticate(authenticator, request.connection(), request.headers());
         if (caller.state() == CompletableFuture.State.SUCCESS) {
             continueAs(caller.resultNow(), continuation);
             return;

@@ -109,7 +109,8 @@ final class HttpCall {
     /** No body is read before its sender is authenticated. */
     private void authenticate(
             Function<String, CompletableFuture<Caller>> authenticator, Consumer<Caller> continuation) {
-        CompletableFuture<Caller> caller = Requests.authenticate(authenticator, request.headers());
+        CompletableFuture<Caller> caller =
+                Requests.authenticate(authenticator, request.connection(), request.headers());
         if (caller.state() == CompletableFuture.State.SUCCESS) {
             continueAs(caller.resultNow(), continuation);
         } else {

@@ -13,8 +13,10 @@ import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.internal.buffer.BufferInternal;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -31,13 +33,18 @@ final class Requests {
     private Requests() {}
 
     static CompletableFuture<Caller> authenticate(
-            Function<String, CompletableFuture<Caller>> authenticator, MultiMap headers) {
+            Function<String, CompletableFuture<Caller>> authenticator, HttpConnection connection, MultiMap headers) {
         String value = headers.get(HttpHeaders.AUTHORIZATION);
         if (value == null || !value.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             return CompletableFuture.failedFuture(ApiErrors.createException(
                     ErrorCode.ERROR_CODE_UNAUTHENTICATED, "the Authorization header must be \"Bearer TOKEN\""));
         }
-        return authenticator.apply(value.substring(BEARER_PREFIX.length()).strip());
+        return authenticator
+                .apply(value.substring(BEARER_PREFIX.length()).strip())
+                .thenApply(caller -> {
+                    ConnectionAccount.markAuthenticated(((ConnectionBase) connection).channel());
+                    return caller;
+                });
     }
 
     static void addBlockTime(TrothService service, MultiMap headers) {

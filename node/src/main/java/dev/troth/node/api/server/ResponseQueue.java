@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import dev.troth.node.api.ApiMemory;
 import dev.troth.node.api.Charge;
 import dev.troth.node.api.RequestCosts;
+import dev.troth.node.tls.SocketLimiter;
 import dev.troth.proto.Caller;
 import dev.troth.protocol.ApiException;
 import io.vertx.core.Context;
@@ -121,6 +122,6 @@ final class ResponseQueue {
     }
 
     private void closeConnection() {
-        ConnectionAccount.closeSocket(((ConnectionBase) request.connection()).channel());
+        SocketLimiter.closeSocket(((ConnectionBase) request.connection()).channel());
     }
 }
