@@ -129,7 +129,7 @@ final class BlockProposer {
 
     /** Returns false if the batches are refused because too many are waiting. Any thread may call this. */
     boolean offerCommands(ForwardedBatches batches) {
-        boolean accepted = commands.offer(batches);
+        boolean accepted = commands.offer(batches, environment.getMonotonicNanos());
         onInputQueued(InputPriority.NORMAL);
         return accepted;
     }

@@ -2,6 +2,7 @@ package dev.troth.node.replica;
 
 import com.google.protobuf.ByteString;
 import dev.troth.proto.ForwardedBatches;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,21 +13,33 @@ final class CommandQueue {
     /** About half a second of commands at the highest rate. A longer queue would only add delay. */
     private static final long MAX_QUEUED_BYTES = 8 << 20;
 
-    private final Deque<ByteString> batches = new ArrayDeque<>();
+    /**
+     * On a slower host the same bytes take seconds, in which pledges pass their deadlines. The queue is therefore also
+     * full once its oldest batch has waited this long.
+     */
+    private static final long MAX_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+    /** A few blocks empty a smaller queue, so its delay comes from a pause or an election and not from overload. */
+    private static final long MIN_OVERLOAD_BYTES = 1 << 20;
+
+    private record QueuedBatch(ByteString bytes, long queuedNanos) {}
+
+    private final Deque<QueuedBatch> batches = new ArrayDeque<>();
     private long term;
     private long queuedBytes;
 
     /** Returns false if the queue is full. Batches of a past term are dropped: their origin sends them again. */
-    synchronized boolean offer(ForwardedBatches forwarded) {
+    synchronized boolean offer(ForwardedBatches forwarded, long nowNanos) {
         advanceTerm(forwarded.getTerm());
         if (forwarded.getTerm() < term) {
             return true;
         }
-        if (queuedBytes >= MAX_QUEUED_BYTES) {
+        if (queuedBytes >= MAX_QUEUED_BYTES
+                || (queuedBytes >= MIN_OVERLOAD_BYTES
+                        && nowNanos - batches.getFirst().queuedNanos() >= MAX_DELAY_NANOS)) {
             return false;
         }
         for (ByteString batch : forwarded.getBatchesList()) {
-            batches.add(batch);
+            batches.add(new QueuedBatch(batch, nowNanos));
             queuedBytes += batch.size();
         }
         return true;
@@ -49,7 +62,7 @@ final class CommandQueue {
         List<ByteString> taken = new ArrayList<>();
         long takenBytes = 0;
         while (hasBatches(blockTerm) && takenBytes < maxBytes) {
-            ByteString batch = batches.removeFirst();
+            ByteString batch = batches.removeFirst().bytes();
             taken.add(batch);
             takenBytes += batch.size();
         }
