@@ -38,6 +38,10 @@ public final class RoundBudget {
         usedBytes -= estimateBytes(terms);
     }
 
+    public long getUsedBytes() {
+        return usedBytes;
+    }
+
     public String describeLimit(int homeCount) {
         return "the limit of " + getLimitBytes(homeCount) + " bytes, at " + ROUND_BYTES + " a round and "
                 + AUDIENCE_ENTRY_BYTES + " an audience entry";

@@ -45,6 +45,16 @@ final class EscrowMemory {
         return (isShared ? SHARED_PLEDGE_BYTES : PLEDGE_BYTES) + 2 * recordLength;
     }
 
+    long getChargedBytes() {
+        return resourceBytes + pledgeBytes;
+    }
+
+    /** Returns whether {@code terms} have a higher charge than {@code resource} has now. */
+    static boolean raisesCharge(ResourceActor resource, ResourceTerms terms) {
+        return estimateResourceBytes(new ResourceLimits(terms, terms), resource.getSubjectCount())
+                > resource.chargedBytes;
+    }
+
     /** Call it after each change to the terms, the subjects or the holdings of {@code resource}. */
     void updateCharge(ResourceActor resource) {
         int windowCount = resource.getHoldings().getWindowCount();

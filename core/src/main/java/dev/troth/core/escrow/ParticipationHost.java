@@ -188,6 +188,11 @@ public final class ParticipationHost {
         return undecided.tailSet(createRound(position, Window.getDefaultInstance()), false);
     }
 
+    /** Returns the estimated memory of the undecided rounds, without pledges. */
+    public long getChargedBytes() {
+        return budgets.values().stream().mapToLong(RoundBudget::getUsedBytes).sum();
+    }
+
     public long getDecidedCount() {
         return decidedCount;
     }

@@ -54,6 +54,10 @@ final class Actors {
         escrow = new EscrowHost(store, log, streams, resources, participations, liveRounds);
     }
 
+    long getChargedBytes() {
+        return participations.getChargedBytes() + escrow.getChargedBytes();
+    }
+
     long getNextTimerMillis() {
         return Math.min(rounds.getNextTimerMillis(), escrow.getNextTimerMillis());
     }

@@ -11,6 +11,7 @@ import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
 import dev.troth.proto.PutResourceRequest;
@@ -51,6 +52,27 @@ final class Queries implements StateQueries {
                 request,
                 machine.getTimeMillis(),
                 machine.getRules());
+    }
+
+    @Override
+    public boolean mayAddMemory(Command command) {
+        Actors actors = machine.getActors();
+        return switch (command.getKindCase()) {
+            case SUBMIT_PLEDGE -> getPledge(command.getSubmitPledge().getName()) == null;
+            case OPEN_ROUND ->
+                actors.participations
+                                .getTable()
+                                .peek(Identifiers.join(
+                                        actors.organizationId,
+                                        command.getOpenRound().getName()))
+                        == null;
+            case PUT_RESOURCE ->
+                actors.escrow.raisesCharge(
+                        Identifiers.join(
+                                actors.organizationId, command.getPutResource().getName()),
+                        command.getPutResource().getTerms());
+            default -> false;
+        };
     }
 
     @Override

@@ -112,6 +112,7 @@ public final class StateMachine {
                 actors.participations.endBlock(),
                 getNextTimerMillis(),
                 nextKeySet,
+                actors.getChargedBytes(),
                 input.block.getCheckpoint() ? captureChanges(input.height) : List.of());
     }
 

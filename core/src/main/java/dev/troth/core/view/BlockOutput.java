@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextTimerMillis when the next timer is due, or {@link Long#MAX_VALUE}; not after {@code timeMillis} if the
  *     work bound left a due timer unfired
  * @param nextKeySet set if this block ends a key epoch
+ * @param chargedBytes the estimated peak memory of the rounds, resources and pledges after this block
  * @param changedState the changes since the previous checkpoint; empty unless this block is a checkpoint
  */
 public record BlockOutput(
@@ -35,4 +36,5 @@ public record BlockOutput(
         List<RoundUpdate> roundUpdates,
         long nextTimerMillis,
         @Nullable KeySet nextKeySet,
+        long chargedBytes,
         List<RowSource> changedState) {}

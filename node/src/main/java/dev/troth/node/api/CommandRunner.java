@@ -18,10 +18,12 @@ import java.util.concurrent.CompletableFuture;
 final class CommandRunner {
     private final ReplicaService replica;
     private final AccessControl access;
+    private final HeapBudget heap;
 
-    CommandRunner(ReplicaService replica, AccessControl access) {
+    CommandRunner(ReplicaService replica, AccessControl access, HeapBudget heap) {
         this.replica = replica;
         this.access = access;
+        this.heap = heap;
     }
 
     /**
@@ -53,6 +55,16 @@ final class CommandRunner {
     /** A refusal fails the future. */
     CompletableFuture<CommandResult> submit(Caller caller, Command command) {
         requireValid(command);
+        if (!heap.isExhausted() || !(command.hasOpenRound() || command.hasPutResource())) {
+            return submitAdmitted(caller, command);
+        }
+        return replica.read(true, queries -> queries.mayAddMemory(command))
+                .thenCompose(addsMemory -> addsMemory
+                        ? CompletableFuture.failedFuture(new ApiException(heap.createRefusal()))
+                        : submitAdmitted(caller, command));
+    }
+
+    private CompletableFuture<CommandResult> submitAdmitted(Caller caller, Command command) {
         return replica.submit(caller, List.of(command)).thenApply(results -> requireAccepted(results.getFirst()));
     }
 

@@ -51,6 +51,7 @@ final class PledgeDispatcher {
     private final ReplicaService replica;
     private final ReceiptReader receipts;
     private final WaitRegistry roundWaiters;
+    private final HeapBudget heap;
 
     /**
      * Work for the executor, in order. A command's result is added before its block, which can hold the answer, reaches
@@ -72,12 +73,14 @@ final class PledgeDispatcher {
             SerialExecutor executor,
             ReplicaService replica,
             ReceiptReader receipts,
-            WaitRegistry roundWaiters) {
+            WaitRegistry roundWaiters,
+            HeapBudget heap) {
         this.environment = environment;
         this.executor = executor;
         this.replica = replica;
         this.receipts = receipts;
         this.roundWaiters = roundWaiters;
+        this.heap = heap;
     }
 
     /**
@@ -111,6 +114,7 @@ final class PledgeDispatcher {
     private void admit(List<Submission> submissions) {
         List<Submission> admitted = new ArrayList<>(submissions.size());
         List<Submission> unreachable = new ArrayList<>();
+        List<Submission> overBudget = new ArrayList<>();
         Map<PledgeCall, ApiError> invalid = new LinkedHashMap<>();
         Map<String, Boolean> unreachableByHome = new HashMap<>();
         for (Submission submission : submissions) {
@@ -120,6 +124,8 @@ final class PledgeDispatcher {
             } else if (submission.command().hasSubmitPledge()
                     && unreachableByHome.computeIfAbsent(getHomeId(submission), this::isUnreachable)) {
                 unreachable.add(submission);
+            } else if (submission.command().hasSubmitPledge() && heap.isExhausted()) {
+                overBudget.add(submission);
             } else {
                 admitted.add(submission);
             }
@@ -128,9 +134,8 @@ final class PledgeDispatcher {
             enqueueCompletion(() -> invalid.forEach(this::fail));
         }
         submit(admitted);
-        if (!unreachable.isEmpty()) {
-            submitOnlyRetries(unreachable);
-        }
+        submitOnlyRetries(unreachable, PledgeDispatcher::createUnreachableError);
+        submitOnlyRetries(overBudget, _ -> heap.createRefusal());
     }
 
     /** An organization outside the federation is not unreachable: its rounds are unknown. */
@@ -144,22 +149,27 @@ final class PledgeDispatcher {
                         .anyMatch(organization -> organization.getId().equals(homeId));
     }
 
-    /** A name that is already bound holds nothing new, so its status is available while the home is unreachable. */
-    private void submitOnlyRetries(List<Submission> submissions) {
+    /** A name that is already bound holds nothing new, so its status is available while new ones are refused. */
+    private void submitOnlyRetries(List<Submission> submissions, Function<Submission, ApiError> createRefusal) {
+        if (submissions.isEmpty()) {
+            return;
+        }
         CompletableFuture<Map<Boolean, List<Submission>>> partition = replica.read(
                 true,
                 queries -> submissions.stream()
-                        .collect(Collectors.partitioningBy(submission -> queries.getPledge(
-                                        submission.command().getSubmitPledge().getName())
-                                != null)));
+                        .collect(Collectors.partitioningBy(submission -> !queries.mayAddMemory(submission.command()))));
         continueWith(partition, submissions, Submission::call, submissionsByBound -> {
             submit(submissionsByBound.getOrDefault(true, List.of()));
             for (Submission submission : submissionsByBound.getOrDefault(false, List.of())) {
-                String message =
-                        "the round's home, " + getHomeId(submission) + ", is unreachable; this request held nothing";
-                fail(submission.call(), ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, message));
+                fail(submission.call(), createRefusal.apply(submission));
             }
         });
+    }
+
+    private static ApiError createUnreachableError(Submission submission) {
+        return ApiErrors.create(
+                ErrorCode.ERROR_CODE_UNAVAILABLE,
+                "the round's home, " + getHomeId(submission) + ", is unreachable; this request held nothing");
     }
 
     private void submit(List<Submission> submissions) {

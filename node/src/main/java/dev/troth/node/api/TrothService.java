@@ -70,6 +70,7 @@ public final class TrothService {
     private final SerialExecutor executor;
     private final ApiMemory memory = new ApiMemory();
     private final AdmissionControl admission = memory.getRequestPool();
+    private final HeapBudget heap;
     private final AccessControl access;
     private final CommandRunner commands;
     private final Administration administration;
@@ -96,12 +97,13 @@ public final class TrothService {
         AgentGrants grants = new AgentGrants(replica.getStateReader());
         access = new AccessControl(replica, tokens, new TokenLease(environment, replica), admission);
         executor.repeat(TokenLease.RENEWAL_INTERVAL, access::renewLease);
-        commands = new CommandRunner(replica, access);
+        heap = new HeapBudget(environment.getMaxHeapBytes());
+        commands = new CommandRunner(replica, access, heap);
         administration =
                 new Administration(environment, replica, replica.getConfig().signingKeys(), access, commands);
         WaitRegistry roundWaiters = new WaitRegistry(environment, executor);
         ReceiptReader receipts = new ReceiptReader(replica, environment.createExecutor("api-receipts"));
-        pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters);
+        pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters, heap);
 
         Executor bulkExecutor = environment.createExecutor("api-bulk");
         Executor smallViewExecutor = environment.createExecutor("api-rounds");
@@ -324,6 +326,7 @@ public final class TrothService {
     }
 
     private void onCertified(CertifiedBlock block) {
+        heap.setChargedBytes(block.output().chargedBytes());
         pledges.onCertified(block);
         effectReads.onCertified(block);
         BlockEvents events = block.output().events();

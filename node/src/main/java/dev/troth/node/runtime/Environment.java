@@ -18,6 +18,10 @@ public interface Environment {
     /** Returns a thread-safe generator. In a process it is cryptographically strong. */
     RandomGenerator getRandom();
 
+    default long getMaxHeapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
     /** Creates an executor. A task that throws halts the replica. */
     SerialExecutor createExecutor(String name);
 

@@ -50,7 +50,12 @@ class PledgeDispatcherTest {
             return method.getName().equals("getOrganizationId") ? "north" : null;
         });
         var dispatcher = new PledgeDispatcher(
-                environment, executor, replica, new ReceiptReader(replica, executor), roundWaiters);
+                environment,
+                executor,
+                replica,
+                new ReceiptReader(replica, executor),
+                roundWaiters,
+                new HeapBudget(Long.MAX_VALUE));
         var group = new PledgeCall.Group(Caller.getDefaultInstance(), new UnaryPledgeSink(new PledgeDecoder(executor)));
         Command command = Command.newBuilder()
                 .setSubmitPledge(SubmitPledgeRequest.newBuilder()

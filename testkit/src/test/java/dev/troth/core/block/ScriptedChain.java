@@ -65,6 +65,7 @@ public final class ScriptedChain {
                 List.of(),
                 Long.MAX_VALUE,
                 nextKeySet,
+                /* chargedBytes= */ 0,
                 List.of());
         SealedBlock sealed = sealer.seal(new ExecutedBlock(verified, output));
         state = sealed.getChainState();

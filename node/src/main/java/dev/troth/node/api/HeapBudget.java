@@ -1,0 +1,42 @@
+package dev.troth.node.api;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiErrors;
+
+/**
+ * Relates the state's memory to this replica's heap. The limits of the rules are equal on every replica and assume 8 GiB,
+ * so a smaller heap has to refuse commands before they reach the log. Thread-safe.
+ */
+final class HeapBudget {
+    /** The heap of an idle replica, with its young generation. */
+    private static final long BASE_BYTES = 128 << 20;
+    /** Of the rest. Requests, blocks in progress and garbage collection need the remainder. */
+    private static final int STATE_PERCENT = 65;
+
+    private final long heapBytes;
+    private final long maxChargedBytes;
+    private volatile long chargedBytes;
+
+    HeapBudget(long heapBytes) {
+        this.heapBytes = heapBytes;
+        maxChargedBytes = (heapBytes - Math.min(BASE_BYTES, heapBytes / 2)) / 100 * STATE_PERCENT;
+    }
+
+    void setChargedBytes(long bytes) {
+        chargedBytes = bytes;
+    }
+
+    /** Returns whether commands that add to the state are refused. */
+    boolean isExhausted() {
+        return chargedBytes >= maxChargedBytes;
+    }
+
+    ApiError createRefusal() {
+        return ApiErrors.create(
+                ErrorCode.ERROR_CODE_OVERLOADED,
+                "rounds, resources and pledges have reached the " + (maxChargedBytes >> 20)
+                        + " MiB that this replica's heap of " + (heapBytes >> 20)
+                        + " MiB allows; retry after rounds have settled, or give the replicas a larger heap");
+    }
+}
