@@ -17,6 +17,7 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -115,7 +116,11 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     /** Runs no shutdown hook: a replica whose invariant is broken must not write or send anything more. */
     @Override
-    public void halt(Throwable cause) {
+    public void halt(Throwable failure) {
+        // A task that opens a file can notice the loss before monitorStorage does.
+        Throwable cause = failure.getCause() instanceof NoSuchFileException && isDataDirectoryMissing()
+                ? createMissingDirectoryError()
+                : failure;
         // The first cause is reported, and later callers block until the process ends.
         synchronized (ProcessEnvironment.class) {
             try {
@@ -137,8 +142,8 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
             RuntimeException corruption = openStateStore().getCorruption();
             if (corruption != null) {
                 halt(corruption);
-            } else if (Files.notExists(dataDirectory.resolve(LOCK_FILE))) {
-                halt(new IOException("data_directory=" + dataDirectory + " or its lock file was deleted or moved"));
+            } else if (isDataDirectoryMissing()) {
+                halt(createMissingDirectoryError());
             }
         }
     }
@@ -173,6 +178,14 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
         return file;
+    }
+
+    private boolean isDataDirectoryMissing() {
+        return Files.notExists(dataDirectory.resolve(LOCK_FILE));
+    }
+
+    private IOException createMissingDirectoryError() {
+        return new IOException("data_directory=" + dataDirectory + " or its lock file was deleted or moved");
     }
 
     /** Keeps the cause of a halt on the log's last line. */
