@@ -1,0 +1,33 @@
+# Input within the limits exhausted a small heap
+
+## Found
+
+The gap was known, and a model that ran stress tests showed it: with 910 MiB, which `troth cluster start` can choose by default, a replica exited after
+3,900 resources and 1.7 million plain pledges.
+
+## Cause
+
+The limits are part of the rules, so they cannot depend on a heap. They assume 8 GiB, and blocks of rules version 1 lack most of them.
+
+## Fix
+
+Each block reports the sum of the state's charges. `HeapBudget` compares it with the replica's heap, and the API then answers 429 to whatever would
+add a pledge or a round, or add or enlarge a resource. Nothing reaches the log, so it works under every rules version. Repeats, withdrawals, responses and
+puts that take no more memory pass.
+
+Refusing to start below 8 GiB was the other option. It would rule out a federation on one machine.
+
+## Test
+
+`HeapBudgetTest`, which fails if the budget is never exhausted. With real processes and 910 MiB, the same input gets 429 and no replica exits. With 384 MiB,
+a round that was filled until 429 closed, and pledges were accepted again afterwards.
+
+## Cost
+
+The charges are estimates of the peak, so a small heap refuses some input that it could have held.
+
+## Not solved
+
+- Peers' offers and announcements cannot be refused by one replica's heap, so they can still exhaust one below 8 GiB.
+- The replica that takes a request decides, so an organization's replicas need equal heaps. The API's pools do not shrink with the heap.
+- All limits at once were not run at 8 GiB.

@@ -1,0 +1,26 @@
+# Overload and large rounds make timely pledges late
+
+## Found
+
+A model that reviewed the journal noticed two of its results against the fault model. Under overload, pledges wait for seconds and become late in place of getting 429.
+One large round stalls all others for as long.
+
+## Fixed: the leader's queue
+
+The queue had a bound of 8 MiB, which is half a second only at the highest rate. It is now also full when it has 1 MiB and its oldest batch has waited 500 ms.
+`CommandQueueTest` offers three times the capacity, and fails without that. It was not measured with real processes. A burst above 1 MiB during a pause now gets 429 sooner.
+
+## Not fixed
+
+| One run each, on a busy machine, before that change | Probe rounds with a deadline 1 s ahead |
+| --- | --- |
+| A capped round of 300,000 conditional pledges closes | 1 of 8 lost; an effect took 1.5 s |
+| 500,000 rounds with one deadline close | 6 of 26 lost; an effect took 9.6 s |
+
+Pledges also still queue in the stream to a slower home, and a home that is behind still asks for confirmations again.
+
+Two designs were considered, and neither was built:
+
+- **Keep proposing during a stall**, one block every 200 ms up to the log's 16, so that an input gets a block time near its arrival. But the stall then no longer
+  shows as a gap in block time. A grace period would elapse while its `Prepare` waits in the stalled block, and leave out pledges of healthy participants.
+- **Split an evaluation, and the application of an outcome, over blocks.** That removes the cause, but needs a solver whose intermediate state a checkpoint can store.
