@@ -10,6 +10,7 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.ConflictEvidence;
 import dev.troth.proto.Federation;
 import dev.troth.proto.InboundStream;
+import dev.troth.proto.KeySet;
 import dev.troth.proto.MessageBatch;
 import dev.troth.proto.Organization;
 import dev.troth.proto.ReplicaSignature;
@@ -17,6 +18,7 @@ import dev.troth.proto.Slice;
 import dev.troth.proto.StreamHead;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,41 @@ public final class Inbox {
             return verifyAndAdvance(stream, slice);
         } catch (VerificationException e) {
             return new SliceVerdict.Invalid(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /**
+     * Returns evidence if the keys of an ended epoch certified messages beyond the cursor in {@code slice}, or null. An
+     * epoch's messages all precede its end, so no single log holds both. {@link #accept} finds such a slice invalid.
+     */
+    public @Nullable ConflictEvidence findEndedEpochConflict(Slice slice) {
+        InboundStream stream = getStream(slice.getSender());
+        try {
+            long epoch = Certificates.parseHeader(slice.getCertificate()).getKeyEpoch();
+            if (Long.compareUnsigned(epoch, stream.getKeyHistoryCount()) >= 0
+                    || !slice.getReceiver().equals(organizationId)
+                    || Long.compareUnsigned(slice.getFirstSequence(), stream.getReceivedCount()) > 0
+                    || Slices.getEndSequence(slice) <= stream.getReceivedCount()) {
+                return null;
+            }
+            KeySet keySet = epoch == 0
+                    ? Objects.requireNonNull(KeySets.findInitialKeySet(federation, stream.getSender()))
+                    : KeySets.getSuccessor(Certificates.parseHeader(stream.getKeyHistory((int) epoch - 1)));
+            Certificate certificate = detach(slice.getCertificate());
+            BlockHeader header = Certificates.verify(federation.getId(), stream.getSender(), keySet, certificate);
+            for (MessageBatch batch : slice.getBatchesList()) {
+                Batches.validate(batch);
+            }
+            StreamHashes.verifyHead(
+                    new HashedSlice(slice, null).getBatches().getLast().end(), slice.getHeadProof(), header);
+            return ConflictEvidence.newBuilder()
+                    .setDescription("the block at height " + header.getHeight()
+                            + " certifies more messages than the one that ended its key epoch " + epoch)
+                    .setFirst(stream.getKeyHistory((int) epoch))
+                    .setSecond(certificate)
+                    .build();
+        } catch (VerificationException exception) {
+            return null;
         }
     }
 

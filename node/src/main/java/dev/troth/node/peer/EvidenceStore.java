@@ -35,8 +35,15 @@ final class EvidenceStore {
         disk.listFiles().stream().filter(name -> name.endsWith(FILE_SUFFIX)).forEach(this::loadFile);
     }
 
+    /** Like {@link #addWithoutLimit}, but ignores the conflict once {@code peerId} has the maximum count. */
+    synchronized void add(String peerId, ConflictEvidence conflict) {
+        if (getConflicts(peerId).size() < MAX_CONFLICTS_PER_PEER) {
+            addWithoutLimit(peerId, conflict);
+        }
+    }
+
     /** Ignores a conflict that is already known. The file is written by a task on the disk executor. */
-    void add(String peerId, ConflictEvidence conflict) {
+    void addWithoutLimit(String peerId, ConflictEvidence conflict) {
         if (addInMemory(peerId, conflict)) {
             LOGGER.error("Conflicting certificates on the link with {}: {}", peerId, conflict.getDescription());
             diskExecutor.execute(() -> writeFile(peerId, conflict));
@@ -44,14 +51,19 @@ final class EvidenceStore {
     }
 
     synchronized List<ConflictEvidence> getConflicts(String peerId) {
-        return List.copyOf(conflictsByPeer.getOrDefault(peerId, List.of()));
+        return conflictsByPeer.getOrDefault(peerId, List.of()).stream()
+                .limit(MAX_CONFLICTS_PER_PEER)
+                .toList();
+    }
+
+    synchronized List<ConflictEvidence> listConflicts() {
+        return conflictsByPeer.values().stream().flatMap(List::stream).toList();
     }
 
     private synchronized boolean addInMemory(String peerId, ConflictEvidence conflict) {
         List<ConflictEvidence> conflicts = conflictsByPeer.computeIfAbsent(peerId, _ -> new ArrayList<>());
         // Replicas hold different signature sets for one header, so only the headers identify a conflict.
-        return conflicts.size() < MAX_CONFLICTS_PER_PEER
-                && conflicts.stream().noneMatch(known -> joinHeaders(known).equals(joinHeaders(conflict)))
+        return conflicts.stream().noneMatch(known -> joinHeaders(known).equals(joinHeaders(conflict)))
                 && conflicts.add(conflict);
     }
 

@@ -45,6 +45,7 @@ public final class PeerStreams implements Projection {
     private final SerialExecutor receiveExecutor;
     private final StreamIndex index;
     private final EvidenceStore evidence;
+    private final RollbackDetector rollbackDetector;
     private final RelayGrants grants;
     private final GroupMonitor group;
     private final Tunnels tunnels;
@@ -82,13 +83,14 @@ public final class PeerStreams implements Projection {
         group = new GroupMonitor(context);
         tunnels = new Tunnels(context, links);
         statuses = new PeerStatusTable(context, evidence);
+        rollbackDetector = new RollbackDetector(context, history, evidence, diskExecutor);
         server = new StreamServer(
                 context,
                 sendExecutor,
                 group,
                 new BacklogReader(context, index, history, diskExecutor),
                 grants,
-                new RollbackDetector(context, history, evidence, diskExecutor));
+                rollbackDetector);
         links.register(
                 GroupChannel.PEER_STATUS,
                 (senderId, message) -> sendExecutor.execute(() -> onGroupReport(senderId, message)));
@@ -98,6 +100,7 @@ public final class PeerStreams implements Projection {
     public void start() {
         ChainState state = history.getChainState();
         context.setChainState(state);
+        rollbackDetector.checkStoredEvidence();
         sendExecutor.execute(() -> {
             server.setState(state);
             onTick();
@@ -186,6 +189,7 @@ public final class PeerStreams implements Projection {
         ChainState state = block.sealed().getChainState();
         StreamHeads heads = block.sealed().getStreamHeads();
         Certificate certificate = block.certificate();
+        rollbackDetector.onCertified(state, certificate);
         context.setChainState(state);
         for (OutgoingBatch batch : heads.getBatches()) {
             if (!batch.getReceiver().equals(context.getOrganizationId())) {

@@ -17,7 +17,9 @@ import dev.troth.proto.StreamHeartbeat;
 import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -51,6 +53,8 @@ final class ReceivedStream {
 
     private long clockSkewMillis;
     private boolean measured;
+    /** By the id of the replica that got them, since the last accepted slice. */
+    private final Map<String, Integer> disputeCounts = new HashMap<>();
     /** The bytes of accepted slices, decaying with a time constant of one second. */
     private long bytesPerSecond;
 
@@ -255,7 +259,17 @@ final class ReceivedStream {
             case SliceVerdict.Gap _ ->
                 throw new VerificationException("a slice starts at sequence " + slice.getFirstSequence()
                         + ", after the cursor " + cursor.getReceivedCount());
-            case SliceVerdict.Invalid(String reason) -> throw new VerificationException(reason);
+            case SliceVerdict.Invalid(String reason) -> {
+                ConflictEvidence evidence = inbox.findEndedEpochConflict(slice);
+                if (evidence != null) {
+                    receiver.reportConflict(sender, evidence);
+                }
+                // The slice may belong to a second history, with keys that only its sender knows.
+                if (cursor.hasLastCertificate()) {
+                    sendDispute(subscription);
+                }
+                throw new VerificationException(reason);
+            }
             case SliceVerdict.Conflict(ConflictEvidence evidence) -> {
                 receiver.reportConflict(sender, evidence);
                 sendDispute(subscription);
@@ -268,6 +282,7 @@ final class ReceivedStream {
         long previousEpoch = cursor.getKeySet().getEpoch();
         cursor = inbox.getStream(sender);
         receiver.enqueueSlice(slice);
+        disputeCounts.clear();
         bytesPerSecond += slice.getSerializedSize();
         subscription.unproductiveMillis = 0;
         if (subscription.relayed) {
@@ -279,12 +294,18 @@ final class ReceivedStream {
         }
     }
 
-    /** Shows the sender its latest certificate that it can verify, so that it can tell whether it lost blocks. */
+    /**
+     * Shows the sender a certificate, so that it can tell whether it lost blocks. It can verify only the epochs that
+     * both histories share, so successive disputes take the last certificate of each epoch, from the latest down.
+     */
     private void sendDispute(Subscription subscription) {
-        long epoch = subscription.heartbeat.getKeyEpoch();
-        Certificate certificate = epoch >= 0 && epoch < cursor.getKeyHistoryCount()
-                ? cursor.getKeyHistory((int) epoch)
-                : cursor.getLastCertificate();
+        int latestEpoch = Math.clamp(subscription.heartbeat.getKeyEpoch(), 0, cursor.getKeyHistoryCount());
+        int epoch = latestEpoch
+                - Math.floorMod(
+                        disputeCounts.merge(subscription.link.getMember().getId(), 1, Integer::sum) - 1,
+                        latestEpoch + 1);
+        Certificate certificate =
+                epoch < cursor.getKeyHistoryCount() ? cursor.getKeyHistory(epoch) : cursor.getLastCertificate();
         sendRequest(subscription, createRequest(subscription).setDisputedCertificate(certificate));
     }
 

@@ -3,15 +3,20 @@ package dev.troth.node.peer;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.KeyHistory;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ConflictEvidence;
+import dev.troth.proto.KeySet;
 import dev.troth.protocol.ApiException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,21 +26,55 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A certificate above the local height proves nothing, because this replica may be lagging. But block time never
  * decreases along a log, so a higher block with an earlier time than the local head cannot descend from that head.
+ *
+ * <p>A certificate that only retired keys signed halts nothing, because those keys may have leaked since.
  */
 final class RollbackDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
+    /** Ends the description of evidence that caused no halt. It is stored, so it must not change. */
+    private static final String RETIRED_KEYS_SUFFIX = ", but only retired keys signed it";
 
     private final PeerContext context;
     private final BlockHistory history;
     private final EvidenceStore evidence;
     private final Executor diskExecutor;
     private final Set<String> peersBeingChecked = ConcurrentHashMap.newKeySet();
+    /** The causes of earlier halts whose first certificate this replica's log has not yet been shown to contain. */
+    private final List<ConflictEvidence> unresolvedConflicts = new CopyOnWriteArrayList<>();
 
     RollbackDetector(PeerContext context, BlockHistory history, EvidenceStore evidence, Executor diskExecutor) {
         this.context = context;
         this.history = history;
         this.evidence = evidence;
         this.diskExecutor = diskExecutor;
+    }
+
+    /** Repeats an earlier halt from its evidence, without the peer. Call it before the first {@link #onCertified}. */
+    void checkStoredEvidence() {
+        ChainState state = context.getChainState();
+        for (ConflictEvidence conflict : evidence.listConflicts()) {
+            BlockHeader header = Certificates.getTrustedHeader(conflict.getFirst());
+            if (!header.getOrganizationId().equals(context.getOrganizationId())
+                    || conflict.getDescription().endsWith(RETIRED_KEYS_SUFFIX)) {
+                continue;
+            }
+            if (state == null || mayDescendFrom(header, state)) {
+                unresolvedConflicts.add(conflict);
+            } else if (header.getHeight() > state.getHeight() || !isArchived(header.getHeight(), conflict.getFirst())) {
+                haltReplica(conflict);
+            }
+        }
+    }
+
+    /** Continues {@link #checkStoredEvidence} through the blocks that follow the checkpoint. */
+    void onCertified(ChainState state, Certificate certificate) {
+        for (ConflictEvidence conflict : unresolvedConflicts) {
+            if (certificate.getHeader().equals(conflict.getFirst().getHeader())) {
+                unresolvedConflicts.remove(conflict);
+            } else if (!mayDescendFrom(Certificates.getTrustedHeader(conflict.getFirst()), state)) {
+                haltReplica(conflict);
+            }
+        }
     }
 
     /** Does nothing while an earlier certificate from {@code peerId} is being checked; the peer repeats it. */
@@ -62,7 +101,7 @@ final class RollbackDetector {
         BlockHeader header = KeyHistory.verify(
                         context.getFederation(), organizationId, history.getKeyHistory(organizationId))
                 .verifyCertificate(certificate);
-        if (header.getHeight() > state.getHeight() && header.getTimeMillis() >= state.getTimeMillis()) {
+        if (mayDescendFrom(header, state)) {
             return;
         }
         long ownHeight = Math.min(header.getHeight(), state.getHeight());
@@ -72,16 +111,43 @@ final class RollbackDetector {
         }
         String description = peerId + " holds a certificate of " + organizationId + " for height " + header.getHeight()
                 + " that contradicts this replica's block at height " + ownHeight;
-        evidence.add(
-                peerId,
-                ConflictEvidence.newBuilder()
-                        .setDescription(description)
-                        .setFirst(certificate)
-                        .setSecond(own)
-                        .build());
+        ConflictEvidence.Builder conflict = ConflictEvidence.newBuilder().setDescription(description);
+        if (!hasCurrentSigner(certificate, state.getKeySet())) {
+            conflict.setDescription(description + RETIRED_KEYS_SUFFIX);
+            evidence.add(peerId, conflict.setFirst(certificate).setSecond(own).build());
+            return;
+        }
+        ConflictEvidence cause = conflict.setFirst(certificate).setSecond(own).build();
+        evidence.addWithoutLimit(peerId, cause);
         // Queued behind the write of the evidence.
-        diskExecutor.execute(() -> context.getEnvironment()
-                .halt(new InvariantViolation(description
-                        + ": the organization lost certified blocks; restore a data directory that has them")));
+        diskExecutor.execute(() -> haltReplica(cause));
+    }
+
+    private static boolean mayDescendFrom(BlockHeader header, ChainState state) {
+        return header.getHeight() > state.getHeight() && header.getTimeMillis() >= state.getTimeMillis();
+    }
+
+    /** Tries each member, because a key's index can differ between epochs. */
+    private static boolean hasCurrentSigner(Certificate certificate, KeySet keySet) {
+        return certificate.getSignaturesList().stream()
+                .flatMap(signature -> IntStream.range(0, keySet.getMembersCount())
+                        .mapToObj(index ->
+                                signature.toBuilder().setMemberIndex(index).build()))
+                .anyMatch(signature -> Certificates.isValidSignature(keySet, certificate.getHeader(), signature));
+    }
+
+    private boolean isArchived(long height, Certificate certificate) {
+        try {
+            return history.readBlock(height).getCertificate().getHeader().equals(certificate.getHeader());
+        } catch (ApiException exception) {
+            LOGGER.warn("Cannot compare the evidence with the block at height={}: {}", height, exception.getMessage());
+            return false;
+        }
+    }
+
+    private void haltReplica(ConflictEvidence cause) {
+        context.getEnvironment()
+                .halt(new InvariantViolation(cause.getDescription()
+                        + ": the organization lost certified blocks; restore a data directory that has them"));
     }
 }

@@ -188,7 +188,8 @@ final class StreamServer {
             }
             getSiblings().addLast(this);
             boolean isOwnStream = request.getSender().equals(context.getOrganizationId());
-            if (isOwnStream && request.hasDisputedCertificate()) {
+            // A replica that lags cannot tell which keys are retired.
+            if (isOwnStream && request.hasDisputedCertificate() && isCurrent()) {
                 rollbackDetector.submitCertificate(request.getReceiver(), request.getDisputedCertificate());
             }
             var streamId = new StreamId(request.getSender(), request.getReceiver());

@@ -195,6 +195,88 @@ class FaultyPeerTest {
         }
     }
 
+    @Test
+    void keepsEvidenceButDoesNotHaltForAHeaderThatOnlyRetiredKeysSigned() {
+        sender.rotateKeys();
+        federation.awaitDeliveryMillis(sender, receiver);
+        ByteString header = sender.blocks.getFirst().sealed().getHeader().toBuilder()
+                .setTimeMillis(1)
+                .build()
+                .toByteString();
+        Certificate.Builder certificate = Certificate.newBuilder().setHeader(header);
+        for (int index = 0; index < 2; index++) {
+            certificate
+                    .addSignaturesBuilder()
+                    .setMemberIndex(index)
+                    .setSignature(sender.listKeys().get(index).signHeader(header));
+        }
+        Network network = federation
+                .simulation
+                .addMachine(receiver.id, "replica-9", "reader:7000")
+                .start()
+                .getNetwork();
+        network.setFederation(federation.definition);
+        sender.leader.machine.setHaltHandler(sender.leader.haltCauses::add);
+
+        sendRequest(network, sender.leader, createRequest().setDisputedCertificate(certificate));
+        assertThat(sender.leader.haltCauses).isEmpty();
+        sender.leader.machine.crash();
+        sender.leader.start();
+        federation.runForMillis(500);
+
+        assertThat(sender.leader.haltCauses).isEmpty();
+        assertThat(sender.getPeerStatus(0, receiver).getConflictsList()).hasSize(1);
+    }
+
+    @Test
+    void haltsAgainAfterARestartWhileThePeerIsUnreachable() {
+        sender.sendMessage(receiver);
+        federation.awaitDeliveryMillis(sender, receiver);
+        restartSenderWithAnEmptyLog();
+        federation.runForMillis(3_000);
+        List<ScriptedReplica> halted = sender.replicas.stream()
+                .filter(replica -> !replica.machine.isRunning())
+                .toList();
+        federation.network.isolate(sender.listMachines());
+
+        halted.forEach(ScriptedReplica::start);
+        federation.runForMillis(100);
+
+        assertThat(halted).hasSizeGreaterThanOrEqualTo(2).allMatch(replica -> replica.haltCauses.size() == 2);
+    }
+
+    @Test
+    void reportsASecondHistoryOfAnEndedKeyEpoch() {
+        sender.rotateKeys();
+        federation.awaitDeliveryMillis(sender, receiver);
+        federation.network.isolate(third.listMachines());
+        federation.network.isolate(federation.groups.getLast().listMachines());
+
+        restartSenderWithAnEmptyLog();
+        sender.sendBatch(receiver, 5, 16, true);
+        federation.runForMillis(5_000);
+
+        assertThat(receiver.getPeerStatus(0, sender).getConflictsList()).hasSize(1);
+        assertThat(sender.replicas)
+                .filteredOn(replica -> !replica.haltCauses.isEmpty())
+                .hasSizeGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    void haltsASecondHistoryThatRotatedToOtherKeys() {
+        sender.rotateFirstKey();
+        federation.awaitDeliveryMillis(sender, receiver);
+
+        restartSenderWithAnEmptyLog();
+        sender.rotateFirstKey();
+        sender.sendBatch(receiver, 5, 16, true);
+        federation.runForMillis(8_000);
+
+        assertThat(sender.replicas)
+                .filteredOn(replica -> !replica.haltCauses.isEmpty())
+                .hasSizeGreaterThanOrEqualTo(2);
+    }
+
     private void restartSenderWithAnEmptyLog() {
         for (ScriptedReplica replica : sender.replicas) {
             replica.machine.crash();

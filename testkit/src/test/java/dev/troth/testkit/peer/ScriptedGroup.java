@@ -70,6 +70,7 @@ final class ScriptedGroup {
         federation = initialFederation;
         chain = new ScriptedChain(federation, id);
         blocks.clear();
+        keysByEpoch.subList(1, keysByEpoch.size()).clear();
         appendBlock(Block.newBuilder(), new TreeMap<>(), true, null);
         for (ScriptedReplica replica : replicas) {
             replica.discardCheckpoint();
@@ -133,6 +134,18 @@ final class ScriptedGroup {
 
     private void rotateKeys(Consumer<KeySet.Builder> changeMembers) {
         generateKeys();
+        endEpoch(changeMembers);
+    }
+
+    /** Ends the key epoch with a new key for the first replica only. */
+    void rotateFirstKey() {
+        List<SigningKey> keys = new ArrayList<>(keysByEpoch.getLast());
+        keys.set(0, SigningKey.generate(random));
+        keysByEpoch.add(keys);
+        endEpoch(_ -> {});
+    }
+
+    private void endEpoch(Consumer<KeySet.Builder> changeMembers) {
         SortedMap<String, List<ByteString>> messages = new TreeMap<>();
         getState()
                 .getInboxState()
