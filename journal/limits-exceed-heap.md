@@ -28,6 +28,6 @@ The charges are estimates of the peak, so a small heap refuses some input that i
 
 ## Not solved
 
-- Peers' offers and announcements cannot be refused by one replica's heap, so they can still exhaust one below 8 GiB.
+- Peers' offers and announcements cannot be refused by one replica's heap, so they can still exhaust one below 8 GiB. `SmallHeapTest` shows such an offer being accepted.
 - The replica that takes a request decides, so an organization's replicas need equal heaps. The API's pools do not shrink with the heap.
 - All limits at once were not run at 8 GiB.

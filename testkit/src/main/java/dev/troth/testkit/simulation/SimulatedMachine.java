@@ -16,6 +16,9 @@ public final class SimulatedMachine {
     private final SimulatedStorage storage;
     private @Nullable SimulatedProcess process;
     private boolean poweredOn = true;
+    /** The JVM's own heap would make a seed's run depend on the host. */
+    private long maxHeapBytes = 8L << 30;
+
     private long clockOffsetMillis;
     private long monotonicOffsetNanos;
     private Consumer<Throwable> haltHandler;
@@ -41,6 +44,15 @@ public final class SimulatedMachine {
 
     public String getAddress() {
         return address;
+    }
+
+    long getMaxHeapBytes() {
+        return maxHeapBytes;
+    }
+
+    /** Applies from the next start. */
+    public void setMaxHeapBytes(long bytes) {
+        maxHeapBytes = bytes;
     }
 
     public SimulatedStorage getStorage() {

@@ -49,10 +49,9 @@ final class SimulatedProcess implements Environment {
         return machine.getWallMillis() + getObservedSyncNanos() / 1_000_000;
     }
 
-    /** The JVM's own heap would make a seed's run depend on the machine. */
     @Override
     public long getMaxHeapBytes() {
-        return 8L << 30;
+        return machine.getMaxHeapBytes();
     }
 
     @Override

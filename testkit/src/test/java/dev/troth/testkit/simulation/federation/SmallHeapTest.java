@@ -1,0 +1,51 @@
+package dev.troth.testkit.simulation.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.node.api.Futures;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import java.time.Duration;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A home whose one open round has exhausted the budget of its heap. */
+class SmallHeapTest extends AgentScenario {
+    @Test
+    void refusesANewRoundUntilTheOpenOneHasSettled() {
+        exhaustHeapOfHome();
+
+        simulation.runFor(Duration.ofSeconds(60));
+
+        assertThat(call(home.findLeader(), openRound("second", 1, Duration.ofHours(1)))
+                        .getId())
+                .endsWith(":second");
+    }
+
+    /** Passes while the fault exists: a home cannot refuse a peer's offer for lack of heap. */
+    @Test
+    @Tag("known-issue")
+    void acceptsAnOfferOfAnotherOrganizationBeyondTheBudget() {
+        exhaustHeapOfHome();
+
+        assertThat(call(getReplica(0), submit("excess")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+    }
+
+    private void exhaustHeapOfHome() {
+        openRound(Duration.ofSeconds(60));
+        home.getMachines().forEach(machine -> machine.setMaxHeapBytes(400));
+        home.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList()
+                .forEach(Runnable::run);
+        waitUntilReady(home);
+        simulation.runFor(Duration.ofSeconds(10));
+        var response = send(home.findLeader(), openRound("second", 1, Duration.ofHours(1)));
+        simulation.runFor(Duration.ofSeconds(1));
+        ApiError error = Futures.toApiError(response.exceptionNow());
+        assertThat(error.getCode()).isEqualTo(ErrorCode.ERROR_CODE_OVERLOADED);
+        assertThat(error.getMessage()).contains("heap");
+    }
+}
