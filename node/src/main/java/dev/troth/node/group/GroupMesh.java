@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * and everything that it sends is dropped.
  */
 public final class GroupMesh implements GroupLinks {
-    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+    static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
     private static final int HEARTBEAT_CODE = 0;
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
@@ -37,20 +39,23 @@ public final class GroupMesh implements GroupLinks {
     private static final long MAX_QUEUED_BULK_BYTES = 16 << 20;
 
     private final Network network;
+    private final LongSupplier nanoClock;
     private final SerialExecutor executor;
     private final String organizationId;
     private final String replicaId;
     private final long incarnation;
     private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
     private final Map<String, OutboundLink> outboundLinks = new ConcurrentSkipListMap<>();
-    private final Map<String, Connection> inboundConnections = new ConcurrentHashMap<>();
+    private final Map<String, InboundProgress> inboundConnections = new ConcurrentHashMap<>();
 
     private final AtomicReference<Roster> roster;
     private volatile Consumer<String> disconnectListener = _ -> {};
+    private volatile Consumer<String> progressListener = _ -> {};
     private boolean started;
 
     public GroupMesh(Environment environment, String organizationId, String replicaId, KeySet members) {
         this.network = environment.getNetwork();
+        this.nanoClock = environment::getMonotonicNanos;
         this.executor = environment.createExecutor("group");
         this.organizationId = organizationId;
         this.replicaId = replicaId;
@@ -63,6 +68,7 @@ public final class GroupMesh implements GroupLinks {
             started = true;
             updateLinks();
             executor.repeat(HEARTBEAT_INTERVAL, () -> outboundLinks.values().forEach(OutboundLink::sendHeartbeat));
+            executor.repeat(PROGRESS_INTERVAL, this::reportProgress);
         });
     }
 
@@ -124,17 +130,38 @@ public final class GroupMesh implements GroupLinks {
         disconnectListener = listener;
     }
 
+    /**
+     * {@code listener} gets the ID of a replica about every 100 ms while bytes move to or from it and delay the messages
+     * behind them. It must not block.
+     */
+    public void setProgressListener(Consumer<String> listener) {
+        progressListener = listener;
+    }
+
+    /** Returns the longest round trip of the open links to {@code replicaIds}, up to a limit, or zero if there is none. */
+    public Duration getMaxRoundTrip(Collection<String> replicaIds) {
+        long maxNanos = 0;
+        for (String targetId : replicaIds) {
+            OutboundLink link = outboundLinks.get(targetId);
+            if (link != null && link.isOpen()) {
+                maxNanos = Math.max(maxNanos, link.getRoundTrip().toNanos());
+            }
+        }
+        return Duration.ofNanos(maxNanos);
+    }
+
     /** Takes over a connection that another replica of this organization opened. */
     public Connection.Listener accept(Connection connection) {
         if (!connection.getRemoteOrganizationId().equals(organizationId)) {
             throw new IllegalArgumentException("A connection from organization " + connection.getRemoteOrganizationId()
                     + " cannot join the group of " + organizationId);
         }
-        Connection replaced = inboundConnections.put(connection.getRemoteReplicaId(), connection);
+        var progress = new InboundProgress(connection, 2 * HEARTBEAT_INTERVAL.dividedBy(PROGRESS_INTERVAL));
+        InboundProgress replaced = inboundConnections.put(connection.getRemoteReplicaId(), progress);
         if (replaced != null) {
-            replaced.close();
+            replaced.getConnection().close();
         }
-        return new InboundListener();
+        return new InboundListener(progress);
     }
 
     @Override
@@ -192,7 +219,23 @@ public final class GroupMesh implements GroupLinks {
                 initialAddress,
                 (address, listener) -> network.connect(organizationId, targetId, address, listener),
                 this::createHeartbeat,
-                frame -> receiveHeartbeat(targetId, frame));
+                heartbeat -> receiveHeartbeat(targetId, heartbeat),
+                nanoClock);
+    }
+
+    /** Without these notices the sender would close the connection for its unanswered heartbeats, and begin again. */
+    private void reportProgress() {
+        inboundConnections.forEach((senderId, progress) -> {
+            Connection connection = progress.getConnection();
+            if (progress.pollBacklog() && !getRoster().isRevoked(senderId) && connection.getQueuedBytes() == 0) {
+                LinkHeartbeat notice = LinkHeartbeat.newBuilder()
+                        .setIncarnation(incarnation)
+                        .setReceiving(true)
+                        .build();
+                connection.send(createFrame(HEARTBEAT_CODE, notice.toByteString()));
+                progressListener.accept(senderId);
+            }
+        });
     }
 
     private ByteString createHeartbeat() {
@@ -201,13 +244,13 @@ public final class GroupMesh implements GroupLinks {
                 getRoster().encode().setIncarnation(incarnation).build().toByteString());
     }
 
-    private void receiveHeartbeat(String senderId, ByteString frame) {
+    private void receiveHeartbeat(String senderId, @Nullable LinkHeartbeat heartbeat) {
         Roster previous = getRoster();
-        LinkHeartbeat heartbeat = frame.isEmpty() || previous.isRevoked(senderId)
-                ? null
-                : GroupMessages.parse(LinkHeartbeat.parser(), senderId, frame.substring(1));
-        if (heartbeat == null) {
+        if (heartbeat == null || previous.isRevoked(senderId)) {
             return;
+        }
+        if (heartbeat.getReceiving()) {
+            progressListener.accept(senderId);
         }
         if (!previous.equals(roster.updateAndGet(current -> current.merge(heartbeat)))) {
             updateLinks();
@@ -223,12 +266,19 @@ public final class GroupMesh implements GroupLinks {
     }
 
     private final class InboundListener implements Connection.Listener {
+        private final InboundProgress progress;
+
+        InboundListener(InboundProgress progress) {
+            this.progress = progress;
+        }
+
         @Override
         public void onFrame(Connection connection, ByteString frame) {
             if (frame.isEmpty()) {
                 return;
             }
             int code = frame.byteAt(0);
+            progress.recordFrame(code == HEARTBEAT_CODE);
             Receiver receiver = receivers.get(code);
             if (receiver != null) {
                 if (!getRoster().isRevoked(connection.getRemoteReplicaId())) {
@@ -236,13 +286,14 @@ public final class GroupMesh implements GroupLinks {
                 }
             } else if (code == HEARTBEAT_CODE && connection.getQueuedBytes() < MAX_QUEUED_BULK_BYTES) {
                 connection.send(createHeartbeat());
-                executor.execute(() -> receiveHeartbeat(connection.getRemoteReplicaId(), frame));
+                String senderId = connection.getRemoteReplicaId();
+                executor.execute(() -> receiveHeartbeat(senderId, GroupMessages.parseHeartbeat(senderId, frame)));
             }
         }
 
         @Override
         public void onClosed(Connection connection) {
-            if (inboundConnections.remove(connection.getRemoteReplicaId(), connection)) {
+            if (inboundConnections.remove(connection.getRemoteReplicaId(), progress)) {
                 disconnectListener.accept(connection.getRemoteReplicaId());
             }
         }

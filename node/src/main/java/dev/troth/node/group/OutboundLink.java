@@ -3,19 +3,25 @@ package dev.troth.node.group;
 import com.google.protobuf.ByteString;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.LinkHeartbeat;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The connection on which this replica sends to one other replica. It reconnects while it is in use. Any thread may
- * call {@link #send}, {@link #prepareToSend} and {@link #isOpen}; the other methods run on the mesh's executor.
+ * call {@link #send}, {@link #prepareToSend}, {@link #isOpen} and {@link #getRoundTrip}; the other methods
+ * run on the mesh's executor.
  */
 final class OutboundLink {
     /** Timeouts count heartbeats rather than time, so a pause of this process closes no connection. */
     private static final int MAX_UNANSWERED_HEARTBEATS = 6;
+
+    /** The timeout is this many round trips longer, which leaves time for retransmissions on a distant link. */
+    private static final int TIMEOUT_ROUND_TRIP_COUNT = 4;
 
     private static final int MAX_IDLE_HEARTBEATS = 20;
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
@@ -28,7 +34,8 @@ final class OutboundLink {
     private final SerialExecutor executor;
     private final Connector connector;
     private final Supplier<ByteString> heartbeat;
-    private final Consumer<ByteString> heartbeatReceiver;
+    private final Consumer<LinkHeartbeat> heartbeatReceiver;
+    private final RoundTripMeter meter;
 
     private String address;
     private boolean member;
@@ -43,7 +50,9 @@ final class OutboundLink {
             String address,
             Connector connector,
             Supplier<ByteString> heartbeat,
-            Consumer<ByteString> heartbeatReceiver) {
+            Consumer<LinkHeartbeat> heartbeatReceiver,
+            LongSupplier nanoClock) {
+        this.meter = new RoundTripMeter(nanoClock);
         this.executor = executor;
         this.address = address;
         this.connector = connector;
@@ -67,6 +76,10 @@ final class OutboundLink {
 
     boolean isOpen() {
         return openConnection != null;
+    }
+
+    Duration getRoundTrip() {
+        return meter.getRoundTrip();
     }
 
     /** A link to a member is always in use. A link to a former member is in use only while it carries messages. */
@@ -106,13 +119,18 @@ final class OutboundLink {
         idleHeartbeatCount = used ? 0 : Math.min(idleHeartbeatCount + 1, MAX_IDLE_HEARTBEATS);
         used = false;
         if (attempt != null && openConnection != null) {
-            if (!isInUse() || ++attempt.unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEATS) {
+            if (!isInUse() || ++attempt.unansweredHeartbeatCount > getMaxUnansweredCount()) {
                 close();
             } else {
-                attempt.connection.send(heartbeat.get());
+                attempt.sendHeartbeat();
             }
         }
         connectIfNeeded();
+    }
+
+    private long getMaxUnansweredCount() {
+        return MAX_UNANSWERED_HEARTBEATS
+                + getRoundTrip().multipliedBy(TIMEOUT_ROUND_TRIP_COUNT).dividedBy(GroupMesh.HEARTBEAT_INTERVAL);
     }
 
     private boolean isInUse() {
@@ -125,6 +143,7 @@ final class OutboundLink {
         }
         attempt = null;
         openConnection = null;
+        meter.discardRequests();
     }
 
     /** One connection. Its events are ignored once another has replaced it. */
@@ -137,10 +156,15 @@ final class OutboundLink {
             connection = connector.connect(address, this);
         }
 
+        void sendHeartbeat() {
+            meter.recordRequest();
+            connection.send(heartbeat.get());
+        }
+
         @Override
         public void onOpened(Connection opened) {
             executeIfCurrent(() -> {
-                opened.send(heartbeat.get());
+                sendHeartbeat();
                 openConnection = opened;
             });
         }
@@ -149,7 +173,14 @@ final class OutboundLink {
         public void onFrame(Connection source, ByteString frame) {
             executeIfCurrent(() -> {
                 unansweredHeartbeatCount = 0;
-                heartbeatReceiver.accept(frame);
+                LinkHeartbeat reply = GroupMessages.parseHeartbeat(source.getRemoteReplicaId(), frame);
+                if (reply == null) {
+                    return;
+                }
+                if (!reply.getReceiving()) {
+                    meter.recordReply();
+                }
+                heartbeatReceiver.accept(reply);
             });
         }
 

@@ -220,7 +220,7 @@ final class BlockProposer {
         current.pacer.setUncertifiedCount(
                 Math.max(0, current.proposedHeight - certifiedHeight), lastCertified.timeNanos());
         boolean caughtUp = certifiedHeight >= current.inheritedHeight;
-        if ((!caughtUp || clock.isOutlier()) && nowNanos - current.nextHandoverNanos >= 0) {
+        if ((!caughtUp || clock.isOutlier() || clock.isDisputed()) && nowNanos - current.nextHandoverNanos >= 0) {
             current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
             log.transferLeadership();
         }

@@ -116,11 +116,16 @@ final class BlockTransferClient {
         }
 
         TransferRequest outstanding = transfer.outstanding;
-        if (outstanding != null && outstanding.getFirstHeight() == request.getFirstHeight()) {
-            transfer.satisfied |= response.getBlocksCount() > 0;
+        boolean supplied = outstanding != null
+                && outstanding.getFirstHeight() == request.getFirstHeight()
+                && response.getBlocksCount() > 0;
+        if (supplied) {
+            // After a timeout, this returns to the replica that was only late, and whose responses have already grown.
+            transfer.replicaId = senderId;
+            transfer.satisfied = true;
         }
-        // A late response allows no request, since that would put a second one in flight for the rest of the transfer.
-        if (senderId.equals(transfer.replicaId) && request.equals(outstanding)) {
+        // No other late response allows a request, which would put a second one in flight for the rest of the transfer.
+        if (supplied || (senderId.equals(transfer.replicaId) && request.equals(outstanding))) {
             transfer.outstanding = null;
             transfer.notBeforeNanos = nowNanos + (transfer.satisfied ? 0 : DELAY_AFTER_EMPTY_RESPONSE.toNanos());
             if (received.hasChunk() && blockBytes == null && !transfer.satisfied) {

@@ -18,7 +18,7 @@ import dev.troth.protocol.ApiException;
  */
 final class Readiness {
     /** A replica that is further behind the log would only make its clients wait for a timeout. */
-    private static final long MAX_LAG_BLOCKS = 256;
+    static final long MAX_LAG_BLOCKS = 256;
 
     private final ReplicaConfig config;
     private final SerialExecutor executor;
@@ -27,6 +27,7 @@ final class Readiness {
     private final ArchivedHistory history;
     private final BlockSigner signer;
     private final ArchiveRepair repair;
+    private final ProgressMonitor progress;
     private volatile long requiredHeight = Long.MAX_VALUE;
     private volatile long publishedHeight;
     private boolean probing;
@@ -38,7 +39,8 @@ final class Readiness {
             GroupClock clock,
             ArchivedHistory history,
             BlockSigner signer,
-            ArchiveRepair repair) {
+            ArchiveRepair repair,
+            ProgressMonitor progress) {
         this.config = config;
         this.executor = executor;
         this.log = log;
@@ -46,21 +48,24 @@ final class Readiness {
         this.history = history;
         this.signer = signer;
         this.repair = repair;
+        this.progress = progress;
         this.publishedHeight = history.getCertifiedHeight();
     }
 
-    /** Asks the leader for the height to catch up to, unless that is known. Call it on the publish executor. */
+    /** Asks the leader for the height to catch up to, unless that is known and reads succeed. Call it on the publish executor. */
     void probeLeader() {
-        if (requiredHeight != Long.MAX_VALUE || probing || log.getStatus().leaderId() == null) {
+        if ((requiredHeight != Long.MAX_VALUE && !progress.hasReadFailed())
+                || probing
+                || log.getStatus().leaderId() == null) {
             return;
         }
         probing = true;
-        var _ = log.getReadHeight()
+        var _ = progress.requestReadHeight()
                 .whenCompleteAsync(
                         (height, failure) -> {
                             probing = false;
                             if (failure == null) {
-                                requiredHeight = Math.max(1, height);
+                                requiredHeight = Math.min(requiredHeight, Math.max(1, height));
                             }
                         },
                         executor);
@@ -86,7 +91,7 @@ final class Readiness {
     }
 
     ReplicaStatus.Builder describe() {
-        LogStatus logStatus = log.getStatus();
+        LogStatus logStatus = progress.isLogStalled() ? log.getStatus().withoutLeader() : log.getStatus();
         ChainState state = history.getChainState();
         String waitReason = getWaitReason(logStatus);
         Long damagedHeight = repair.findFirstDamagedHeight();
@@ -98,6 +103,9 @@ final class Readiness {
         if (waitReason.isEmpty() && history.getDurableHeight() < discardedHeight) {
             waitReason = "its archive is not yet durable up to height=" + discardedHeight
                     + ", and its log lacks those blocks; it serves meanwhile, but erase no other disk";
+        }
+        if (waitReason.isEmpty()) {
+            waitReason = progress.getStorageStallReason();
         }
         String leaderId = logStatus.leaderId();
         return ReplicaStatus.newBuilder()
@@ -125,6 +133,10 @@ final class Readiness {
         if (logStatus.role() == ReplicaRole.REPLICA_ROLE_RECOVERING) {
             return logStatus.waitReason().isEmpty() ? "it is recovering its log" : logStatus.waitReason();
         }
+        String stallReason = progress.getStallReason();
+        if (!stallReason.isEmpty()) {
+            return stallReason;
+        }
         if (logStatus.leaderId() == null) {
             return "it knows of no leader, and waits for a majority of the replicas";
         }
@@ -136,6 +148,6 @@ final class Readiness {
         if (!signer.canSign(keySet.getMembersList())) {
             return "key epoch " + keySet.getEpoch() + " does not list it with a key from its signing_key_directory";
         }
-        return "";
+        return progress.getFailureReason();
     }
 }

@@ -85,6 +85,7 @@ public final class Replica implements ReplicaService {
     private final CommandRouter router;
     private final HeightWaiters waiters;
     private final QueryScheduler queryScheduler;
+    private final ProgressMonitor progress;
     private final Readiness readiness;
     private final KeySetGuard keySetGuard;
     private final DiskDeclarations declarations;
@@ -154,7 +155,8 @@ public final class Replica implements ReplicaService {
                 this::forwardCommands);
         queryScheduler = new QueryScheduler(stages.fold(), environment::getMonotonicNanos);
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
-        readiness = new Readiness(config, stages.publish(), log, clock, history, signer, repair);
+        progress = new ProgressMonitor(environment, replicaId, stages, log, clock, history::getCertifiedHeight);
+        readiness = new Readiness(config, stages.publish(), log, clock, history, signer, repair, progress);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, readiness::isCaughtUp);
         declarations = new DiskDeclarations(
                 environment.openDisk(DiskDeclarations.DIRECTORY_NAME), replicaId, log, router, stages.publish());
@@ -212,6 +214,7 @@ public final class Replica implements ReplicaService {
         repair.start();
         scrubber.start();
         clock.start();
+        progress.start();
         peers.start();
         pipeline.start();
         var formerMembers = new FormerMemberFilter(history);
@@ -242,8 +245,9 @@ public final class Replica implements ReplicaService {
 
     @Override
     public void submit(Caller caller, List<Command> commands, CompletableFuture<List<CommandResult>> result) {
-        if (readiness.isCaughtUp()) {
+        if (readiness.isCaughtUp() && progress.getStallReason().isEmpty()) {
             router.submit(caller, commands, result);
+            progress.getPipelineWatchdog().watchResult(result);
         } else {
             result.completeExceptionally(readiness.createRefusal());
         }
@@ -254,9 +258,13 @@ public final class Replica implements ReplicaService {
         if (!readiness.isCaughtUp()) {
             return CompletableFuture.failedFuture(readiness.createRefusal());
         }
+        return progress.getPipelineWatchdog().guardRequest(() -> runQuery(stale, query));
+    }
+
+    private <T> CompletableFuture<T> runQuery(boolean stale, Function<StateQueries, T> query) {
         record Observation<T>(T result, long height) {}
         // The fold runs ahead of certification, so the result is held until the state that it observed is certified.
-        return (stale ? CompletableFuture.completedFuture(0L) : log.getReadHeight())
+        return (stale ? CompletableFuture.completedFuture(0L) : progress.requestReadHeight())
                 .thenComposeAsync(waiters::waitForHeight, stages.publish())
                 .thenApplyAsync(
                         _ -> new Observation<>(query.apply(executor.getQueries()), pipeline.getExecutedHeight()),

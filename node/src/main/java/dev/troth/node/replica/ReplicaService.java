@@ -17,6 +17,7 @@ import java.util.function.Function;
 /**
  * What a replica offers to the API. Any thread may call it. Every future completes, on the publish executor, which
  * callers must not block. It fails with an {@code ApiException} whose code is {@code OVERLOADED} or {@code UNAVAILABLE}.
+ * A failure may arrive on another thread.
  */
 public interface ReplicaService {
     String getOrganizationId();

@@ -12,7 +12,10 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.RaftMessage;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,9 @@ final class AppendPipeline {
     private final BiConsumer<String, RaftEnvelope.Builder> sender;
     /** The followers whose last acknowledgement had {@code learns_commits}. */
     private final Set<String> learnerIds = new HashSet<>();
+
+    /** MicroRaft creates a new state, whose sequence numbers start again, for each term and each added member. */
+    private final Map<FollowerState, CatchUpWindow> windows = new WeakHashMap<>();
 
     private long reportedIndex;
     private long reportedSession;
@@ -51,22 +57,62 @@ final class AppendPipeline {
                 && request.getFlowControlSequenceNumber() == 0;
     }
 
-    /** Assumes that {@code append} arrives, so that the next entry need not wait for its acknowledgement. */
-    void onAppendSent(String targetId, RaftAppend append) {
+    /** Returns what to send instead of {@code message} if that repeats entries in flight, and otherwise null. */
+    RaftEnvelope.@Nullable Builder findReplacement(String targetId, RaftMessage message) {
         FollowerState follower = findFollower(targetId);
+        return follower != null && message instanceof AppendEntriesRequest request
+                ? getWindow(follower).findReplacement(request)
+                : null;
+    }
+
+    void onUnreachable(String targetId) {
+        findWindow(targetId).ifPresent(CatchUpWindow::startProbing);
+    }
+
+    void onChunkSent(String targetId, long sequence) {
+        findWindow(targetId).ifPresent(window -> window.recordChunk(sequence));
+    }
+
+    /**
+     * Returns the request for MicroRaft to serve, or null if it crossed a chunk in flight. MicroRaft serves only a response
+     * to its latest offer, which none is over a long round trip, or one with the sequence number 0.
+     */
+    @Nullable
+    RaftEnvelope filterChunkRequest(String senderId, RaftEnvelope envelope) {
+        FollowerState follower = findFollower(senderId);
+        if (follower == null) {
+            return null;
+        }
+        follower.responseReceived(
+                QuorumGate.NO_FLOW_CONTROL_SEQUENCE, node.get().getClock().millis());
+        return getWindow(follower).precedesChunk(envelope.getFlowControlSequence())
+                ? null
+                : envelope.toBuilder().setFlowControlSequence(0).build();
+    }
+
+    /**
+     * Assumes that a short {@code append} arrives, so that the next entry need not wait for its acknowledgement. Any other
+     * is recorded as in flight.
+     */
+    void onAppendSent(String targetId, long sequence, RaftAppend append) {
+        FollowerState follower = findFollower(targetId);
+        if (follower == null || append.getEntriesCount() == 0) {
+            return;
+        }
         long lastIndex = append.getPreviousLogIndex() + append.getEntriesCount();
-        if (follower != null
-                && append.getEntriesCount() > 0
-                && follower.matchIndex() > 0
+        if (follower.matchIndex() > 0
                 && lastIndex == node.get().state().log().lastLogOrSnapshotIndex()
                 && lastIndex - follower.matchIndex() <= MAX_PIPELINED_ENTRY_COUNT) {
             follower.nextIndex(lastIndex + 1);
             follower.resetRequestBackoff();
+        } else {
+            getWindow(follower).recordBatch(sequence, append);
         }
     }
 
     /** Takes an acknowledgement as it arrives, before the gate has released it. */
     void observeAcknowledgement(String senderId, RaftEnvelope envelope) {
+        findWindow(senderId).ifPresent(CatchUpWindow::recordAcknowledgement);
         if (!envelope.getLearnsCommits()) {
             learnerIds.remove(senderId);
         } else if (learnerIds.add(senderId)) {
@@ -87,6 +133,10 @@ final class AppendPipeline {
             return;
         }
         follower.matchIndex(index);
+        if (index >= follower.nextIndex()) {
+            // Over a slow link, later requests have made this acknowledgement's sequence number stale.
+            follower.resetRequestBackoff();
+        }
         follower.nextIndex(Math.max(follower.nextIndex(), index + 1));
         RaftState state = node.get().state();
         committing = true;
@@ -110,6 +160,9 @@ final class AppendPipeline {
         FollowerState follower = findFollower(senderId);
         RaftAppendRejected rejection = envelope.getAppendRejected();
         long rejectedIndex = rejection.getExpectedNextIndex();
+        if (follower != null) {
+            getWindow(follower).recordRejection(envelope.getFlowControlSequence());
+        }
         if (follower == null || rejectedIndex > follower.nextIndex() || rejectedIndex <= follower.matchIndex()) {
             return envelope;
         }
@@ -137,6 +190,14 @@ final class AppendPipeline {
     FollowerState findFollower(String replicaId) {
         LeaderState leader = node.get().state().leaderState();
         return leader == null ? null : leader.getFollowerStateOrNull(new ReplicaEndpoint(replicaId));
+    }
+
+    private Optional<CatchUpWindow> findWindow(String replicaId) {
+        return Optional.ofNullable(findFollower(replicaId)).map(this::getWindow);
+    }
+
+    private CatchUpWindow getWindow(FollowerState follower) {
+        return windows.computeIfAbsent(follower, _ -> new CatchUpWindow());
     }
 
     /** Returns whether the leader's report of its sync suffices for each learner to commit up to the commit index. */

@@ -14,6 +14,7 @@ final class CommittedBlocks {
     private final NavigableMap<Long, LoggedBlock> blocks = new ConcurrentSkipListMap<>();
     private final AtomicLong archivedHeight = new AtomicLong();
     private volatile long discardedHeight;
+    private volatile ExecutionStatus executionStatus = ExecutionStatus.UNREPORTED;
     private long height;
 
     @Nullable
@@ -32,6 +33,14 @@ final class CommittedBlocks {
 
     long getDiscardedHeight() {
         return discardedHeight;
+    }
+
+    ExecutionStatus getExecutionStatus() {
+        return executionStatus;
+    }
+
+    void setExecutionStatus(ExecutionStatus reported) {
+        executionStatus = reported;
     }
 
     long getHeight() {

@@ -45,6 +45,13 @@ final class ElectionTrigger {
         }
     }
 
+    void onLinkProgress(String peerId) {
+        if (peerId.equals(findFollowedId())) {
+            node.leaderHeartbeatReceived();
+            lastHeartbeat = timers.instant();
+        }
+    }
+
     /** The kernel closes the connections of a process that exits. */
     void onDisconnected(String senderId) {
         if (senderId.equals(findFollowedId())) {
@@ -80,7 +87,8 @@ final class ElectionTrigger {
         });
     }
 
-    private @Nullable String findFollowedId() {
+    @Nullable
+    String findFollowedId() {
         return node.state().role() == RaftRole.FOLLOWER && node.state().leader() != null
                 ? ReplicaEndpoint.toId(node.state().leader())
                 : null;

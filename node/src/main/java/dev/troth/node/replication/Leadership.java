@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,9 @@ final class Leadership {
     private static final long TRANSFER_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     private static final int MIN_VOTER_COUNT = 3;
 
+    /** 2 s of the log's ticks. It counts ticks so that a pause of this process is no stall. */
+    private static final int MAX_LAGGING_TICK_COUNT = 20;
+
     private final Environment environment;
     private final RaftNodeImpl node;
     private final RaftState state;
@@ -34,6 +38,11 @@ final class Leadership {
     private long lastProposedHeight;
     private long lastProposedEpoch;
     private @Nullable Resignation resignation;
+
+    /** What the best successor had archived {@link #laggingTickCount} ticks ago. */
+    private long lagTargetHeight;
+
+    private int laggingTickCount;
 
     private record Resignation(ReplicaEndpoint successor, long startNanos) {}
 
@@ -89,7 +98,9 @@ final class Leadership {
         if (addedId.isPresent()) {
             changeMembership(addedId.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
         } else if (!memberIds.contains(ReplicaEndpoint.toId(state.localEndpoint()))) {
-            resign(keySet, "it is not a member of key epoch " + keySet.getEpoch());
+            findSuccessor(keySet)
+                    .or(() -> peers.findSuccessor(listEligibleIds(keySet)))
+                    .ifPresent(id -> startResignation(id, "it is not a member of key epoch " + keySet.getEpoch()));
         } else {
             getOtherVoterIds().stream()
                     .filter(id -> !memberIds.contains(id) && isRemovable(id))
@@ -105,21 +116,33 @@ final class Leadership {
         }
     }
 
-    /** Starts a transfer to the fittest voter in {@code keySet}, if one responds. */
-    void resign(KeySet keySet, String reason) {
-        Optional<String> successorId = findSuccessor(keySet);
-        if (resignation == null && successorId.isPresent()) {
-            LOGGER.info("The leader of term {} resigns in favor of {}: {}", term, successorId.get(), reason);
-            resignation = new Resignation(new ReplicaEndpoint(successorId.get()), environment.getMonotonicNanos());
+    /**
+     * Call it on every tick. A leader proposes only a few blocks beyond its {@code certifiedHeight}, so a stall of its
+     * execution shows as a lag that lasts, and never as a large one.
+     */
+    void resignIfLagging(KeySet keySet, long certifiedHeight) {
+        if (certifiedHeight >= lagTargetHeight) {
+            laggingTickCount = 0;
+            lagTargetHeight = findSuccessor(keySet)
+                    .map(id -> peers.getFitness(id).archivedHeight())
+                    .orElse(0L);
+        } else if (++laggingTickCount >= MAX_LAGGING_TICK_COUNT) {
+            resign(keySet, "its certified_height=" + certifiedHeight + " stays behind a follower's " + lagTargetHeight);
         }
     }
 
+    /** Starts a transfer to the fittest voter in {@code keySet}, if one responds and is fit. */
+    void resign(KeySet keySet, String reason) {
+        findSuccessor(keySet).ifPresent(id -> startResignation(id, reason));
+    }
+
     /** Triggers the successor's election once the log is committed, or steps down after the transfer timeout. */
-    void advanceResignation() {
+    void advanceResignation(Supplier<Duration> roundTrip) {
         if (resignation == null) {
             return;
         }
-        if (environment.getMonotonicNanos() - resignation.startNanos() > TRANSFER_TIMEOUT_NANOS) {
+        if (environment.getMonotonicNanos() - resignation.startNanos()
+                > TRANSFER_TIMEOUT_NANOS + 3 * roundTrip.get().toNanos()) {
             node.toFollower(term);
         } else if (state.leadershipTransferState() == null
                 && state.commitIndex() == state.log().lastLogOrSnapshotIndex()) {
@@ -127,10 +150,22 @@ final class Leadership {
         }
     }
 
+    private void startResignation(String successorId, String reason) {
+        if (resignation == null) {
+            LOGGER.info("The leader of term {} resigns in favor of {}: {}", term, successorId, reason);
+            resignation = new Resignation(new ReplicaEndpoint(successorId), environment.getMonotonicNanos());
+        }
+    }
+
     private Optional<String> findSuccessor(KeySet keySet) {
+        return peers.findSuccessor(
+                listEligibleIds(keySet).stream().filter(peers::isFit).toList());
+    }
+
+    private List<String> listEligibleIds(KeySet keySet) {
         List<String> eligibleIds = new ArrayList<>(getOtherVoterIds());
         eligibleIds.retainAll(GroupMesh.getMemberIds(keySet));
-        return peers.findSuccessor(eligibleIds);
+        return eligibleIds;
     }
 
     private boolean isRemovable(String removedId) {

@@ -17,4 +17,10 @@ public record LogStatus(
         @Nullable String leaderId,
         long committedHeight,
         String waitReason,
-        List<String> voterIds) {}
+        List<String> voterIds) {
+    /** Returns this status as it would be if no leader were known. */
+    public LogStatus withoutLeader() {
+        ReplicaRole followerRole = role == ReplicaRole.REPLICA_ROLE_LEADER ? ReplicaRole.REPLICA_ROLE_FOLLOWER : role;
+        return new LogStatus(followerRole, term, null, committedHeight, waitReason, voterIds);
+    }
+}

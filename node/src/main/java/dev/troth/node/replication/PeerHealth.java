@@ -7,7 +7,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What the other replicas' recent messages say about their fitness to vote and to lead. */
 final class PeerHealth {
@@ -29,7 +33,9 @@ final class PeerHealth {
 
     private final Environment environment;
     private final Map<String, Long> responseNanos = new TreeMap<>();
+    private final Map<String, Long> linkProgressNanos = new TreeMap<>();
     private final Map<String, Fitness> fitnesses = new TreeMap<>();
+    private final Set<String> unfitIds = new TreeSet<>();
 
     PeerHealth(Environment environment) {
         this.environment = environment;
@@ -39,21 +45,39 @@ final class PeerHealth {
         responseNanos.put(peerId, environment.getMonotonicNanos());
     }
 
+    void recordLinkProgress(String peerId) {
+        linkProgressNanos.put(peerId, environment.getMonotonicNanos());
+    }
+
     void recordMessage(String peerId, RaftEnvelope envelope) {
         if (envelope.hasAppendAccepted() || envelope.hasAppendRejected() || envelope.hasChunkRequest()) {
             recordResponse(peerId);
             fitnesses.put(peerId, new Fitness(envelope.getArchivedHeight(), envelope.getSyncMicros()));
+            if (envelope.getUnfit()) {
+                unfitIds.add(peerId);
+            } else {
+                unfitIds.remove(peerId);
+            }
         }
     }
 
     boolean isResponsive(String peerId) {
-        Long nanos = responseNanos.get(peerId);
-        return nanos != null && environment.getMonotonicNanos() - nanos < RESPONSE_TIMEOUT_NANOS;
+        return isRecent(responseNanos.get(peerId));
     }
 
     /** Returns whether this replica and the responsive ones among {@code otherVoterIds} are a majority of them all. */
     boolean hasResponsiveMajority(Collection<String> otherVoterIds) {
-        return 1 + otherVoterIds.stream().filter(this::isResponsive).count() > (otherVoterIds.size() + 1) / 2;
+        return hasMajority(otherVoterIds, this::isResponsive);
+    }
+
+    /** As {@link #hasResponsiveMajority}, but also counts the voters whose responses wait behind other bytes. */
+    boolean hasLiveMajority(Collection<String> otherVoterIds) {
+        return hasMajority(otherVoterIds, id -> isResponsive(id) || isRecent(linkProgressNanos.get(id)));
+    }
+
+    /** Returns false if {@code peerId} reports that it could not propose as a leader. */
+    boolean isFit(String peerId) {
+        return !unfitIds.contains(peerId);
     }
 
     Fitness getFitness(String peerId) {
@@ -68,5 +92,13 @@ final class PeerHealth {
                 .filter(id ->
                         responsiveIds.stream().noneMatch(other -> getFitness(id).isMuchWorseThan(getFitness(other))))
                 .max(Comparator.comparingLong(id -> getFitness(id).archivedHeight()));
+    }
+
+    private boolean isRecent(@Nullable Long nanos) {
+        return nanos != null && environment.getMonotonicNanos() - nanos < RESPONSE_TIMEOUT_NANOS;
+    }
+
+    private static boolean hasMajority(Collection<String> otherVoterIds, Predicate<String> filter) {
+        return 1 + otherVoterIds.stream().filter(filter).count() > (otherVoterIds.size() + 1) / 2;
     }
 }

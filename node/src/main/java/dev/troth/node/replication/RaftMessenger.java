@@ -64,11 +64,20 @@ final class RaftMessenger implements Transport {
                 lastVoteRequest = message;
             }
             String targetId = ReplicaEndpoint.toId(target);
-            if (!isReachable(target) || pipeline.isRedundantNotice(targetId, message)) {
+            if (!isReachable(target)) {
+                pipeline.onUnreachable(targetId);
                 return;
             }
-            RaftEnvelope.Builder envelope =
-                    MessageCodec.encode(message, local.options().batchBytes());
+            if (pipeline.isRedundantNotice(targetId, message)) {
+                return;
+            }
+            RaftEnvelope.Builder envelope = pipeline.findReplacement(targetId, message);
+            if (envelope == null) {
+                envelope = MessageCodec.encode(message, local.options().batchBytes());
+            }
+            if (envelope.getSnapshotOffer().hasChunk()) {
+                pipeline.onChunkSent(targetId, envelope.getFlowControlSequence());
+            }
             if (envelope.hasAppend()) {
                 sendAppend(targetId, envelope);
             } else if (envelope.hasAppendAccepted()) {
@@ -112,13 +121,21 @@ final class RaftMessenger implements Transport {
             case SNAPSHOT_OFFER -> receiveSnapshotOffer(senderId, envelope);
             case CHUNK_REQUEST -> {
                 // Snapshots at one index differ between replicas, so only the leader may supply chunks.
-                if (currentTerm && state.role() == RaftRole.LEADER) {
-                    deliver(senderId, envelope);
+                RaftEnvelope request = currentTerm ? pipeline.filterChunkRequest(senderId, envelope) : null;
+                if (request != null) {
+                    deliver(senderId, request);
                 }
             }
             case APPEND, ELECTION_TRIGGER -> deliver(senderId, envelope);
             case PROGRESS -> learner.receiveReport(senderId, envelope);
             case BODY_NOT_SET -> {}
+        }
+    }
+
+    void onLinkProgress(String peerId) {
+        if (pipeline.findFollower(peerId) != null) {
+            peers.recordLinkProgress(peerId);
+            reportAlive(peerId);
         }
     }
 
@@ -166,7 +183,7 @@ final class RaftMessenger implements Transport {
             envelope.setReceiverGeneration(generation);
         }
         sendEnvelope(targetId, envelope);
-        pipeline.onAppendSent(targetId, envelope.getAppend());
+        pipeline.onAppendSent(targetId, envelope.getFlowControlSequence(), envelope.getAppend());
     }
 
     private void sendAcknowledgement(String leaderId, RaftEnvelope.Builder envelope) {
@@ -202,6 +219,7 @@ final class RaftMessenger implements Transport {
         }
         envelope.setGeneration(gate.getGeneration())
                 .setArchivedHeight(local.blocks().getArchivedHeight())
+                .setUnfit(!local.blocks().getExecutionStatus().fit())
                 .setSyncMicros(local.store().getMaxSyncMicros());
         mesh.send(targetId, GroupChannel.RAFT, envelope.build().toByteString());
     }
@@ -217,9 +235,13 @@ final class RaftMessenger implements Transport {
     private void receiveAcknowledgement(String senderId, RaftEnvelope envelope) {
         gate.withhold(new QuorumGate.Response(senderId, envelope));
         pipeline.observeAcknowledgement(senderId, envelope);
+        reportAlive(senderId);
+    }
+
+    private void reportAlive(String senderId) {
         FollowerState follower = pipeline.findFollower(senderId);
         if (follower != null
-                && peers.hasResponsiveMajority(
+                && peers.hasLiveMajority(
                         ReplicaEndpoint.toIds(node.get().state().remoteVotingMembers()))) {
             follower.responseReceived(
                     QuorumGate.NO_FLOW_CONTROL_SEQUENCE, node.get().getClock().millis());
@@ -240,13 +262,14 @@ final class RaftMessenger implements Transport {
 
     /**
      * MicroRaft ignores the term of a refused pre-vote. A replica with the longest log and an old term would then be
-     * refused for its term forever, while it refuses the others for their logs.
+     * refused for its term forever, while it refuses the others for their logs. MicroRaft also counts a delayed grant
+     * for a term that has already begun, which would depose that term's leader.
      */
     private void receivePreVote(String senderId, RaftEnvelope envelope) {
         RaftState state = node.get().state();
         if (!envelope.getPreVoteGranted() && envelope.getTerm() > state.term() + 1 && state.leader() == null) {
             node.get().toFollower(envelope.getTerm());
-        } else {
+        } else if (!envelope.getPreVoteGranted() || envelope.getTerm() > state.term()) {
             deliver(senderId, envelope);
         }
     }

@@ -15,6 +15,7 @@ import io.microraft.RaftNodeStatus;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.persistence.RestoredRaftState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,7 +58,7 @@ final class RaftParticipant {
         peers = new PeerHealth(environment);
         messenger = new RaftMessenger(mesh, local, recovery, gate, peers, this::getNode);
         stateMachine = new BlockStateMachine(local, () -> getNode().state(), mesh::setKeySet);
-        timers = new RaftTimers(environment, executor, local.store()::getMinSyncMicros);
+        timers = new RaftTimers(environment, executor, local.store()::getMinSyncMicros, this::getVoterRoundTrip);
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(MessageCodec.GROUP_ID)
                 .setRestoredState(restoredState)
@@ -128,6 +129,17 @@ final class RaftParticipant {
     void receive(String senderId, RaftEnvelope envelope) {
         messenger.receive(senderId, envelope);
         electionTrigger.onMessage(senderId);
+        if (envelope.hasVoteRequest()
+                && node.state().leader() == null
+                && new ReplicaEndpoint(senderId).equals(node.state().votedEndpoint())) {
+            timers.awaitElectionResult();
+        }
+    }
+
+    /** Bytes move between this replica and {@code peerId}, and heartbeats or their responses may wait behind them. */
+    void onLinkProgress(String peerId) {
+        messenger.onLinkProgress(peerId);
+        electionTrigger.onLinkProgress(peerId);
     }
 
     void onDisconnected(String senderId) {
@@ -155,8 +167,13 @@ final class RaftParticipant {
         }
     }
 
-    /** Does the leader's periodic work. */
+    /** Adapts the timeouts to the links, and does the leader's periodic work. */
     void tick() {
+        String followedId = electionTrigger.findFollowedId();
+        timers.setRoundTrip(mesh.getMaxRoundTrip(followedId == null ? getVoterIds() : List.of(followedId)));
+        if (node.state().leader() != null) {
+            timers.resetElectionBackoff();
+        }
         if (leadership == null) {
             return;
         }
@@ -170,6 +187,7 @@ final class RaftParticipant {
             leadership.reconcileVoters(keySet);
         }
         leadership.proposeKeySet(mesh.getKeySet(), keySet);
+        leadership.resignIfLagging(keySet, local.blocks().getExecutionStatus().certifiedHeight());
         leadership.resignIfUnfit(
                 keySet,
                 new PeerHealth.Fitness(
@@ -181,7 +199,7 @@ final class RaftParticipant {
         messenger.advanceQuorums();
         updateLeadership();
         if (leadership != null) {
-            leadership.advanceResignation();
+            leadership.advanceResignation(this::getVoterRoundTrip);
             updateLeadership();
         }
         local.failures().throwIfFailed();
@@ -209,6 +227,10 @@ final class RaftParticipant {
 
     private List<String> getVoterIds() {
         return ReplicaEndpoint.toIds(node.state().votingMembers());
+    }
+
+    private Duration getVoterRoundTrip() {
+        return mesh.getMaxRoundTrip(getVoterIds());
     }
 
     private RaftNodeImpl getNode() {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -65,6 +66,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         readHeights = new ReadHeights(environment, executor, mesh, replicaId, this::getParticipant);
         mesh.setDisconnectListener(senderId ->
                 executor.execute(() -> runIfParticipating(participant -> participant.onDisconnected(senderId))));
+        mesh.setProgressListener(peerId ->
+                executor.execute(() -> runIfParticipating(participant -> participant.onLinkProgress(peerId))));
         register(GroupChannel.RAFT, RaftEnvelope.parser(), this::receiveEnvelope);
         register(GroupChannel.READ_INDEX, StateProbe.parser(), this::receiveReadProbe);
         register(GroupChannel.RECOVERY, StateProbe.parser(), (senderId, probe) -> {
@@ -92,7 +95,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                     certifiedHeight);
             member = started;
             executor.repeat(TICK_INTERVAL, () -> {
-                readHeights.retryRound();
+                readHeights.retryRounds();
                 started.tick();
             });
         });
@@ -152,6 +155,16 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     @Override
     public void runWhenHandshakeEnds(Runnable action) {
         executor.execute(() -> Objects.requireNonNull(member).runWhenHandshakeEnds(action));
+    }
+
+    @Override
+    public void setExecutionStatus(long certifiedHeight, boolean fit) {
+        blocks.setExecutionStatus(new ExecutionStatus(certifiedHeight, fit));
+    }
+
+    @Override
+    public Executor getExecutor() {
+        return executor;
     }
 
     @Override

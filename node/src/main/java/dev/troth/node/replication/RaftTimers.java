@@ -14,6 +14,8 @@ import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * MicroRaft's executor and clock. Its heartbeats are configured in whole seconds, so its time runs ten times as fast as
@@ -29,16 +31,31 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
     /** Syncs delay heartbeats, so the clock slows in proportion when they take longer than this. */
     private static final long FAST_SYNC_MICROS = 50_000;
 
+    /** A retransmission delays heartbeats by a round trip or more, so the clock slows in proportion above this one. */
+    private static final long FAST_ROUND_TRIP_MICROS = 100_000;
+
+    /** A candidate doubles its timeout this often at most. */
+    private static final int MAX_BACKOFF_EXPONENT = 4;
+
     private final Environment environment;
     private final SerialExecutor executor;
     private final LongSupplier syncMicros;
+    private final Supplier<Duration> voterRoundTrip;
+    private long heartbeatRoundTripMicros;
+    private int candidacyCount;
+    private SerialExecutor.@Nullable ScheduledTask electionTimeout;
     private long lastReadNanos;
     private long heartbeatTaskResumeNanos;
 
     // MicroRaft takes time 0 for its last heartbeat until it receives one; that must already have timed out.
     private Instant now = Instant.EPOCH.plus(Duration.ofHours(1));
 
-    RaftTimers(Environment environment, SerialExecutor executor, LongSupplier syncMicros) {
+    RaftTimers(
+            Environment environment,
+            SerialExecutor executor,
+            LongSupplier syncMicros,
+            Supplier<Duration> voterRoundTrip) {
+        this.voterRoundTrip = voterRoundTrip;
         this.environment = environment;
         this.executor = executor;
         this.syncMicros = syncMicros;
@@ -63,11 +80,27 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
         return withZone(ZoneOffset.UTC);
     }
 
+    /** Sets the round trip of the links on which this replica expects heartbeats or their responses. */
+    void setRoundTrip(Duration roundTrip) {
+        heartbeatRoundTripMicros = TimeUnit.MICROSECONDS.convert(roundTrip);
+    }
+
+    void resetElectionBackoff() {
+        candidacyCount = 0;
+    }
+
+    /** Call it after a vote. Starts no pre-vote until the candidate's first append can have arrived. */
+    void awaitElectionResult() {
+        postponeHeartbeatTask(voterRoundTrip.get().multipliedBy(2));
+    }
+
     /** Call it at least once for each heartbeat period, or idle time is taken for a pause. */
     void advanceClock() {
         long nanos = environment.getMonotonicNanos();
         long stepNanos = TIME_SCALE * Math.min(nanos - lastReadNanos, MAX_CLOCK_STEP_NANOS);
-        now = now.plusNanos(stepNanos * FAST_SYNC_MICROS / Math.max(FAST_SYNC_MICROS, syncMicros.getAsLong()));
+        now = now.plusNanos(Math.min(
+                stepNanos * FAST_SYNC_MICROS / Math.max(FAST_SYNC_MICROS, syncMicros.getAsLong()),
+                stepNanos * FAST_ROUND_TRIP_MICROS / Math.max(FAST_ROUND_TRIP_MICROS, heartbeatRoundTripMicros)));
         lastReadNanos = nanos;
     }
 
@@ -109,12 +142,34 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
             executor.schedule(Duration.ofNanos(nanos), () -> runHeartbeatTask(task));
             return;
         }
-        if (task instanceof LeaderElectionTimeoutTask || task instanceof PreVoteTimeoutTask) {
-            // A vote takes a sync, so an election on slow disks needs a longer timeout to finish.
-            nanos += 2 * TimeUnit.MICROSECONDS.toNanos(syncMicros.getAsLong());
-            nanos += environment.getRandom().nextLong(nanos);
+        if (task instanceof LeaderElectionTimeoutTask) {
+            scheduleElectionTimeout(task, nanos);
+        } else if (task instanceof PreVoteTimeoutTask) {
+            executor.schedule(drawVoteTimeout(nanos), task);
+        } else {
+            executor.schedule(Duration.ofNanos(nanos), task);
         }
-        executor.schedule(Duration.ofNanos(nanos), task);
+    }
+
+    /**
+     * A vote counts only in its own term. The backoff covers the delays that this replica has not measured, such as a
+     * voter's disk. It begins with the third candidacy, because one split vote is normal.
+     */
+    private void scheduleElectionTimeout(Runnable task, long baseNanos) {
+        if (electionTimeout != null) {
+            electionTimeout.cancel();
+        }
+        int exponent = Math.clamp(candidacyCount++ - 1L, 0, MAX_BACKOFF_EXPONENT);
+        electionTimeout = executor.schedule(
+                drawVoteTimeout(
+                        (baseNanos << exponent) + 2 * voterRoundTrip.get().toNanos()),
+                task);
+    }
+
+    /** A vote takes a sync, so an election on slow disks needs a longer timeout to finish. */
+    private Duration drawVoteTimeout(long baseNanos) {
+        long nanos = baseNanos + 2 * TimeUnit.MICROSECONDS.toNanos(syncMicros.getAsLong());
+        return Duration.ofNanos(nanos + environment.getRandom().nextLong(nanos));
     }
 
     /** Keeps MicroRaft's periodic check from starting a pre-vote for {@code duration}. */

@@ -3,6 +3,7 @@ package dev.troth.node.replication;
 import com.google.protobuf.ByteString;
 import dev.troth.proto.KeySet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** An organization's agreed sequence of opaque blocks, numbered by height from 1. Any thread may call these methods. */
@@ -60,7 +61,16 @@ public interface ReplicatedLog {
     /** Runs {@code action} before this replica takes part in Raft, or at once if it already does. Call it at most once. */
     void runWhenHandshakeEnds(Runnable action);
 
-    /** Hands leadership to another member, if this replica leads. */
+    /**
+     * Reports how far this replica has certified the committed blocks, and whether it could propose as a leader. A leader
+     * whose {@code certifiedHeight} stays behind the archive of a {@code fit} follower hands over.
+     */
+    void setExecutionStatus(long certifiedHeight, boolean fit);
+
+    /** Returns the log's executor, so that another thread can observe whether it is stalled. */
+    Executor getExecutor();
+
+    /** Hands leadership to another member, if this replica leads and a fit one responds. */
     void transferLeadership();
 
     LogStatus getStatus();

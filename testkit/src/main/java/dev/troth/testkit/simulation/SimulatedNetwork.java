@@ -26,6 +26,7 @@ public final class SimulatedNetwork {
     private final Map<SimulatedMachine, Long> extraDelayNanos = new HashMap<>();
     private final Map<SimulatedMachine, SimulatedBottleneck> uplinks = new HashMap<>();
     private final Map<SimulatedMachine, SimulatedBottleneck> downlinks = new HashMap<>();
+    private final Map<SimulatedMachine, Long> extraRoundTripNanos = new HashMap<>();
     private long localLatencyNanos = Duration.ofMillis(1).toNanos() / 4;
     private long remoteLatencyNanos = Duration.ofMillis(20).toNanos();
     private FrameInterceptor interceptor = (_, _, frame) -> List.of(frame);
@@ -44,6 +45,11 @@ public final class SimulatedNetwork {
     /** Adds {@code delay} to everything that {@code sender} sends. */
     public void setExtraDelay(SimulatedMachine sender, Duration delay) {
         extraDelayNanos.put(sender, delay.toNanos());
+    }
+
+    /** Adds half of {@code roundTrip} to everything that {@code machine} sends or receives. */
+    public void setExtraRoundTrip(SimulatedMachine machine, Duration roundTrip) {
+        extraRoundTripNanos.put(machine, roundTrip.toNanos());
     }
 
     /** Limits each direction of the link that {@code machines} share for their connections to all other machines. */
@@ -141,6 +147,8 @@ public final class SimulatedNetwork {
                 ? localLatencyNanos
                 : remoteLatencyNanos;
         latencyNanos += extraDelayNanos.getOrDefault(sender, 0L);
+        latencyNanos +=
+                (extraRoundTripNanos.getOrDefault(sender, 0L) + extraRoundTripNanos.getOrDefault(receiver, 0L)) / 2;
         return latencyNanos + random.nextLong(1 + (random.nextInt(200) == 0 ? 4 * latencyNanos : latencyNanos / 4));
     }
 

@@ -48,7 +48,7 @@ abstract class TwoOrganizationScenario {
     }
 
     TwoOrganizationScenario(List<LogOptions> logOptionCandidates) {
-        home = new SimulatedOrganization(context, "org-1", 3, monitor, logOptionCandidates);
+        home = new SimulatedOrganization(context, "org-1", getHomeReplicaCount(), monitor, logOptionCandidates);
         participant = new SimulatedOrganization(context, "org-2", 3, monitor, logOptionCandidates);
     }
 
@@ -60,6 +60,11 @@ abstract class TwoOrganizationScenario {
     /** The constructor calls this method. */
     Rules getRules() {
         return Rules.NEWEST;
+    }
+
+    /** The constructor calls this method. */
+    int getHomeReplicaCount() {
+        return 3;
     }
 
     @BeforeEach
