@@ -12,6 +12,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,19 @@ class ArchitectureTest {
     @Test
     void openAdrAdapterNeedsNoServerCode() {
         forbidImports("openadr", List.of("core", "audit", "node")).check(CLASSES);
+    }
+
+    /** It discards what has ended, which one wrong clock must not decide. */
+    @Test
+    void openAdrDispatchReadsNoClock() {
+        noClasses()
+                .that()
+                .resideInAPackage("dev.troth.openadr..")
+                .should()
+                .callMethod(Instant.class, "now")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .check(CLASSES);
     }
 
     @Test

@@ -5,13 +5,13 @@ import static dev.troth.openadr.xml.Namespace.OADR;
 import static dev.troth.openadr.xml.Namespace.PYLD;
 
 import dev.troth.openadr.dispatch.Event;
+import dev.troth.openadr.dispatch.Opt;
 import dev.troth.openadr.dispatch.Reply;
 import dev.troth.openadr.dispatch.ResponseCode;
 import dev.troth.openadr.dispatch.VenSession;
 import dev.troth.openadr.xml.InvalidPayloadException;
 import dev.troth.openadr.xml.XmlElement;
 import dev.troth.protocol.json.InputErrors;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -32,8 +32,6 @@ final class VenEndpoint {
     private static final Reply OPT_SCHEDULE_REFUSAL = new Reply(
             ResponseCode.NOT_ALLOWED, "opt schedules are not supported; change the resource's capacity schedule");
 
-    private record Opt(String eventId, long modificationNumber, boolean optIn) {}
-
     private final VtnSettings settings;
     private final VenProfile ven;
     private final VenSession session;
@@ -45,24 +43,24 @@ final class VenEndpoint {
     }
 
     /** Throws {@link InvalidPayloadException}, or {@code ApiException} if the organization's log is unavailable. */
-    XmlElement handleMessage(XmlElement message, Instant now) {
+    XmlElement handleMessage(XmlElement message) {
         return switch (message.name()) {
             case "oadrQueryRegistration" -> createRegistration(message, Reply.OK, false);
             case "oadrCreatePartyRegistration" -> registerParty(message);
             case "oadrCancelPartyRegistration" ->
-                createReply("oadrCanceledPartyRegistration", message, checkVenId(message))
+                createReply("oadrCanceledPartyRegistration", message, checkRegistrationId(message))
                         .appendChildren(listRegistrationIds());
-            case "oadrPoll" -> serveIfOwnVenId(message, () -> poll(message, now));
+            case "oadrPoll" -> serveIfOwnVenId(message, () -> poll(message));
             case "oadrRequestEvent" -> {
                 XmlElement request = message.getChild(PYLD, "eiRequestEvent");
-                yield serveIfOwnVenId(request, () -> requestEvents(request, now));
+                yield serveIfOwnVenId(request, () -> requestEvents(request));
             }
             case "oadrCreatedEvent" -> {
                 XmlElement request = message.getChild(PYLD, "eiCreatedEvent");
                 yield serveIfOwnVenId(
-                        request, () -> createResponse(request.getChild(EI, "eiResponse"), recordAnswers(request, now)));
+                        request, () -> createResponse(request.getChild(EI, "eiResponse"), recordAnswers(request)));
             }
-            case "oadrCreateOpt" -> serveIfOwnVenId(message, () -> createOpt(message, now));
+            case "oadrCreateOpt" -> serveIfOwnVenId(message, () -> createOpt(message));
             case "oadrCancelOpt" -> createReply("oadrCanceledOpt", message, OPT_SCHEDULE_REFUSAL);
             case "oadrRegisterReport" -> acceptReport("oadrRegisteredReport", message);
             case "oadrUpdateReport" -> acceptReport("oadrUpdatedReport", message);
@@ -114,28 +112,28 @@ final class VenEndpoint {
         return List.of(EI.createElement("registrationID", ven.venId()), EI.createElement("venID", ven.venId()));
     }
 
-    private XmlElement poll(XmlElement request, Instant now) {
-        return session.pollEvents(now)
-                .map(events -> OADR.createElement("oadrDistributeEvent").appendChildren(encodeEvents(events, now)))
+    private XmlElement poll(XmlElement request) {
+        return session.pollEvents()
+                .map(events -> OADR.createElement("oadrDistributeEvent").appendChildren(encodeEvents(events)))
                 .orElseGet(() -> createResponse(request, Reply.OK));
     }
 
     /** Ignores replyLimit, because the VEN would take each event beyond it as cancelled. */
-    private XmlElement requestEvents(XmlElement request, Instant now) {
+    private XmlElement requestEvents(XmlElement request) {
         return createReply("oadrDistributeEvent", request, Reply.OK)
-                .appendChildren(encodeEvents(session.distributeEvents(now), now));
+                .appendChildren(encodeEvents(session.distributeEvents()));
     }
 
-    private List<XmlElement> encodeEvents(List<Event> events, Instant now) {
+    private List<XmlElement> encodeEvents(List<Event> events) {
         List<XmlElement> elements = new ArrayList<>();
         elements.add(PYLD.createElement("requestID", UUID.randomUUID().toString()));
         elements.add(EI.createElement("vtnID", settings.vtnId()));
-        events.forEach(event -> elements.add(EventXml.encodeEvent(event, ven, now)));
+        events.forEach(event -> elements.add(EventXml.encodeEvent(event, ven, session.getTime())));
         return elements;
     }
 
     /** Returns the first refusal. An answer with an error code is not logged: a decline could never be undone. */
-    private Reply recordAnswers(XmlElement request, Instant now) {
+    private Reply recordAnswers(XmlElement request) {
         if (reportsError(request.getChild(EI, "eiResponse"))) {
             return Reply.OK;
         }
@@ -144,12 +142,7 @@ final class VenEndpoint {
                 .filter(response -> !reportsError(response))
                 .map(VenEndpoint::parseOpt)
                 .toList();
-        Reply firstRefusal = Reply.OK;
-        for (Opt opt : opts) {
-            Reply reply = session.recordOpt(opt.eventId(), opt.modificationNumber(), opt.optIn(), now);
-            firstRefusal = firstRefusal.isOk() ? reply : firstRefusal;
-        }
-        return firstRefusal;
+        return session.recordOpts(opts);
     }
 
     private boolean reportsError(XmlElement response) {
@@ -165,13 +158,12 @@ final class VenEndpoint {
         return isError;
     }
 
-    private XmlElement createOpt(XmlElement request, Instant now) {
+    private XmlElement createOpt(XmlElement request) {
         XmlElement optId =
                 EI.createElement("optID", request.getChild(EI, "optID").text());
         Reply reply = OPT_SCHEDULE_REFUSAL;
         if (request.findChild(EI, "qualifiedEventID").isPresent()) {
-            Opt opt = parseOpt(request);
-            reply = session.recordOpt(opt.eventId(), opt.modificationNumber(), opt.optIn(), now);
+            reply = session.recordOpts(List.of(parseOpt(request)));
         }
         return createReply("oadrCreatedOpt", request, reply).appendChildren(List.of(optId));
     }
@@ -184,6 +176,16 @@ final class VenEndpoint {
     private XmlElement serveIfOwnVenId(XmlElement request, Supplier<XmlElement> handler) {
         Reply reply = checkVenId(request);
         return reply.isOk() ? handler.get() : createResponse(request, reply);
+    }
+
+    private Reply checkRegistrationId(XmlElement request) {
+        String registrationId = request.getOptionalText(EI, "registrationID");
+        return registrationId.isEmpty() || registrationId.equals(ven.venId())
+                ? checkVenId(request)
+                : new Reply(
+                        ResponseCode.INVALID_ID,
+                        "registrationID=" + InputErrors.quote(registrationId)
+                                + ", but this certificate has registrationID=" + ven.venId());
     }
 
     private Reply checkVenId(XmlElement request) {

@@ -1,20 +1,15 @@
 package dev.troth.openadr;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.troth.client.TrothClient;
 import dev.troth.ledger.key.TlsKeys;
 import dev.troth.openadr.dispatch.VenSession;
-import dev.troth.openadr.xml.InvalidPayloadException;
-import dev.troth.openadr.xml.Payloads;
-import dev.troth.openadr.xml.XmlElement;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.ClientAuth;
 import io.vertx.core.http.HttpHeaders;
@@ -27,12 +22,11 @@ import io.vertx.ext.web.handler.BodyHandler;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.X509KeyManager;
 import org.slf4j.Logger;
@@ -55,35 +49,30 @@ public final class VtnServer implements AutoCloseable {
             "TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA256",
             "TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA256");
 
-    /** One VEN's requests run one at a time. {@code permits} bounds those that wait. */
-    private record VenQueue(String venId, VenEndpoint endpoint, Semaphore permits) {}
-
-    private record HttpResult(int status, String contentType, Buffer body) {
-        static HttpResult createError(int status, String message) {
-            return new HttpResult(status, "text/plain; charset=utf-8", Buffer.buffer((message + "\n").getBytes(UTF_8)));
-        }
-    }
-
     private final Vertx vertx;
     private final VenCertificates certificates;
     private final Map<String, VenQueue> queuesByVenId = new HashMap<>();
 
-    private VtnServer(VtnSettings settings, TrothClient client) {
+    private VtnServer(VtnSettings settings, TrothClient client, Duration timeout) {
         certificates = new VenCertificates(settings.vens());
         for (VenProfile ven : settings.vens()) {
-            VenEndpoint endpoint =
-                    new VenEndpoint(settings, ven, new VenSession(client, ven.resourceId(), settings.stateDirectory()));
-            queuesByVenId.put(ven.venId(), new VenQueue(ven.venId(), endpoint, new Semaphore(MAX_REQUESTS_PER_VEN)));
+            var session = new VenSession(client, ven.resourceId(), ven.getSignalFormat(), settings.stateDirectory());
+            queuesByVenId.put(
+                    ven.venId(), new VenQueue(ven.venId(), new VenEndpoint(settings, ven, session), session, timeout));
         }
         vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     }
 
-    /** Returns once the port is bound. Throws {@link ApiException} if the configuration is invalid. */
-    public static VtnServer start(Path configFile, TrothClient client) {
+    /**
+     * Returns once the port is bound. Throws {@link ApiException} if the configuration is invalid.
+     *
+     * @param timeout the time from the arrival of a request until it gets HTTP 503
+     */
+    public static VtnServer start(Path configFile, TrothClient client, Duration timeout) {
         VtnSettings settings = VtnSettings.load(configFile, client);
-        VtnServer server = new VtnServer(settings, client);
+        VtnServer server = new VtnServer(settings, client, timeout);
         try {
             server.listen(settings);
         } catch (CompletionException e) {
@@ -91,6 +80,7 @@ public final class VtnServer implements AutoCloseable {
             throw InputErrors.create(configFile + ": cannot serve listen_address with tls_certificate_file and"
                     + " tls_key_file: " + requireNonNullElse(e.getCause(), e).getMessage());
         }
+        server.queuesByVenId.values().forEach(VenQueue::start);
         LOGGER.info(
                 "Started: port={} ven_count={}",
                 settings.listenAddress().port(),
@@ -101,6 +91,7 @@ public final class VtnServer implements AutoCloseable {
     @Override
     public void close() {
         vertx.close().await();
+        queuesByVenId.values().forEach(VenQueue::close);
     }
 
     private PemKeyCertOptions readKeyPair(VtnSettings settings) {
@@ -131,12 +122,14 @@ public final class VtnServer implements AutoCloseable {
         CIPHER_SUITES.forEach(options::addEnabledCipherSuite);
         Router router = Router.router(vertx);
         router.postWithRegex(SERVICE_PATH_PATTERN)
-                .handler(BodyHandler.create(false).setBodyLimit(Payloads.MAX_BYTES))
+                .handler(this::identifyVen)
+                .handler(this::readBody)
                 .handler(this::acceptRequest);
-        router.errorHandler(
-                413,
-                context -> sendResult(
-                        context, HttpResult.createError(413, "the body exceeds " + Payloads.MAX_BYTES + " bytes")));
+        router.errorHandler(413, context -> {
+            String message = "the body exceeds " + getQueue(context).getMaxBodyBytes() + " bytes";
+            LOGGER.warn("Refused a payload: ven_id={} {}", getQueue(context).getVenId(), message);
+            sendResult(context, HttpResult.createError(413, message));
+        });
         vertx.createHttpServer(options)
                 .requestHandler(router)
                 .listen(
@@ -147,7 +140,7 @@ public final class VtnServer implements AutoCloseable {
                 .join();
     }
 
-    private void acceptRequest(RoutingContext context) {
+    private void identifyVen(RoutingContext context) {
         VenProfile ven;
         try {
             // A connection or a resumed session can outlast its certificate, so each request checks it again.
@@ -157,40 +150,24 @@ public final class VtnServer implements AutoCloseable {
             sendResult(context, HttpResult.createError(403, e.toString()));
             return;
         }
-        VenQueue queue = requireNonNull(queuesByVenId.get(ven.venId()));
-        if (!queue.permits().tryAcquire()) {
-            sendResult(
-                    context, HttpResult.createError(503, MAX_REQUESTS_PER_VEN + " requests are already in progress"));
-            return;
-        }
-        byte[] body =
-                context.body().isEmpty() ? new byte[0] : context.body().buffer().getBytes();
-        Thread.startVirtualThread(() -> {
-            HttpResult result = processRequest(queue, body);
-            queue.permits().release();
-            sendResult(context, result);
-        });
+        context.put(VenQueue.class.getName(), queuesByVenId.get(ven.venId())).next();
     }
 
-    private static HttpResult processRequest(VenQueue queue, byte[] body) {
-        try {
-            XmlElement message = Payloads.parseMessage(body);
-            XmlElement response;
-            synchronized (queue) {
-                response = queue.endpoint().handleMessage(message, Instant.now());
-            }
-            return new HttpResult(200, "application/xml", Buffer.buffer(Payloads.serializeMessage(response)));
-        } catch (InvalidPayloadException e) {
-            LOGGER.warn("Refused a payload: ven_id={} {}", queue.venId(), e.getMessage());
-            return HttpResult.createError(406, String.valueOf(e.getMessage()));
-        } catch (ApiException e) {
-            // An HTTP error makes the VEN keep its events and retry; a partial list would cancel the missing ones.
-            LOGGER.warn("Cannot use the organization's log: ven_id={} {}", queue.venId(), e.getMessage());
-            return HttpResult.createError(503, "the organization's log is unavailable");
-        } catch (RuntimeException e) {
-            LOGGER.error("A request failed: ven_id={}", queue.venId(), e);
-            return HttpResult.createError(500, "internal error");
-        }
+    private void readBody(RoutingContext context) {
+        BodyHandler.create(false)
+                .setBodyLimit(getQueue(context).getMaxBodyBytes())
+                .handle(context);
+    }
+
+    private void acceptRequest(RoutingContext context) {
+        byte[] body =
+                context.body().isEmpty() ? new byte[0] : context.body().buffer().getBytes();
+        boolean isPoll = context.normalizedPath().endsWith("/OadrPoll");
+        var _ = getQueue(context).submitRequest(body, isPoll).thenAccept(result -> sendResult(context, result));
+    }
+
+    private static VenQueue getQueue(RoutingContext context) {
+        return requireNonNull(context.get(VenQueue.class.getName()));
     }
 
     private static void sendResult(RoutingContext context, HttpResult result) {

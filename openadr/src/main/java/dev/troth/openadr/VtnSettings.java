@@ -84,10 +84,15 @@ record VtnSettings(
 
     private static VenProfile createProfile(String prefix, VenConfig ven, Path configFile, TrothClient client) {
         Resource resource = readResource(prefix + "resource", ven.getResource(), client);
-        String product = resource.getTerms().getProduct();
+        String product = applyDefault(ven.getProduct(), resource.getTerms().getProduct());
         if (ven.getSign() == SignalSign.SIGNAL_SIGN_UNSPECIFIED && !product.equals(SHED_PRODUCT)) {
             throw InputErrors.create(
                     prefix + "sign is required, because " + resource.getId() + " has product=" + product);
+        }
+        // A resource's product can change, and a sign that was meant for the earlier one would reverse the dispatch.
+        if (ven.getProduct().isEmpty() && !product.equals(SHED_PRODUCT)) {
+            throw InputErrors.create(prefix + "product is required, because " + resource.getId() + " has product="
+                    + product + "; state the product that the sign is for");
         }
         if (Integer.compareUnsigned(ven.getSimpleLevel(), MAX_SIMPLE_LEVEL) > 0) {
             throw InputErrors.createMismatch(
@@ -105,6 +110,7 @@ record VtnSettings(
                 ven.getCertificateFilesList().stream()
                         .map(file -> readCertificate(prefix + "certificate_files", configFile.resolveSibling(file)))
                         .toList(),
+                product,
                 requireUri(prefix + "market_context", applyDefault(ven.getMarketContext(), "urn:troth:" + product)),
                 requireMatch(
                         prefix + "signal_name",

@@ -29,7 +29,7 @@ public final class OpenAdrCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         try (TrothClient client = connection.connect(null);
-                VtnServer _ = VtnServer.start(configFile, client)) {
+                VtnServer _ = VtnServer.start(configFile, client, connection.getTimeout())) {
             new CountDownLatch(1).await();
         }
         return ExitStatus.SUCCESS;

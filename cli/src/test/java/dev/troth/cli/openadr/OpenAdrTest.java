@@ -13,7 +13,6 @@ import dev.troth.cli.Main;
 import dev.troth.cli.openadr.TestVen.Response;
 import dev.troth.client.TrothClient;
 import dev.troth.client.TrothClientBuilder;
-import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterSpec;
@@ -23,6 +22,7 @@ import dev.troth.openadr.VtnServer;
 import dev.troth.openadr.xml.Payloads;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeTerms;
@@ -43,6 +43,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -58,7 +60,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class OpenAdrTest {
     private static final String ORGANIZATION = "org-01";
-    private static final List<String> RESOURCES = List.of("factory", "pump", "fleet", "idle", "line", "kiln", "mill");
+    private static final List<String> RESOURCES =
+            List.of("factory", "pump", "fleet", "idle", "line", "kiln", "mill", "press", "saw", "month", "battery");
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
     /** More than one page of the feed. */
     private static final int FLEET_EFFECT_COUNT = 1001;
 
@@ -78,7 +82,7 @@ class OpenAdrTest {
     void clearRounds(@TempDir Path temporaryDirectory) throws Exception {
         directory = temporaryDirectory;
         ports = PortRange.reserve(1);
-        temporaryCluster = TemporaryCluster.create(new ClusterSpec(1, List.of(3)).withRules(Rules.NEWEST));
+        temporaryCluster = TemporaryCluster.create(new ClusterSpec(1, List.of(3)));
         cluster = temporaryCluster.getCluster();
         BlockTimeFreeze.installAgent(cluster);
         cluster.start();
@@ -230,6 +234,75 @@ class OpenAdrTest {
     }
 
     @Test
+    void withholdsAnEffectOfAnotherProduct() throws Exception {
+        issueEffect("b1", "battery", 0);
+
+        startServer("battery", ", \"product\": \"absorb\", \"sign\": \"POSITIVE\"");
+        assertThat(ven.requestEvents("battery").listTexts("value")).isEmpty();
+
+        startServer("battery", "");
+        assertThat(ven.requestEvents("battery").listTexts("value")).containsExactly("-1.0");
+    }
+
+    @Test
+    void withholdsAnEffectWhoseOutcomeCannotBeVerified() throws Exception {
+        issueEffect("s1", "saw", 0);
+        try (TrothClient client = createClientBuilder()
+                .setFederation(Federation.getDefaultInstance())
+                .build()) {
+            server = VtnServer.start(writeConfig(describeVen("saw", "")), client, TIMEOUT);
+
+            assertThat(ven.requestEvents("saw").listTexts("eventID")).isEmpty();
+        }
+
+        startServer("saw", "");
+        assertThat(ven.requestEvents("saw").listTexts("eventID")).containsExactly(toId("s1"));
+    }
+
+    @Test
+    void refusesARepeatedOptInAfterADeclineThroughTheApi() throws Exception {
+        issueEffect("press", "press", 0);
+        startServer("press", "");
+        ven.poll("press");
+        assertThat(ven.answerEvent("press", toId("press"), 0, "optIn", 200).getCode())
+                .isEqualTo(200);
+
+        declineEffect("press");
+
+        assertThat(ven.answerEvent("press", toId("press"), 0, "optIn", 200).getCode())
+                .isEqualTo(451);
+    }
+
+    @Test
+    void acceptsAnAnswerToEveryEventOfALargeDistribution() throws Exception {
+        int eventCount = 600;
+        try (var _ = BlockTimeFreeze.begin(cluster);
+                var executor = Executors.newFixedThreadPool(32)) {
+            long deadlineMillis = System.currentTimeMillis() + 1_000;
+            IntStream.range(0, eventCount)
+                    .mapToObj(index -> CompletableFuture.runAsync(
+                            () -> {
+                                openRound("slot" + index, deadlineMillis, 3600L * index, 1);
+                                await(admin.submitPledge(createPledge("slot" + index, "slot" + index, "month", 1)));
+                            },
+                            executor))
+                    .toList()
+                    .forEach(TrothClient::await);
+        }
+        IntStream.range(0, eventCount).forEach(index -> await(admin.awaitOutcome(toId("slot" + index))));
+        startServer("month", "");
+        assertThat(ven.requestEvents("month").listTexts("eventID")).hasSize(eventCount);
+
+        // White space stands in for the other answers, which would each take a block.
+        ven.optOut("month", " ".repeat(Payloads.MAX_BYTES) + """
+                <ei:qualifiedEventID><ei:eventID>org-01:slot0</ei:eventID>
+                <ei:modificationNumber>0</ei:modificationNumber></ei:qualifiedEventID>
+                """);
+
+        assertThat(getResponse("slot0", "slot0")).isEqualTo(EFFECT_RESPONSE_DECLINED);
+    }
+
+    @Test
     void readsWholeFeedBeforeFirstDistribution() throws Exception {
         startServer("fleet", "");
 
@@ -240,8 +313,24 @@ class OpenAdrTest {
     void distributesNothingWithoutQuorum() throws Exception {
         try (TrothClient client =
                 createClientBuilder().setTimeout(Duration.ofSeconds(3)).build()) {
-            server = VtnServer.start(writeConfig(describeVen("idle", "")), client);
+            server = VtnServer.start(writeConfig(describeVen("idle", "")), client, TIMEOUT);
             assertThat(ven.poll("idle").getMessageName()).isEqualTo("oadrDistributeEvent");
+            cluster.stop(cluster.getReplicas().subList(1, 3));
+            try {
+                String poll = TestVen.createPayload("oadrPoll", "<ei:venID>idle</ei:venID>");
+                assertThat(ven.post("OadrPoll", poll).statusCode()).isEqualTo(503);
+            } finally {
+                cluster.start();
+            }
+        }
+    }
+
+    /** The client's own timeout is longer than the test's, so only the request's timeout can end the wait. */
+    @Test
+    void timesARequestFromItsArrival() throws Exception {
+        try (TrothClient client =
+                createClientBuilder().setTimeout(Duration.ofMinutes(10)).build()) {
+            server = VtnServer.start(writeConfig(describeVen("idle", "")), client, Duration.ofSeconds(1));
             cluster.stop(cluster.getReplicas().subList(1, 3));
             try {
                 String poll = TestVen.createPayload("oadrPoll", "<ei:venID>idle</ei:venID>");
@@ -272,6 +361,12 @@ class OpenAdrTest {
                 .allMatch(response -> response.getCode() == 200)
                 .extracting(Response::getMessageName)
                 .containsExactly("oadrRegisteredReport", "oadrUpdatedReport", "oadrCanceledPartyRegistration");
+        assertThat(ven.sendMessage(
+                                "EiRegisterParty",
+                                "oadrCancelPartyRegistration",
+                                requestId + "<ei:registrationID>other</ei:registrationID>")
+                        .getCode())
+                .isEqualTo(452);
         assertThat(ven.sendMessage("EiOpt", "oadrCancelOpt", requestId + "<ei:optID/><ei:venID>idle</ei:venID>")
                         .getCode())
                 .isEqualTo(451);
@@ -288,7 +383,8 @@ class OpenAdrTest {
         server = VtnServer.start(
                 writeConfig(describeVen("idle", "") + ", "
                         + describeVen("factory", "").replace("ven.pem", "expired.pem")),
-                admin);
+                admin,
+                TIMEOUT);
         X509Bundle sameSubject = new CertificateBuilder().subject("CN=ven").buildIssuedBy(authority);
 
         for (X509Bundle identity : new X509Bundle[] {null, sameSubject, expired}) {
@@ -323,6 +419,7 @@ class OpenAdrTest {
             {"resource": "org-01:pump", "certificate_files": ["vtn.key"]}     | cannot read a certificate
             {"resource": "org-01:pump", "simple_level": 4}                    | vens[1].simple_level must be from 1 to 3
             {"resource": "org-01:heater", "certificate_files": ["vtn.pem"]}   | vens[1].sign is required
+            {"resource": "org-01:heater", "sign": "NEGATIVE"}                 | vens[1].product is required
             """)
     void namesInvalidConfigurationField(String secondVen, String expectedMessage) throws Exception {
         Path configFile = writeConfig(describeVen("idle", "") + ", " + secondVen);
@@ -345,7 +442,8 @@ class OpenAdrTest {
         Path config = writeConfig(describeVen("idle", ""));
         Files.writeString(config, Files.readString(config).replace("vtn.pem", "ven.pem"));
 
-        assertThatThrownBy(() -> VtnServer.start(config, admin)).hasMessageContaining("vtn.key is not the key of");
+        assertThatThrownBy(() -> VtnServer.start(config, admin, TIMEOUT))
+                .hasMessageContaining("vtn.key is not the key of");
     }
 
     @Test
@@ -354,14 +452,16 @@ class OpenAdrTest {
         Files.writeString(
                 config, Files.readString(config).replace("\"vens\"", "\"state_directory\": \"vtn.pem\", \"vens\""));
 
-        assertThatThrownBy(() -> VtnServer.start(config, admin)).hasMessageContaining("state_directory: cannot write");
+        assertThatThrownBy(() -> VtnServer.start(config, admin, TIMEOUT))
+                .hasMessageContaining("state_directory: cannot write");
     }
 
     /** Replaces a running server, as a restart does. */
     private void startServer(String resourceName, String moreFields) throws Exception {
         stopServer();
         createVen();
-        server = VtnServer.start(writeConfig(describeVen(resourceName, moreFields)), admin.withToken(agentToken));
+        server = VtnServer.start(
+                writeConfig(describeVen(resourceName, moreFields)), admin.withToken(agentToken), TIMEOUT);
     }
 
     private static String describeVen(String resourceName, String moreFields) {
@@ -419,9 +519,13 @@ class OpenAdrTest {
     }
 
     private void issueEffect(String name, long offsetSeconds) {
+        issueEffect(name, "mill", offsetSeconds);
+    }
+
+    private void issueEffect(String name, String resourceName, long offsetSeconds) {
         try (var _ = BlockTimeFreeze.begin(cluster)) {
             openRound(name, System.currentTimeMillis() + 4_000, offsetSeconds, 1);
-            await(admin.submitPledge(createPledge(name, name, "mill", 1)));
+            await(admin.submitPledge(createPledge(name, name, resourceName, 1)));
         }
         await(admin.awaitOutcome(toId(name)));
     }

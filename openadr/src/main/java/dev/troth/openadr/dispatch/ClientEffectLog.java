@@ -13,15 +13,18 @@ import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,17 +49,40 @@ final class ClientEffectLog implements EffectLog {
 
     private final TrothClient client;
     private final String resourceId;
+    private final String product;
     private final Map<String, CertifiedEffect> effectsById = new LinkedHashMap<>();
     private final Map<String, EffectResponse> responsesById = new HashMap<>();
     /** The changes that the feed has shown. Under rules version 1 it has no declines. */
     private final Set<Change> history = new LinkedHashSet<>();
 
+    private final Map<String, String> withholdingCausesById = new LinkedHashMap<>();
+    /** The withheld effects whose outcome could not be verified. Each snapshot tries again. */
+    private final Map<String, Effect> unverifiedEffectsById = new LinkedHashMap<>();
+
     private String cursor = "";
     private Instant lastExpiredEnd = Instant.EPOCH;
 
-    ClientEffectLog(TrothClient client, String resourceId) {
+    ClientEffectLog(TrothClient client, String resourceId, String product) {
+        this.product = product;
         this.client = client;
         this.resourceId = resourceId;
+    }
+
+    @Override
+    public Instant readTime() {
+        ReplicaStatus status = await(client.getStatus());
+        if (status.getClockTimeMillis() == 0) {
+            // Any replica answers a status request. A linearizable read moves the client to one with a quorum.
+            await(client.getResource(GetResourceRequest.newBuilder()
+                    .setName(Identifiers.getName(resourceId))
+                    .build()));
+            status = await(client.getStatus());
+        }
+        if (status.getClockTimeMillis() == 0) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE, status.getReplicaId() + " does not know the organization's time");
+        }
+        return Instant.ofEpochMilli(Math.max(status.getClockTimeMillis(), status.getBlockTimeMillis()));
     }
 
     @Override
@@ -70,15 +96,35 @@ final class ClientEffectLog implements EffectLog {
             }
         }
         history.removeIf(change -> !effectsById.containsKey(change.effect().id()));
+        certifyEffects(List.copyOf(unverifiedEffectsById.values()));
         // Reading the feed again after a decline makes the snapshot a prefix of the log, which PastEvents can replay.
         do {
             readFeed(expiryThreshold);
         } while (refreshResponses(now));
-        Set<Change> changes = new LinkedHashSet<>(history);
+        // An effect that was verified late keeps its position in the feed.
+        Set<Change> changes = history.stream()
+                .map(change -> new Change(
+                        requireNonNull(effectsById.get(change.effect().id())), change.isDecline()))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
         effectsById.values().stream()
                 .filter(effect -> isDeclined(effect.id()))
                 .forEach(effect -> changes.add(new Change(effect, true)));
+        changes.removeIf(change -> isWithheld(change.effect().id()));
         return new EffectSnapshot(List.copyOf(changes), lastExpiredEnd);
+    }
+
+    @Override
+    public Map<CertifiedEffect, String> listWithheldEffects() {
+        return withholdingCausesById.entrySet().stream()
+                .filter(entry -> isWithheld(entry.getKey()))
+                .collect(Collectors.toMap(
+                        entry -> requireNonNull(effectsById.get(entry.getKey())), Map.Entry::getValue));
+    }
+
+    @Override
+    public boolean isAnswered(String effectId) {
+        return responsesById.getOrDefault(effectId, EffectResponse.EFFECT_RESPONSE_UNSPECIFIED)
+                != EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
     }
 
     @Override
@@ -134,7 +180,6 @@ final class ClientEffectLog implements EffectLog {
         }
     }
 
-    /** Reads each round once, and all of them concurrently. The client verifies the home's signatures on an outcome. */
     private void addEffects(List<Effect> effects, Instant expiryThreshold) {
         List<Effect> newEffects = new ArrayList<>();
         for (Effect effect : effects) {
@@ -145,6 +190,11 @@ final class ClientEffectLog implements EffectLog {
                 newEffects.add(effect);
             }
         }
+        certifyEffects(newEffects);
+    }
+
+    /** Reads each round once, and all of them concurrently. The client verifies the home's signatures on an outcome. */
+    private void certifyEffects(List<Effect> newEffects) {
         Map<String, CompletableFuture<Round>> roundsById = newEffects.stream()
                 .map(Effect::getRoundId)
                 .distinct()
@@ -155,19 +205,43 @@ final class ClientEffectLog implements EffectLog {
                                 .setLimit(1)
                                 .build())));
         for (Effect effect : newEffects) {
-            Round round = await(requireNonNull(roundsById.get(effect.getRoundId())));
+            Round round = awaitRound(effect, requireNonNull(roundsById.get(effect.getRoundId())));
             CertifiedEffect certified = createCertifiedEffect(effect, round);
             effectsById.put(effect.getId(), certified);
             history.add(new Change(certified, false));
         }
     }
 
-    private static CertifiedEffect createCertifiedEffect(Effect effect, Round round) {
+    /** Withholds the effect if it cannot be sent. Returns an empty round if the outcome cannot be verified. */
+    private Round awaitRound(Effect effect, CompletableFuture<Round> response) {
+        Round round;
+        try {
+            round = await(response);
+        } catch (ApiException e) {
+            if (e.getError().getRetryable()) {
+                throw e;
+            }
+            unverifiedEffectsById.put(effect.getId(), effect);
+            withholdingCausesById.put(effect.getId(), e.getError().getMessage());
+            return Round.getDefaultInstance();
+        }
         if (round.getStatus() != RoundStatus.ROUND_STATUS_FINALIZED) {
             throw ApiErrors.createException(
                     ErrorCode.ERROR_CODE_INTERNAL,
                     "round_id=" + round.getId() + " has an effect, but its status is " + round.getStatus());
         }
+        unverifiedEffectsById.remove(effect.getId());
+        withholdingCausesById.remove(effect.getId());
+        if (!round.getTerms().getProduct().equals(product)) {
+            withholdingCausesById.put(
+                    effect.getId(),
+                    "it has product=" + round.getTerms().getProduct() + ", but the VEN's sign is for product="
+                            + product);
+        }
+        return round;
+    }
+
+    private static CertifiedEffect createCertifiedEffect(Effect effect, Round round) {
         return new CertifiedEffect(
                 effect.getId(),
                 effect.getRoundId(),
@@ -186,7 +260,8 @@ final class ClientEffectLog implements EffectLog {
         Map<String, CompletableFuture<Pledge>> pledgesById = new LinkedHashMap<>();
         for (CertifiedEffect effect : effectsById.values()) {
             boolean mayChange = effect.end().isAfter(now) && !isDeclined(effect.id());
-            if (mayChange || !responsesById.containsKey(effect.id())) {
+            if ((mayChange || !responsesById.containsKey(effect.id()))
+                    && !unverifiedEffectsById.containsKey(effect.id())) {
                 pledgesById.put(
                         effect.id(),
                         client.getPledge(GetPledgeRequest.newBuilder()
@@ -206,6 +281,10 @@ final class ClientEffectLog implements EffectLog {
         return pledgesById.keySet().stream().anyMatch(this::isDeclined);
     }
 
+    private boolean isWithheld(String effectId) {
+        return withholdingCausesById.containsKey(effectId) && !isDeclined(effectId);
+    }
+
     private boolean isDeclined(String effectId) {
         return responsesById.get(effectId) == EffectResponse.EFFECT_RESPONSE_DECLINED;
     }
@@ -213,6 +292,8 @@ final class ClientEffectLog implements EffectLog {
     private void expireEffect(String effectId, Instant end) {
         effectsById.remove(effectId);
         responsesById.remove(effectId);
+        withholdingCausesById.remove(effectId);
+        unverifiedEffectsById.remove(effectId);
         lastExpiredEnd = Collections.max(List.of(lastExpiredEnd, end));
     }
 

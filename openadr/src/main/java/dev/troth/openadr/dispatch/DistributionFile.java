@@ -26,45 +26,46 @@ import org.slf4j.LoggerFactory;
 final class DistributionFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributionFile.class);
 
+    /** {@code position} is the {@link EffectSnapshot#getPosition} that {@code events} reflect. */
+    record Contents(List<Event> events, String position, SignalFormat format, List<Event> pendingOptOuts) {}
+
     private final Path directory;
     private final String fileName;
-    private List<Event> storedEvents = List.of();
-    private String storedPosition = "";
+    private Contents storedContents = new Contents(List.of(), "", SignalFormat.UNKNOWN, List.of());
 
     DistributionFile(Path directory, String resourceId) {
         this.directory = directory;
         this.fileName = Identifiers.getName(resourceId) + ".json";
     }
 
-    List<Event> readEvents() {
+    Contents readContents() {
         Path file = directory.resolve(fileName);
         try {
             if (Files.exists(file)) {
                 var stored = Json.readFile(file, VenDistribution.newBuilder());
-                storedPosition = stored.getPosition();
-                storedEvents = stored.getEventsList().stream()
-                        .filter(event -> event.getEffectsCount() > 0)
-                        .map(DistributionFile::decodeEvent)
-                        .toList();
+                storedContents = new Contents(
+                        decodeEvents(stored.getEventsList()),
+                        stored.getPosition(),
+                        new SignalFormat(stored.getProduct(), stored.getSignalSettings()),
+                        decodeEvents(stored.getPendingOptOutsList()));
             }
         } catch (ApiException e) {
             LOGGER.error("Cannot read the last distribution, so it is derived from the log: {}", e.getMessage());
         }
-        return storedEvents;
+        return storedContents;
     }
 
-    /** Returns the {@link EffectSnapshot#getPosition} that {@link #readEvents} found. */
-    String getPosition() {
-        return storedPosition;
-    }
-
-    /** Writes only if the arguments differ from the stored ones, so the next call repeats a failed write. */
-    void writeEvents(List<Event> events, String position) {
-        if (events.equals(storedEvents) && position.equals(storedPosition)) {
+    /** Writes only if {@code contents} differ from the stored ones, so the next call repeats a failed write. */
+    void writeContents(Contents contents) {
+        if (contents.equals(storedContents)) {
             return;
         }
-        VenDistribution.Builder distribution = VenDistribution.newBuilder().setPosition(position);
-        events.forEach(event -> distribution.addEvents(encodeEvent(event)));
+        VenDistribution.Builder distribution = VenDistribution.newBuilder()
+                .setPosition(contents.position())
+                .setProduct(contents.format().product())
+                .setSignalSettings(contents.format().settings());
+        contents.events().forEach(event -> distribution.addEvents(encodeEvent(event)));
+        contents.pendingOptOuts().forEach(event -> distribution.addPendingOptOuts(encodeEvent(event)));
         String temporaryName = fileName + ".tmp";
         try {
             Disk disk = new LocalDisk(directory);
@@ -72,8 +73,7 @@ final class DistributionFile {
                     directory.resolve(temporaryName), Json.printUtf8(distribution), CREATE, TRUNCATE_EXISTING, SYNC);
             disk.rename(temporaryName, fileName);
             disk.syncDirectory();
-            storedEvents = events;
-            storedPosition = position;
+            storedContents = contents;
         } catch (IOException | UncheckedIOException e) {
             LOGGER.error("Cannot store the distribution: file={} {}", directory.resolve(fileName), e.toString());
         }
@@ -95,6 +95,13 @@ final class DistributionFile {
                     .setOutcomeHeaderHash(effect.outcomeHeaderHash()));
         }
         return encoded;
+    }
+
+    private static List<Event> decodeEvents(List<VenDistribution.Event> events) {
+        return events.stream()
+                .filter(event -> event.getEffectsCount() > 0)
+                .map(DistributionFile::decodeEvent)
+                .toList();
     }
 
     private static Event decodeEvent(VenDistribution.Event event) {

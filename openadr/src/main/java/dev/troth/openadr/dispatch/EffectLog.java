@@ -2,14 +2,25 @@ package dev.troth.openadr.dispatch;
 
 import dev.troth.proto.EffectResponse;
 import java.time.Instant;
+import java.util.Map;
 
 /** One resource's effects in its organization's log. A method that cannot reach the log throws {@code ApiException}. */
 interface EffectLog {
+    /** Returns the time by the majority of the organization's clocks, which no single wrong clock can move. */
+    Instant readTime();
+
     /**
      * Reflects every effect and every decline of a current effect that was certified before this call. It first declines
      * each current effect that has lost its condition, because a VEN cannot be told anything but to deliver or not.
      */
     EffectSnapshot readSnapshot(Instant now);
 
+    /** Returns the undeclined effects that the last snapshot left out because they cannot be sent, each with the cause. */
+    Map<CertifiedEffect, String> listWithheldEffects();
+
+    /** Returns whether a response was logged, as of the last snapshot or {@link #recordResponse}. */
+    boolean isAnswered(String effectId);
+
+    /** Writes nothing if the last snapshot had this response already. */
     void recordResponse(String effectId, EffectResponse response, String reason);
 }

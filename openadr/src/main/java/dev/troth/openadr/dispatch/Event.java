@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An OpenADR event.
@@ -45,12 +46,11 @@ public record Event(String id, long modificationNumber, boolean cancelled, List<
         return intervals;
     }
 
-    /**
-     * No two cancellations of an event may have the same modification number, because OpenLEADR answers the second by
-     * opting out of every event in the distribution. The clock keeps them distinct after an old {@link
-     * DistributionFile} is restored.
-     */
-    Event toCancelled(Instant now) {
-        return new Event(id, Math.max(modificationNumber + 1, now.getEpochSecond()), true, effects);
+    Event withModificationNumber(long number) {
+        return new Event(id, number, cancelled, effects);
+    }
+
+    boolean hasContentOf(@Nullable Event other) {
+        return other != null && cancelled == other.cancelled && effects.equals(other.effects);
     }
 }

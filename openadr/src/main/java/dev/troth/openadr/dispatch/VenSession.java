@@ -3,16 +3,24 @@ package dev.troth.openadr.dispatch;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What one VEN has been sent. Not thread-safe. After a restart the VEN receives the same events again. A method throws
@@ -22,41 +30,82 @@ public final class VenSession {
     /** HTTP does not tell a server whether its response arrived, so an unchanged distribution is repeated. */
     static final Duration RESEND_INTERVAL = Duration.ofSeconds(15);
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(VenSession.class);
+
     private final EffectLog log;
     private final DistributionFile distributionFile;
-    /** Excludes the cancellations that the VEN has answered. */
-    private List<Event> lastDistribution;
+    private final SignalFormat format;
+    private final ModificationNumbers numbers = new ModificationNumbers();
+    /** The events whose optOut has arrived and is not yet logged. */
+    private final SequencedSet<Event> pendingOptOuts;
+    /** By id. Excludes the cancellations that the VEN has answered. */
+    private Map<String, Event> lastDistribution;
 
     private Instant lastDistributionTime = Instant.EPOCH;
     /** The position in the history that {@link #lastDistribution} reflects. */
     private String position;
 
+    private SignalFormat sentFormat;
     private String lastReadPosition = "";
+    private Set<String> lastReadIds = Set.of();
+    private Instant now = Instant.EPOCH;
     private boolean hasDerivedPastEvents;
+    private volatile int maxEventCount;
 
-    public VenSession(TrothClient client, String resourceId, Path stateDirectory) {
-        this(new ClientEffectLog(client, resourceId), new DistributionFile(stateDirectory, resourceId));
+    public VenSession(TrothClient client, String resourceId, SignalFormat format, Path stateDirectory) {
+        this(
+                new ClientEffectLog(client, resourceId, format.product()),
+                new DistributionFile(stateDirectory, resourceId),
+                format);
     }
 
-    VenSession(EffectLog log, DistributionFile distributionFile) {
+    VenSession(EffectLog log, DistributionFile distributionFile, SignalFormat format) {
         this.log = log;
         this.distributionFile = distributionFile;
-        this.lastDistribution = distributionFile.readEvents();
-        this.position = distributionFile.getPosition();
+        this.format = format;
+        DistributionFile.Contents stored = distributionFile.readContents();
+        this.lastDistribution = indexById(stored.events());
+        this.position = stored.position();
+        this.sentFormat = stored.format();
+        this.pendingOptOuts = new LinkedHashSet<>(stored.pendingOptOuts());
+        this.maxEventCount = lastDistribution.size();
+        if (!sentFormat.equals(SignalFormat.UNKNOWN) && !sentFormat.product().equals(format.product())) {
+            requireNoSentEvent();
+        }
+    }
+
+    /** Returns the organization's time at the last read. */
+    public Instant getTime() {
+        return now;
+    }
+
+    /** Returns the most events that the VEN may have to answer at once. Any thread may call it. */
+    public int getMaxEventCount() {
+        return maxEventCount;
+    }
+
+    /** Does what must not wait for the VEN's next request: the first read, and logging an optOut after a failure. */
+    public void completePendingWork() {
+        if (!hasDerivedPastEvents || !pendingOptOuts.isEmpty()) {
+            var _ = readCurrentEvents();
+        }
     }
 
     /** Returns all current events. The VEN treats one that is omitted as cancelled. */
-    public List<Event> distributeEvents(Instant now) {
-        return createDistribution(readCurrentEvents(now), now);
+    public List<Event> distributeEvents() {
+        return createDistribution(readCurrentEvents());
     }
 
     /** As {@link #distributeEvents}, or empty if the VEN has recently been sent the same distribution. */
-    public Optional<List<Event>> pollEvents(Instant now) {
-        List<Event> currentEvents = readCurrentEvents(now);
+    public Optional<List<Event>> pollEvents() {
+        Map<String, Event> currentEvents = readCurrentEvents();
         boolean isRecent = Duration.between(lastDistributionTime, now).abs().compareTo(RESEND_INTERVAL) < 0;
-        return isRecent && currentEvents.equals(listSentEvents(now))
+        List<Event> sentEvents = listSentEvents();
+        return isRecent
+                        && sentEvents.size() == currentEvents.size()
+                        && sentEvents.stream().allMatch(sent -> sent.hasContentOf(currentEvents.get(sent.id())))
                 ? Optional.empty()
-                : Optional.of(createDistribution(currentEvents, now));
+                : Optional.of(createDistribution(currentEvents));
     }
 
     /** Makes the next poll return all events, for a VEN that may have lost them. */
@@ -64,33 +113,55 @@ public final class VenSession {
         lastDistributionTime = Instant.EPOCH;
     }
 
-    /** Logs the answer for each effect that has not ended, among those in this version of the event. */
-    public Reply recordOpt(String eventId, long modificationNumber, boolean optIn, Instant now) {
-        Optional<Event> answered = findEvent(lastDistribution, eventId)
-                .filter(event -> event.modificationNumber() == modificationNumber)
-                .or(() -> findEvent(readCurrentEvents(now), eventId));
-        if (answered.isEmpty()) {
-            return new Reply(ResponseCode.INVALID_ID, "eventID=" + InputErrors.quote(eventId) + " is not current");
+    /**
+     * Logs each answer for the effects that have not ended, among those in its version of the event. Returns the first
+     * refusal.
+     */
+    public Reply recordOpts(List<Opt> opts) {
+        // A VEN may never repeat an optOut, so it is stored before anything can fail.
+        for (Opt opt : opts) {
+            findSentEvent(opt)
+                    .filter(event -> !opt.optIn() && !event.cancelled())
+                    .ifPresent(pendingOptOuts::add);
         }
-        Event event = answered.get();
-        if (event.modificationNumber() != modificationNumber) {
+        storeState();
+        Map<String, Event> currentEvents = readCurrentEvents();
+        Reply firstRefusal = Reply.OK;
+        for (Opt opt : opts) {
+            Reply reply = recordOpt(opt, currentEvents);
+            firstRefusal = firstRefusal.isOk() ? reply : firstRefusal;
+        }
+        storeState();
+        return firstRefusal;
+    }
+
+    private Reply recordOpt(Opt opt, Map<String, Event> currentEvents) {
+        Optional<Event> sent = findSentEvent(opt);
+        Event event = sent.orElse(currentEvents.get(opt.eventId()));
+        if (event == null) {
+            return new Reply(
+                    ResponseCode.INVALID_ID, "eventID=" + InputErrors.quote(opt.eventId()) + " is not current");
+        }
+        if (sent.isEmpty() && event.modificationNumber() != opt.modificationNumber()) {
             scheduleResend();
             return new Reply(
                     ResponseCode.OUT_OF_SEQUENCE,
-                    "modificationNumber=" + modificationNumber + ", but " + eventId + " is at "
-                            + event.modificationNumber());
+                    "modificationNumber=" + opt.modificationNumber() + " of " + event.id() + " is not current");
         }
         if (event.cancelled()) {
-            lastDistribution = lastDistribution.stream()
-                    .filter(sent -> !sent.id().equals(eventId))
-                    .toList();
-            distributionFile.writeEvents(lastDistribution, position);
+            lastDistribution.remove(event.id());
             return Reply.OK;
         }
-        return recordResponses(event, optIn, now);
+        return recordResponses(event, opt.optIn());
     }
 
-    private Reply recordResponses(Event event, boolean optIn, Instant now) {
+    private Optional<Event> findSentEvent(Opt opt) {
+        return Optional.ofNullable(lastDistribution.get(opt.eventId()))
+                .filter(sent -> numbers.denotesContent(opt.modificationNumber(), sent))
+                .map(sent -> sent.withModificationNumber(opt.modificationNumber()));
+    }
+
+    private Reply recordResponses(Event event, boolean optIn) {
         EffectResponse response =
                 optIn ? EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED : EffectResponse.EFFECT_RESPONSE_DECLINED;
         String reason = "OpenADR " + (optIn ? "optIn" : "optOut") + " to eventID=" + event.id() + " modificationNumber="
@@ -111,54 +182,127 @@ public final class VenSession {
         return reply;
     }
 
-    private List<Event> readCurrentEvents(Instant now) {
+    /** Returns the events by id, ordered by start, with the numbers that derive from the log. */
+    private Map<String, Event> readCurrentEvents() {
+        now = log.readTime();
+        while (!pendingOptOuts.isEmpty()) {
+            var _ = recordResponses(pendingOptOuts.getFirst(), false);
+            pendingOptOuts.removeFirst();
+        }
+        storeState();
         EffectSnapshot snapshot = log.readSnapshot(now);
-        List<Event> currentEvents = EventSchedule.computeEvents(snapshot, now);
+        // The read may have waited for a quorum.
+        now = log.readTime();
+        Map<String, Event> events = indexById(EventSchedule.computeEvents(snapshot, Instant.MIN));
+        lastReadIds = Set.copyOf(events.keySet());
+        lastReadPosition = snapshot.getPosition();
+        events.values().removeIf(event -> !event.getEnd().isAfter(now));
         if (!hasDerivedPastEvents) {
-            addPastEvents(snapshot, currentEvents, now);
+            addPastEvents(snapshot, events);
+            numbers.setExistingIds(lastReadIds);
             hasDerivedPastEvents = true;
         }
-        lastReadPosition = snapshot.getPosition();
-        return currentEvents;
+        return events;
     }
 
     /** The file may be lost or old, so any event since its position may have been sent. */
-    private void addPastEvents(EffectSnapshot snapshot, List<Event> currentEvents, Instant now) {
-        Map<String, Event> eventsById = new LinkedHashMap<>();
-        lastDistribution.forEach(event -> eventsById.put(event.id(), event));
-        currentEvents.forEach(event -> eventsById.putIfAbsent(event.id(), event));
+    private void addPastEvents(EffectSnapshot snapshot, Map<String, Event> currentEvents) {
+        currentEvents.forEach(lastDistribution::putIfAbsent);
         for (Event past : PastEvents.listCancellations(snapshot, position, now)) {
-            if (findEvent(currentEvents, past.id()).isEmpty()) {
-                eventsById.merge(
-                        past.id(), past, (stored, _) -> past.getEnd().isAfter(stored.getEnd()) ? past : stored);
+            if (!currentEvents.containsKey(past.id())) {
+                lastDistribution.merge(
+                        past.id(),
+                        past,
+                        (stored, _) -> past.getEnd().isAfter(stored.getEnd())
+                                ? past.withModificationNumber(stored.modificationNumber())
+                                : stored);
             }
         }
-        lastDistribution = List.copyOf(eventsById.values());
+        maxEventCount = Math.max(maxEventCount, lastDistribution.size());
     }
 
     /** Lists a cancellation until the VEN answers it, because some VENs ignore an omission. */
-    private List<Event> createDistribution(List<Event> currentEvents, Instant now) {
-        List<Event> distribution = new ArrayList<>();
-        for (Event sent : listSentEvents(now)) {
-            if (findEvent(currentEvents, sent.id()).isEmpty()) {
-                distribution.add(sent.toCancelled(now));
-            }
-        }
-        distribution.addAll(currentEvents);
-        lastDistribution = List.copyOf(distribution);
+    private List<Event> createDistribution(Map<String, Event> currentEvents) {
+        log.listWithheldEffects().forEach(this::reportWithheldEffect);
+        List<Event> cancellations = listSentEvents().stream()
+                .filter(sent -> !currentEvents.containsKey(sent.id()))
+                .map(sent -> numbers.numberCancellation(sent, now))
+                .toList();
+        List<Event> distribution = new ArrayList<>(cancellations);
+        currentEvents.values().forEach(event -> distribution.add(numberEvent(event)));
+        // OpenADR lists active events first. One that replaces a cancelled event must still follow that cancellation.
+        distribution.sort(Comparator.comparing(event -> event.cancelled()
+                || event.getStart().isAfter(now)
+                || cancellations.stream()
+                        .anyMatch(cancelled -> cancelled.getStart().isBefore(event.getEnd()))));
+        numbers.setExistingIds(lastReadIds);
+        lastDistribution = indexById(distribution);
         lastDistributionTime = now;
         position = lastReadPosition;
-        distributionFile.writeEvents(lastDistribution, position);
-        return lastDistribution;
+        sentFormat = format;
+        maxEventCount = Math.max(maxEventCount, distribution.size());
+        storeState();
+        return List.copyOf(distribution);
     }
 
-    private List<Event> listSentEvents(Instant now) {
-        return lastDistribution.stream()
+    private Event numberEvent(Event derived) {
+        Event sent = lastDistribution.get(derived.id());
+        boolean mayHaveOtherFormat = !sentFormat.equals(format)
+                && (!sentFormat.equals(SignalFormat.UNKNOWN)
+                        || derived.effects().stream().anyMatch(effect -> log.isAnswered(effect.id())));
+        if (sent == null || !sent.hasContentOf(derived) || mayHaveOtherFormat) {
+            return numbers.numberChange(derived, sent, now);
+        }
+        boolean isAnswered =
+                sent.effects().stream().allMatch(effect -> !effect.end().isAfter(now) || log.isAnswered(effect.id()));
+        return numbers.numberRepeat(sent, isAnswered, now);
+    }
+
+    /** The pledges that rest on a withheld effect must learn that it is not delivered, so it is declined when it is due. */
+    private void reportWithheldEffect(CertifiedEffect effect, String cause) {
+        if (!effect.end().isAfter(now)) {
+            return;
+        }
+        String description = "effect_id=" + effect.id() + " cannot be sent to its OpenADR controller: " + cause;
+        LOGGER.error("Withholding an effect that starts at {}: {}", effect.start(), description);
+        boolean mayBeHeld = log.isAnswered(effect.id())
+                || lastDistribution.values().stream()
+                        .flatMap(sent -> sent.effects().stream())
+                        .anyMatch(sent -> sent.id().equals(effect.id()));
+        if (mayBeHeld) {
+            // A distribution without the effect would cancel it.
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, description);
+        }
+        if (!effect.start().isAfter(now)) {
+            log.recordResponse(
+                    effect.id(), EffectResponse.EFFECT_RESPONSE_DECLINED, "the OpenADR adapter could not send it");
+        }
+    }
+
+    private void requireNoSentEvent() {
+        now = log.readTime();
+        for (Event sent : listSentEvents()) {
+            if (!sent.cancelled()) {
+                throw InputErrors.create("product cannot change to " + format.product() + " until " + sent.getEnd()
+                        + ", because the VEN has eventID=" + sent.id() + " of product=" + sentFormat.product());
+            }
+        }
+    }
+
+    private void storeState() {
+        distributionFile.writeContents(new DistributionFile.Contents(
+                List.copyOf(lastDistribution.values()), position, sentFormat, List.copyOf(pendingOptOuts)));
+    }
+
+    private List<Event> listSentEvents() {
+        return lastDistribution.values().stream()
                 .filter(event -> event.getEnd().isAfter(now))
                 .toList();
     }
 
-    private static Optional<Event> findEvent(List<Event> events, String eventId) {
-        return events.stream().filter(event -> event.id().equals(eventId)).findFirst();
+    private static Map<String, Event> indexById(Collection<Event> events) {
+        Map<String, Event> eventsById = new LinkedHashMap<>();
+        events.forEach(event -> eventsById.put(event.id(), event));
+        return eventsById;
     }
 }

@@ -6,6 +6,7 @@ import dev.troth.openadr.dispatch.EffectSnapshot.Change;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,10 @@ import java.util.Set;
 final class InMemoryEffectLog implements EffectLog {
     final List<CertifiedEffect> effects = new ArrayList<>();
     final Map<String, EffectResponse> responses = new HashMap<>();
+    final Map<CertifiedEffect, String> withheldEffects = new HashMap<>();
+    Instant time = Instant.EPOCH;
+    Duration readDuration = Duration.ZERO;
+    boolean available = true;
     private final Set<Change> history = new LinkedHashSet<>();
     private Instant lastExpiredEnd = Instant.EPOCH;
 
@@ -50,7 +55,26 @@ final class InMemoryEffectLog implements EffectLog {
     }
 
     @Override
+    public Instant readTime() {
+        if (!available) {
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "no quorum");
+        }
+        return time;
+    }
+
+    @Override
+    public Map<CertifiedEffect, String> listWithheldEffects() {
+        return withheldEffects;
+    }
+
+    @Override
+    public boolean isAnswered(String effectId) {
+        return responses.containsKey(effectId);
+    }
+
+    @Override
     public EffectSnapshot readSnapshot(Instant now) {
+        time = time.plus(readDuration);
         return new EffectSnapshot(List.copyOf(history), lastExpiredEnd);
     }
 

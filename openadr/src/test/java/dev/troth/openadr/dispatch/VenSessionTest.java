@@ -4,12 +4,15 @@ import static dev.troth.openadr.dispatch.InMemoryEffectLog.toInstant;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,67 +21,74 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VenSessionTest {
     private static final Instant NOW = toInstant(10);
 
     private final InMemoryEffectLog log = new InMemoryEffectLog();
+    private SignalFormat format = new SignalFormat("shed", "negative");
     private Path stateDirectory;
     private VenSession session;
 
     @BeforeEach
     void distributeFirstEvent(@TempDir Path directory) {
         stateDirectory = directory;
+        log.time = NOW;
         session = createSession();
+        session.completePendingWork();
         log.addEffect("a", 40, 60, 120);
-        assertThat(session.pollEvents(NOW).orElseThrow()).hasSize(1);
+        assertThat(session.pollEvents().orElseThrow()).hasSize(1);
     }
 
     @Test
     void listsAllEventsWhenOneIsAdded() {
-        assertThat(session.pollEvents(NOW)).isEmpty();
+        assertThat(session.pollEvents()).isEmpty();
         log.addEffect("b", 10, 200, 260);
 
-        assertThat(session.pollEvents(NOW).orElseThrow()).extracting(Event::id).containsExactly("a", "b");
+        assertThat(session.pollEvents().orElseThrow()).extracting(Event::id).containsExactly("a", "b");
     }
 
     @Test
     void repeatsDistributionThatMayHaveBeenLost() {
-        assertThat(session.pollEvents(NOW.plus(VenSession.RESEND_INTERVAL)).orElseThrow())
+        assertThat(advanceTime(VenSession.RESEND_INTERVAL).pollEvents().orElseThrow())
                 .hasSize(1);
     }
 
     @Test
     void cancelsAbsorbedEventAndLogsNoAnswerToIt() {
         log.addEffect("b", 10, 200, 260);
-        assertThat(session.pollEvents(NOW)).isPresent();
+        assertThat(session.pollEvents()).isPresent();
         log.addEffect("c", 5, 100, 210);
 
-        assertThat(session.pollEvents(NOW).orElseThrow())
+        assertThat(session.pollEvents().orElseThrow())
                 .extracting(Event::id, Event::modificationNumber, Event::cancelled)
-                .containsExactly(tuple("b", NOW.getEpochSecond(), true), tuple("a", 2L, false));
-        assertThat(session.recordOpt("b", NOW.getEpochSecond(), false, NOW)).isEqualTo(Reply.OK);
+                .containsExactly(tuple("b", 1L, true), tuple("a", 1L, false));
+        assertThat(recordOpt(session, "b", 1, false)).isEqualTo(Reply.OK);
         assertThat(log.responses).isEmpty();
-        assertThat(session.distributeEvents(NOW)).extracting(Event::id).containsExactly("a");
+        assertThat(session.distributeEvents()).extracting(Event::id).containsExactly("a");
     }
 
     @Test
     void appliesAnswerOnlyToEffectsThatVenWasSent() {
         log.addEffect("b", 10, 90, 150);
 
-        assertThat(session.recordOpt("a", 0, false, NOW)).isEqualTo(Reply.OK);
+        assertThat(recordOpt(session, "a", 0, false)).isEqualTo(Reply.OK);
         assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_DECLINED));
     }
 
     @Test
     void keepsAcknowledgementOfEndedEffectAfterOptOut() {
         log.addEffect("b", 10, 90, 150);
-        assertThat(session.pollEvents(NOW)).isPresent();
-        session.recordOpt("a", 1, true, NOW);
+        assertThat(session.pollEvents()).isPresent();
+        recordOpt(session, "a", 1, true);
 
-        session.recordOpt("a", 1, false, toInstant(130));
+        log.time = toInstant(130);
+        recordOpt(session, "a", 1, false);
 
         assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_ACKNOWLEDGED, "b", EFFECT_RESPONSE_DECLINED));
     }
@@ -89,10 +99,10 @@ class VenSessionTest {
         log.addEffect("b", 10, 90, 150);
         VenSession restarted = createSession();
 
-        assertThat(restarted.recordOpt("a", 0, false, NOW).code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
-        assertThat(restarted.recordOpt("other", 0, false, NOW).code()).isEqualTo(ResponseCode.INVALID_ID);
+        assertThat(recordOpt(restarted, "a", 0, false).code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
+        assertThat(recordOpt(restarted, "other", 0, false).code()).isEqualTo(ResponseCode.INVALID_ID);
         assertThat(log.responses).isEmpty();
-        assertThat(restarted.recordOpt("a", 1, true, NOW)).isEqualTo(Reply.OK);
+        assertThat(recordOpt(restarted, "a", 1, true)).isEqualTo(Reply.OK);
         assertThat(log.responses).containsOnlyKeys("a", "b");
     }
 
@@ -100,7 +110,7 @@ class VenSessionTest {
     void appliesAnswerToSentVersionAfterRestart() {
         log.addEffect("b", 10, 90, 150);
 
-        assertThat(createSession().recordOpt("a", 0, false, NOW)).isEqualTo(Reply.OK);
+        assertThat(recordOpt(createSession(), "a", 0, false)).isEqualTo(Reply.OK);
         assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_DECLINED));
     }
 
@@ -108,34 +118,33 @@ class VenSessionTest {
     void refusesOptInAfterDecline() {
         log.declineEffect("a");
 
-        assertThat(session.recordOpt("a", 0, true, NOW).code()).isEqualTo(ResponseCode.NOT_ALLOWED);
+        assertThat(recordOpt(session, "a", 0, true).code()).isEqualTo(ResponseCode.NOT_ALLOWED);
     }
 
     @Test
     void repeatsCancellationWithNewNumberUntilAnswered() {
         log.declineEffect("a");
-        Event lost = session.pollEvents(NOW).orElseThrow().getFirst();
+        Event lost = session.pollEvents().orElseThrow().getFirst();
 
-        Event repeated = session.pollEvents(NOW).orElseThrow().getFirst();
+        Event repeated = session.pollEvents().orElseThrow().getFirst();
 
         assertThat(repeated.cancelled()).isTrue();
         assertThat(repeated.modificationNumber()).isGreaterThan(lost.modificationNumber());
-        assertThat(session.recordOpt("a", repeated.modificationNumber(), true, NOW))
-                .isEqualTo(Reply.OK);
-        assertThat(session.pollEvents(NOW)).isEmpty();
-        assertThat(createSession().distributeEvents(NOW)).isEmpty();
+        assertThat(recordOpt(session, "a", repeated.modificationNumber(), true)).isEqualTo(Reply.OK);
+        assertThat(session.pollEvents()).isEmpty();
+        assertThat(createSession().distributeEvents()).isEmpty();
     }
 
     @Test
     void cancelsEventThatWasReplacedDuringDowntime() {
         log.addEffect("b", 10, 90, 150);
-        assertThat(session.pollEvents(NOW)).isPresent();
+        assertThat(session.pollEvents()).isPresent();
         log.declineEffect("a");
 
-        List<Event> events = createSession().distributeEvents(NOW);
+        List<Event> events = createSession().distributeEvents();
 
         assertThat(events).extracting(Event::cancelled).containsExactly(true, false);
-        assertThat(createSession().recordOpt("a", events.getFirst().modificationNumber(), false, NOW))
+        assertThat(recordOpt(createSession(), "a", events.getFirst().modificationNumber(), false))
                 .isEqualTo(Reply.OK);
         assertThat(log.responses).containsOnlyKeys("a");
     }
@@ -145,10 +154,11 @@ class VenSessionTest {
         Path file = stateDirectory.resolve("pump.json");
         byte[] backup = Files.readAllBytes(file);
         log.declineEffect("a");
-        Event first = session.distributeEvents(NOW).getFirst();
+        Event first = session.distributeEvents().getFirst();
         Files.write(file, backup);
 
-        Event second = createSession().distributeEvents(NOW.plusSeconds(1)).getFirst();
+        log.time = NOW.plusSeconds(1);
+        Event second = createSession().distributeEvents().getFirst();
 
         assertThat(second.modificationNumber()).isGreaterThan(first.modificationNumber());
     }
@@ -158,7 +168,7 @@ class VenSessionTest {
         Files.writeString(stateDirectory.resolve("pump.json"), "{\"events\": [");
         Files.createDirectory(stateDirectory.resolve("pump.json.tmp"));
 
-        assertThat(createSession().distributeEvents(NOW)).extracting(Event::id).containsExactly("a");
+        assertThat(createSession().distributeEvents()).extracting(Event::id).containsExactly("a");
     }
 
     @Test
@@ -166,9 +176,9 @@ class VenSessionTest {
         Files.delete(stateDirectory.resolve("pump.json"));
         VenSession restarted = createSession();
 
-        restarted.recordOpt("a", 0, false, NOW);
+        recordOpt(restarted, "a", 0, false);
 
-        assertThat(restarted.distributeEvents(NOW))
+        assertThat(restarted.distributeEvents())
                 .extracting(Event::id, Event::cancelled)
                 .containsExactly(tuple("a", true));
     }
@@ -192,7 +202,7 @@ class VenSessionTest {
                     session = createSession();
                 }
                 default -> {
-                    List<Event> distribution = session.distributeEvents(NOW);
+                    List<Event> distribution = session.distributeEvents();
                     backup = random.nextBoolean() ? backup : Files.readAllBytes(file);
                     for (Event event : distribution) {
                         if (!event.cancelled()) {
@@ -200,7 +210,7 @@ class VenSessionTest {
                         } else {
                             heldIds.remove(event.id());
                             if (random.nextBoolean()) {
-                                session.recordOpt(event.id(), event.modificationNumber(), true, NOW);
+                                recordOpt(session, event.id(), event.modificationNumber(), true);
                             }
                         }
                     }
@@ -212,7 +222,183 @@ class VenSessionTest {
         }
     }
 
+    @Test
+    void raisesTheNumberOfAnEventUntilAnAnswerIsLogged() {
+        long second = advanceTime(VenSession.RESEND_INTERVAL)
+                .pollEvents()
+                .orElseThrow()
+                .getFirst()
+                .modificationNumber();
+        long third = advanceTime(VenSession.RESEND_INTERVAL)
+                .pollEvents()
+                .orElseThrow()
+                .getFirst()
+                .modificationNumber();
+
+        assertThat(second).isStrictlyBetween(0L, third);
+        assertThat(recordOpt(session, "a", 1, true).code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
+        assertThat(recordOpt(session, "a", second, true)).isEqualTo(Reply.OK);
+        assertThat(advanceTime(VenSession.RESEND_INTERVAL).distributeEvents())
+                .extracting(Event::modificationNumber)
+                .containsExactly(third);
+    }
+
+    @Test
+    void logsAnOptOutThatFailedWithoutAnotherRequestEvenAfterRestart() {
+        recordOpt(session, "a", 0, true);
+        log.available = false;
+        assertThatThrownBy(() -> recordOpt(session, "a", 0, false)).hasMessage("no quorum");
+        log.available = true;
+
+        createSession().completePendingWork();
+
+        assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_DECLINED));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void raisesTheNumberOnceWhenTheSignalSettingsChange(boolean isFileLost) throws IOException {
+        recordOpt(session, "a", 0, true);
+        if (isFileLost) {
+            Files.delete(stateDirectory.resolve("pump.json"));
+        }
+        format = new SignalFormat("shed", "positive");
+
+        List<Event> changed = createSession().distributeEvents();
+        advanceTime(Duration.ofMinutes(1));
+
+        assertThat(changed.getFirst().modificationNumber()).isPositive();
+        assertThat(createSession().distributeEvents()).isEqualTo(changed);
+    }
+
+    @Test
+    void refusesAnotherProductUntilTheSentEventsHaveEnded() {
+        format = new SignalFormat("absorb", "positive");
+
+        assertThatThrownBy(this::createSession).hasMessageContaining("eventID=a of product=shed");
+        log.time = toInstant(120);
+        assertThat(createSession().distributeEvents()).isEmpty();
+    }
+
+    @Test
+    void sendsTheOtherEventsAndDeclinesAWithheldEffectWhenItIsDue() {
+        log.withheldEffects.put(
+                new CertifiedEffect("w", "new:round", 1, toInstant(20), toInstant(30), NOW, ""), "unknown home");
+
+        assertThat(session.distributeEvents()).extracting(Event::id).containsExactly("a");
+        assertThat(log.responses).isEmpty();
+        log.time = toInstant(20);
+        assertThat(session.distributeEvents()).extracting(Event::id).containsExactly("a");
+        assertThat(log.responses).isEqualTo(Map.of("w", EFFECT_RESPONSE_DECLINED));
+    }
+
+    @Test
+    void neverOmitsAWithheldEffectThatTheVenHas() {
+        log.withheldEffects.put(log.effects.getFirst(), "unknown home");
+
+        assertThatThrownBy(createSession()::distributeEvents).hasMessageContainingAll("effect_id=a", "unknown home");
+    }
+
+    @Test
+    void omitsAnEventThatEndsDuringTheRead() {
+        log.time = toInstant(119);
+        log.readDuration = Duration.ofMinutes(2);
+
+        assertThat(session.distributeEvents()).isEmpty();
+    }
+
+    @Test
+    void countsVersionsFromZeroAndListsAnActiveEventFirst() {
+        recordOpt(session, "a", 0, true);
+        log.time = toInstant(70);
+        log.addEffect("b", 1, 200, 260);
+        log.addEffect("c", 1, 210, 270);
+        assertThat(session.distributeEvents())
+                .extracting(Event::modificationNumber)
+                .containsExactly(0L, 0L);
+        log.declineEffect("b");
+        log.declineEffect("c");
+
+        assertThat(session.distributeEvents())
+                .extracting(Event::id, Event::modificationNumber, Event::cancelled)
+                .containsExactly(tuple("a", 0L, false), tuple("b", 1L, true));
+    }
+
+    /** The VEN ignores a number that is not higher than the one that it has, and answers each number at most once. */
+    @RepeatedTest(200)
+    void convergesOnTheLogAndNeverGivesOneNumberTwoContents(RepetitionInfo repetition) throws IOException {
+        Random random = new Random(repetition.getCurrentRepetition());
+        Path file = stateDirectory.resolve("pump.json");
+        byte[] backup = Files.readAllBytes(file);
+        Map<String, Event> heldEvents = new HashMap<>();
+        Map<String, Event> sentVersions = new HashMap<>();
+        for (int step = 0; step < 43; step++) {
+            boolean hasFaults = step < 40;
+            advanceTime(hasFaults ? Duration.ofSeconds(1 + random.nextInt(12)) : VenSession.RESEND_INTERVAL);
+            int start = 60 + random.nextInt(200);
+            switch (hasFaults ? random.nextInt(8) : -1) {
+                case 0, 1 -> log.addEffect("e" + step, 1, start, start + 1 + random.nextInt(60));
+                case 2 ->
+                    log.declineEffect(
+                            log.effects.get(random.nextInt(log.effects.size())).id());
+                case 3 -> {
+                    Files.write(file, random.nextBoolean() ? backup : new byte[0]);
+                    session = createSession();
+                }
+                default -> {
+                    List<Event> distribution = session.distributeEvents();
+                    backup = random.nextBoolean() ? backup : Files.readAllBytes(file);
+                    for (Event event : distribution) {
+                        Event sameVersion = sentVersions.put(event.id() + " " + event.modificationNumber(), event);
+                        assertThat(sameVersion).isIn(null, event.cancelled() ? null : event);
+                        Event held = heldEvents.get(event.id());
+                        if (held == null || held.modificationNumber() < event.modificationNumber()) {
+                            heldEvents.put(event.id(), event);
+                            if (!hasFaults || random.nextBoolean()) {
+                                recordOpt(session, event.id(), event.modificationNumber(), true);
+                            }
+                        }
+                    }
+                }
+            }
+        }
+
+        assertThat(heldEvents.values().stream()
+                        .filter(event -> !event.cancelled())
+                        .flatMap(event -> event.effects().stream()))
+                .containsExactlyInAnyOrderElementsOf(log.effects.stream()
+                        .filter(effect -> !log.isDeclined(effect.id()))
+                        .toList());
+        assertThat(log.effects).allMatch(effect -> log.isAnswered(effect.id()));
+    }
+
+    /** Expected failure: the id that the chain had before "a" expired should be listed as cancelled. */
+    @Test
+    @Tag("known-issue")
+    void omitsTheEarlierIdOfAChainAfterFileIsLost() throws IOException {
+        log.addEffect("b", 10, 90, 9000);
+        assertThat(session.distributeEvents()).extracting(Event::id).containsExactly("a");
+        Files.delete(stateDirectory.resolve("pump.json"));
+        log.time = toInstant(3000);
+        log.expireEffects(1440);
+
+        assertThat(createSession().distributeEvents())
+                .singleElement()
+                .extracting(Event::id)
+                .asString()
+                .startsWith("b~");
+    }
+
+    private VenSession advanceTime(Duration duration) {
+        log.time = log.time.plus(duration);
+        return session;
+    }
+
+    private static Reply recordOpt(VenSession recipient, String eventId, long modificationNumber, boolean optIn) {
+        return recipient.recordOpts(List.of(new Opt(eventId, modificationNumber, optIn)));
+    }
+
     private VenSession createSession() {
-        return new VenSession(log, new DistributionFile(stateDirectory, "org-01:pump"));
+        return new VenSession(log, new DistributionFile(stateDirectory, "org-01:pump"), format);
     }
 }

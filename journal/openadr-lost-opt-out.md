@@ -1,0 +1,39 @@
+# An optOut that failed once was lost
+
+A model that tested the OpenADR adapter found it, with EPRI's VEN library.
+
+## Symptom
+
+A plant opted out while the adapter restarted, or while the organization had no quorum. The effect never became `DECLINED`, and
+the plant whose pledge required it shed alone.
+
+## Cause
+
+That VEN answers each pair of id and modification number once, whatever HTTP says. The adapter repeated the event under the same
+number, and forgot an answer that it had received but could not log.
+
+## Fix
+
+- `VenSession` writes an `optOut` to the state file before its first API call. `VenQueue` retries it each second, so the VEN need
+  not poll again. Polls have their own permits, because during an outage they would otherwise use all four.
+- `ModificationNumbers` raises the number every 15 s while an effect has no logged answer.
+
+## Designs that I rejected
+
+| Design | Flaw |
+| --- | --- |
+| Add 1 for each repeat | The log derives number 1 for "two effects". After a lost file, the VEN would hold number 1 with one effect, repeat its `optIn`, and acknowledge an effect that it never saw. Repeats therefore use the Unix time, which no derived number reaches |
+| Treat the earlier number as superseded | A controller that waits a minute for an operator would get 450 for ever. Every number of one content counts |
+| Double the interval | A trip after a long outage would wait for minutes |
+
+## What cannot be recovered
+
+An `optOut` that follows a logged `optIn`, never reaches the adapter, and is not repeated leaves no trace anywhere. Only the VEN
+knows that its request failed.
+
+## Tests and cost
+
+`VenSessionTest`: `raisesTheNumberOfAnEventUntilAnAnswerIsLogged`, `logsAnOptOutThatFailedWithoutAnotherRequestEvenAfterRestart`,
+and `convergesOnTheLogAndNeverGivesOneNumberTwoContents`, which has 200 histories with lost answers and lost or old files.
+
+An `optOut` costs two more writes of the state file. A VEN that never answers sees a new number every 15 s.

@@ -1,0 +1,84 @@
+package dev.troth.openadr.dispatch;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the versions of one VEN's events. An id and a number never denote two contents, even if the {@link
+ * DistributionFile} is lost or old. Not thread-safe.
+ *
+ * <p>An event that this process created counts its versions from 0. One that an earlier process may have sent gets the
+ * number that {@link EventSchedule} derives from the log, which no count exceeds. A version that adds no effect gets the
+ * Unix time in seconds, and so does every later one.
+ */
+final class ModificationNumbers {
+    /** An event's present content was sent as {@code firstNumber}, and repeated from {@code firstRepeatNumber} on. */
+    private record Version(long firstNumber, long firstRepeatNumber, Instant numberedAt) {}
+
+    private final Map<String, Version> versionsById = new HashMap<>();
+    private final Set<String> createdIds = new HashSet<>();
+    private Set<String> existingIds = Set.of();
+
+    /** {@code eventIds} are the events that the log has now, including the ended ones. */
+    void setExistingIds(Set<String> eventIds) {
+        existingIds = eventIds;
+        createdIds.retainAll(eventIds);
+        versionsById.keySet().retainAll(eventIds);
+    }
+
+    /** Numbers an event whose content differs from that of {@code sent}. */
+    Event numberChange(Event derived, @Nullable Event sent, Instant now) {
+        long number = derived.modificationNumber();
+        if (sent == null) {
+            if (!existingIds.contains(derived.id())) {
+                createdIds.add(derived.id());
+                number = 0;
+            }
+        } else if (sent.modificationNumber() >= number
+                || sent.effects().size() >= derived.effects().size()) {
+            number = computeTimeNumber(sent, now);
+        } else if (createdIds.contains(derived.id())) {
+            number = sent.modificationNumber() + 1;
+        }
+        versionsById.put(derived.id(), new Version(number, Long.MAX_VALUE, now));
+        return derived.withModificationNumber(number);
+    }
+
+    /** Some VENs answer each number only once, so only a new number recovers an answer that was lost. */
+    Event numberRepeat(Event sent, boolean isAnswered, Instant now) {
+        Version version = versionsById.computeIfAbsent(
+                sent.id(), _ -> new Version(sent.modificationNumber(), Long.MAX_VALUE, now));
+        if (isAnswered || now.isBefore(version.numberedAt().plus(VenSession.RESEND_INTERVAL))) {
+            return sent;
+        }
+        long number = computeTimeNumber(sent, now);
+        versionsById.put(
+                sent.id(), new Version(version.firstNumber(), Math.min(version.firstRepeatNumber(), number), now));
+        return sent.withModificationNumber(number);
+    }
+
+    /** OpenLEADR answers a second cancellation with the same number by opting out of every event that it is sent. */
+    Event numberCancellation(Event sent, Instant now) {
+        boolean isCounted = createdIds.remove(sent.id())
+                && sent.modificationNumber() < sent.effects().size();
+        long number = isCounted ? sent.modificationNumber() + 1 : computeTimeNumber(sent, now);
+        return new Event(sent.id(), number, true, sent.effects());
+    }
+
+    /** Returns whether {@code number} denotes the content of {@code sent}, so that a slow VEN's answer still counts. */
+    boolean denotesContent(long number, Event sent) {
+        Version version = sent.cancelled() ? null : versionsById.get(sent.id());
+        return number == sent.modificationNumber()
+                || (version != null
+                        && (number == version.firstNumber()
+                                || (number >= version.firstRepeatNumber() && number < sent.modificationNumber())));
+    }
+
+    private static long computeTimeNumber(Event sent, Instant now) {
+        return Math.max(sent.modificationNumber() + 1, now.getEpochSecond());
+    }
+}
