@@ -1,8 +1,11 @@
 package dev.troth.openadr;
 
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.hash.Hashes;
 import dev.troth.openadr.dispatch.SignalFormat;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A VEN's validated configuration, with the defaults applied.
@@ -24,6 +27,10 @@ record VenProfile(
         return new SignalFormat(
                 product,
                 String.join(
-                        " ", venId, marketContext, signalName, Integer.toString(sign), Integer.toString(simpleLevel)));
+                        " ", venId, marketContext, signalName, Integer.toString(sign), Integer.toString(simpleLevel)),
+                certificates.stream()
+                        .map(certificate ->
+                                Hashes.toHex(Hashes.sha256(ByteString.copyFrom(certificate.getSignature()))))
+                        .collect(Collectors.toSet()));
     }
 }

@@ -37,7 +37,6 @@ public final class VtnServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(VtnServer.class);
     private static final String SERVICE_PATH_PATTERN =
             "/OpenADR2/Simple/2\\.0b/(?:EiRegisterParty|EiEvent|EiOpt|EiReport|OadrPoll)";
-    private static final int MAX_REQUESTS_PER_VEN = 4;
     private static final int IDLE_TIMEOUT_SECONDS = 120;
 
     /** OpenADR 2.0b requires the ECDSA suite with CBC. Its other suite lacks forward secrecy, and the JDK disables it. */

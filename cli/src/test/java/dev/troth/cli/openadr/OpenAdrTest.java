@@ -8,6 +8,7 @@ import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.cli.Main;
 import dev.troth.cli.openadr.TestVen.Response;
@@ -130,6 +131,12 @@ class OpenAdrTest {
         Files.writeString(directory.resolve("vtn.pem"), serverIdentity.getCertificatePEM());
         Files.writeString(directory.resolve("vtn.key"), serverIdentity.getPrivateKeyPEM());
         Files.writeString(directory.resolve("ven.pem"), venIdentity.getCertificatePEM());
+    }
+
+    /** The tests share a certificate, so each one's VEN would be sent cancellations of the others' events. */
+    @BeforeEach
+    void deleteState() throws IOException {
+        MoreFiles.deleteRecursively(Files.createDirectories(directory.resolve("vtn.json.state")));
     }
 
     @BeforeEach

@@ -15,7 +15,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,13 +28,14 @@ import org.slf4j.LoggerFactory;
  */
 final class DistributionFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributionFile.class);
+    private static final Contents EMPTY = new Contents(List.of(), "", SignalFormat.UNKNOWN, List.of());
 
     /** {@code position} is the {@link EffectSnapshot#getPosition} that {@code events} reflect. */
     record Contents(List<Event> events, String position, SignalFormat format, List<Event> pendingOptOuts) {}
 
     private final Path directory;
     private final String fileName;
-    private Contents storedContents = new Contents(List.of(), "", SignalFormat.UNKNOWN, List.of());
+    private Contents storedContents = EMPTY;
 
     DistributionFile(Path directory, String resourceId) {
         this.directory = directory;
@@ -39,20 +43,41 @@ final class DistributionFile {
     }
 
     Contents readContents() {
-        Path file = directory.resolve(fileName);
+        storedContents = readFile(directory.resolve(fileName));
+        return storedContents;
+    }
+
+    /** Returns a cancellation, not yet sent, of each event that this VEN got while it controlled another resource. */
+    List<Event> readEventsOfOtherResources(Set<String> certificateHashes) {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.toString().endsWith(".json") && !file.endsWith(fileName))
+                    .map(DistributionFile::readFile)
+                    .filter(other -> !Collections.disjoint(other.format().certificateHashes(), certificateHashes))
+                    .flatMap(other -> other.events().stream())
+                    .map(event -> new Event(event.id(), PastEvents.UNSENT_NUMBER, true, event.effects()))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list state_directory=" + directory, e);
+        }
+    }
+
+    private static Contents readFile(Path file) {
         try {
             if (Files.exists(file)) {
                 var stored = Json.readFile(file, VenDistribution.newBuilder());
-                storedContents = new Contents(
+                return new Contents(
                         decodeEvents(stored.getEventsList()),
                         stored.getPosition(),
-                        new SignalFormat(stored.getProduct(), stored.getSignalSettings()),
+                        new SignalFormat(
+                                stored.getProduct(),
+                                stored.getSignalSettings(),
+                                Set.copyOf(stored.getCertificateHashesList())),
                         decodeEvents(stored.getPendingOptOutsList()));
             }
         } catch (ApiException e) {
             LOGGER.error("Cannot read the last distribution, so it is derived from the log: {}", e.getMessage());
         }
-        return storedContents;
+        return EMPTY;
     }
 
     /** Writes only if {@code contents} differ from the stored ones, so the next call repeats a failed write. */
@@ -63,7 +88,8 @@ final class DistributionFile {
         VenDistribution.Builder distribution = VenDistribution.newBuilder()
                 .setPosition(contents.position())
                 .setProduct(contents.format().product())
-                .setSignalSettings(contents.format().settings());
+                .setSignalSettings(contents.format().settings())
+                .addAllCertificateHashes(contents.format().certificateHashes());
         contents.events().forEach(event -> distribution.addEvents(encodeEvent(event)));
         contents.pendingOptOuts().forEach(event -> distribution.addPendingOptOuts(encodeEvent(event)));
         String temporaryName = fileName + ".tmp";

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.ledger.hash.Hashes;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -18,19 +19,57 @@ import java.util.Set;
 final class EventSchedule {
     private static final int ID_SUFFIX_BYTES = 8;
 
+    /** The period that overlapping, undeclined effects cover. */
+    private record Chain(Instant start, Instant end) {}
+
     private EventSchedule() {}
 
     /** Returns the events that have not ended, ordered by start. */
     static List<Event> computeEvents(EffectSnapshot snapshot, Instant now) {
-        List<CertifiedEffect> effects = snapshot.listEffects();
+        return computeEvents(snapshot, now, now);
+    }
+
+    /** Returns the events that end after {@code endThreshold}, ordered by start. */
+    static List<Event> computeEvents(EffectSnapshot snapshot, Instant now, Instant endThreshold) {
         Set<String> declinedIds = snapshot.listDeclinedIds();
+        List<CertifiedEffect> effects = new ArrayList<>();
+        for (CertifiedEffect effect : snapshot.listEffects()) {
+            Instant decidedAt = Collections.min(List.of(effect.decidedAt(), now));
+            if (effect.start().isBefore(decidedAt)) {
+                removeEndedChains(effects, declinedIds, effect.start(), decidedAt);
+            }
+            effects.add(effect);
+        }
+        return listChains(effects, declinedIds).stream()
+                .filter(chain -> chain.end().isAfter(endThreshold))
+                .map(chain -> createEvent(effects, declinedIds, snapshot.lastExpiredEnd(), chain.start(), chain.end()))
+                .toList();
+    }
+
+    /** A late effect must not join an event that has ended, because a VEN may ignore that event's id from then on. */
+    private static void removeEndedChains(
+            List<CertifiedEffect> effects, Set<String> declinedIds, Instant lateStart, Instant decidedAt) {
+        if (effects.stream()
+                .noneMatch(effect ->
+                        effect.end().isAfter(lateStart) && !effect.end().isAfter(decidedAt))) {
+            return;
+        }
+        for (Chain chain : listChains(effects, declinedIds)) {
+            if (!chain.end().isAfter(decidedAt)) {
+                effects.removeIf(
+                        effect -> !declinedIds.contains(effect.id()) && effect.overlaps(chain.start(), chain.end()));
+            }
+        }
+    }
+
+    private static List<Chain> listChains(List<CertifiedEffect> effects, Set<String> declinedIds) {
         List<CertifiedEffect> effectsByStart = effects.stream()
                 .filter(effect -> !declinedIds.contains(effect.id()))
                 // In OpenADR, a duration of zero means that the event never ends.
                 .filter(effect -> effect.start().isBefore(effect.end()))
                 .sorted(Comparator.comparing(CertifiedEffect::start))
                 .toList();
-        List<Event> events = new ArrayList<>();
+        List<Chain> chains = new ArrayList<>();
         int index = 0;
         while (index < effectsByStart.size()) {
             Instant start = effectsByStart.get(index).start();
@@ -40,11 +79,9 @@ final class EventSchedule {
                 Instant effectEnd = effectsByStart.get(index).end();
                 end = effectEnd.isAfter(end) ? effectEnd : end;
             }
-            if (end.isAfter(now)) {
-                events.add(createEvent(effects, declinedIds, snapshot.lastExpiredEnd(), start, end));
-            }
+            chains.add(new Chain(start, end));
         }
-        return events;
+        return chains;
     }
 
     private static Event createEvent(

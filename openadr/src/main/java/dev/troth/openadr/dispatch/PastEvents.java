@@ -13,6 +13,9 @@ import java.util.TreeMap;
 
 /** Replays a resource's history to find the events that a VEN may hold although no {@link DistributionFile} lists them. */
 final class PastEvents {
+    /** No answer of a VEN can match it. */
+    static final long UNSENT_NUMBER = -1;
+
     private PastEvents() {}
 
     /**
@@ -39,7 +42,7 @@ final class PastEvents {
         }
         // One effect is enough to say how long a cancellation matters, and keeps the size of the list linear.
         return lastEffectsByEventId.entrySet().stream()
-                .map(entry -> new Event(entry.getKey(), 0, true, List.of(entry.getValue())))
+                .map(entry -> new Event(entry.getKey(), UNSENT_NUMBER, true, List.of(entry.getValue())))
                 .toList();
     }
 

@@ -72,6 +72,12 @@ public final class VenSession {
         if (!sentFormat.equals(SignalFormat.UNKNOWN) && !sentFormat.product().equals(format.product())) {
             requireNoSentEvent();
         }
+        if (!sentFormat.certificateHashes().containsAll(format.certificateHashes())) {
+            distributionFile
+                    .readEventsOfOtherResources(format.certificateHashes())
+                    .forEach(event -> lastDistribution.putIfAbsent(event.id(), event));
+            storeState();
+        }
     }
 
     /** Returns the organization's time at the last read. */
@@ -118,25 +124,27 @@ public final class VenSession {
      * refusal.
      */
     public Reply recordOpts(List<Opt> opts) {
+        // The first read can replace a sent event with its cancellation, so the answers are matched before it.
+        Map<Opt, Event> sentEvents = new LinkedHashMap<>();
+        opts.forEach(opt -> findSentEvent(opt).ifPresent(sent -> sentEvents.put(opt, sent)));
         // A VEN may never repeat an optOut, so it is stored before anything can fail.
-        for (Opt opt : opts) {
-            findSentEvent(opt)
-                    .filter(event -> !opt.optIn() && !event.cancelled())
-                    .ifPresent(pendingOptOuts::add);
-        }
+        sentEvents.forEach((opt, sent) -> {
+            if (!opt.optIn() && !sent.cancelled()) {
+                pendingOptOuts.add(sent);
+            }
+        });
         storeState();
         Map<String, Event> currentEvents = readCurrentEvents();
         Reply firstRefusal = Reply.OK;
         for (Opt opt : opts) {
-            Reply reply = recordOpt(opt, currentEvents);
+            Reply reply = recordOpt(opt, Optional.ofNullable(sentEvents.get(opt)), currentEvents);
             firstRefusal = firstRefusal.isOk() ? reply : firstRefusal;
         }
         storeState();
         return firstRefusal;
     }
 
-    private Reply recordOpt(Opt opt, Map<String, Event> currentEvents) {
-        Optional<Event> sent = findSentEvent(opt);
+    private Reply recordOpt(Opt opt, Optional<Event> sent, Map<String, Event> currentEvents) {
         Event event = sent.orElse(currentEvents.get(opt.eventId()));
         if (event == null) {
             return new Reply(
@@ -193,7 +201,7 @@ public final class VenSession {
         EffectSnapshot snapshot = log.readSnapshot(now);
         // The read may have waited for a quorum.
         now = log.readTime();
-        Map<String, Event> events = indexById(EventSchedule.computeEvents(snapshot, Instant.MIN));
+        Map<String, Event> events = indexById(EventSchedule.computeEvents(snapshot, now, Instant.MIN));
         lastReadIds = Set.copyOf(events.keySet());
         lastReadPosition = snapshot.getPosition();
         events.values().removeIf(event -> !event.getEnd().isAfter(now));
@@ -211,11 +219,7 @@ public final class VenSession {
         for (Event past : PastEvents.listCancellations(snapshot, position, now)) {
             if (!currentEvents.containsKey(past.id())) {
                 lastDistribution.merge(
-                        past.id(),
-                        past,
-                        (stored, _) -> past.getEnd().isAfter(stored.getEnd())
-                                ? past.withModificationNumber(stored.modificationNumber())
-                                : stored);
+                        past.id(), past, (stored, _) -> past.getEnd().isAfter(stored.getEnd()) ? past : stored);
             }
         }
         maxEventCount = Math.max(maxEventCount, lastDistribution.size());

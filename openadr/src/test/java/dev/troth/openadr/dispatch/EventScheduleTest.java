@@ -66,6 +66,7 @@ class EventScheduleTest {
         Map<String, Event> latestById = new HashMap<>();
         Set<String> cancelledIds = new HashSet<>();
         for (int minute = 10; minute < 70; minute++) {
+            history.time = toInstant(minute);
             if (random.nextInt(3) == 0 && !history.effects.isEmpty()) {
                 history.declineEffect(history.effects
                         .get(random.nextInt(history.effects.size()))

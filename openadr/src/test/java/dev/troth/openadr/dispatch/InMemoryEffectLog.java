@@ -31,8 +31,8 @@ final class InMemoryEffectLog implements EffectLog {
     }
 
     void addEffect(String id, long kw, long startMinute, long endMinute) {
-        effects.add(new CertifiedEffect(
-                id, "home:round", kw, toInstant(startMinute), toInstant(endMinute), Instant.EPOCH, "00"));
+        effects.add(
+                new CertifiedEffect(id, "home:round", kw, toInstant(startMinute), toInstant(endMinute), time, "00"));
         history.add(new Change(effects.getLast(), false));
     }
 

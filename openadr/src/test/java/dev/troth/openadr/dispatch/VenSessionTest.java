@@ -31,7 +31,7 @@ class VenSessionTest {
     private static final Instant NOW = toInstant(10);
 
     private final InMemoryEffectLog log = new InMemoryEffectLog();
-    private SignalFormat format = new SignalFormat("shed", "negative");
+    private SignalFormat format = new SignalFormat("shed", "negative", Set.of("first"));
     private Path stateDirectory;
     private VenSession session;
 
@@ -262,7 +262,7 @@ class VenSessionTest {
         if (isFileLost) {
             Files.delete(stateDirectory.resolve("pump.json"));
         }
-        format = new SignalFormat("shed", "positive");
+        format = new SignalFormat("shed", "positive", Set.of("first"));
 
         List<Event> changed = createSession().distributeEvents();
         advanceTime(Duration.ofMinutes(1));
@@ -273,7 +273,7 @@ class VenSessionTest {
 
     @Test
     void refusesAnotherProductUntilTheSentEventsHaveEnded() {
-        format = new SignalFormat("absorb", "positive");
+        format = new SignalFormat("absorb", "positive", Set.of("first"));
 
         assertThatThrownBy(this::createSession).hasMessageContaining("eventID=a of product=shed");
         log.time = toInstant(120);
@@ -322,6 +322,50 @@ class VenSessionTest {
         assertThat(session.distributeEvents())
                 .extracting(Event::id, Event::modificationNumber, Event::cancelled)
                 .containsExactly(tuple("a", 0L, false), tuple("b", 1L, true));
+    }
+
+    @Test
+    void takesNoAnswerForThatOfACancellationThatWasNeverSent() throws IOException {
+        Files.delete(stateDirectory.resolve("pump.json"));
+        log.declineEffect("a");
+        VenSession restarted = createSession();
+
+        recordOpt(restarted, "a", 0, true);
+
+        assertThat(restarted.distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("a", true));
+    }
+
+    @Test
+    void cancelsTheEventsOfTheResourceThatTheVenHadBefore() throws IOException {
+        var otherLog = new InMemoryEffectLog();
+        otherLog.time = NOW;
+        var unrelatedFormat = new SignalFormat("shed", "negative", Set.of("second"));
+        var unrelated = new VenSession(otherLog, new DistributionFile(stateDirectory, "org-01:kiln"), unrelatedFormat);
+        var _ = new VenSession(otherLog, new DistributionFile(stateDirectory, "org-01:mill"), format);
+        Files.delete(stateDirectory.resolve("pump.json"));
+
+        var moved = new VenSession(otherLog, new DistributionFile(stateDirectory, "org-01:mill"), format);
+
+        assertThat(moved.distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("a", true));
+        assertThat(unrelated.distributeEvents()).isEmpty();
+    }
+
+    @Test
+    void neverRevivesAnEndedEventForALateEffect() {
+        log.addEffect("b", 10, 120, 180);
+        log.time = toInstant(130);
+        assertThat(session.distributeEvents()).extracting(Event::id).containsExactly("b");
+
+        log.addEffect("late", 5, 110, 180);
+
+        assertThat(session.distributeEvents()).singleElement().satisfies(event -> {
+            assertThat(event.id()).isEqualTo("b");
+            assertThat(event.computeIntervals().getLast()).isEqualTo(new Event.Interval(Duration.ofHours(1), 15));
+        });
     }
 
     /** The VEN ignores a number that is not higher than the one that it has, and answers each number at most once. */
