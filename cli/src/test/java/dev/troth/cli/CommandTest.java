@@ -86,6 +86,20 @@ class CommandTest {
     }
 
     @Test
+    void sendsEveryRepeatedOptionAndRefusesAMinimumOfZero() {
+        succeed("resource put org-01:repeats --capacity 9MW");
+        succeed("open org-01:repeats --target 1MW --deadline +10m --window +1h/1h");
+        String pledge = "pledge org-01:repeats repeats --resource org-01:repeats --power 1MW --json ";
+
+        assertThat(run(pledge + "--min-power 0MW").err()).contains("at least 1kW");
+        assertThat(succeed(pledge + "--if-zone-total north=500MW --if-zone-total north=10MW"))
+                .contains("\"kw\":500000", "\"kw\":10000");
+        assertThat(run("resource put org-01:repeats --step +1d/1h=1MW --step +1d/1h=2MW")
+                        .err())
+                .contains("overlap");
+    }
+
+    @Test
     void showsAndEnforcesTheRemainingEnergy() {
         succeed("resource put org-02:storage --capacity 40MW --energy-budget +0s/1d=50MWh");
         succeed("open org-01:energy --target 40MW --deadline +10m --window +1h/2h");

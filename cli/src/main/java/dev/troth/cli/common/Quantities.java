@@ -22,6 +22,22 @@ public final class Quantities {
         }
     }
 
+    /** For an option whose 0 the API would read as absent. */
+    public static final class PositivePowerConverter implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return parsePositivePowerKw(text);
+        }
+    }
+
+    public static long parsePositivePowerKw(String text) {
+        long kw = parsePowerKw(text);
+        if (kw == 0) {
+            throw new TypeConversionException("expected a power of at least 1kW; got '" + text + "'");
+        }
+        return kw;
+    }
+
     public static long parsePowerKw(String text) {
         return parse(text, "W", "a power with the unit kW, MW or GW, such as 800MW or 0.8GW");
     }
@@ -40,6 +56,10 @@ public final class Quantities {
         Matcher matcher = QUANTITY.matcher(text);
         if (!matcher.matches() || !matcher.group(3).equals(baseUnit)) {
             throw new TypeConversionException("expected " + expected + "; got '" + text + "'");
+        }
+        if (matcher.group(2).equals("k") && matcher.group(1).matches("[1-9][0-9]{0,2}\\.000")) {
+            throw new TypeConversionException(
+                    "expected no thousands separator and no fraction of a k" + baseUnit + "; got '" + text + "'");
         }
         BigDecimal value =
                 new BigDecimal(matcher.group(1)).movePointRight(DIGITS_PER_PREFIX * "kMG".indexOf(matcher.group(2)));

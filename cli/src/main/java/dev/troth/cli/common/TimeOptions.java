@@ -79,6 +79,17 @@ public final class TimeOptions {
         }
         long startMillis = resolveMillis(option, parts[0]);
         boolean endIsTime = parts[1].startsWith("+") || parts[1].contains(":");
+        if (zone != null
+                && LOCAL_TIME.matcher(parts[1]).matches()
+                && !parts[0].startsWith("+")
+                && !LOCAL_TIME.matcher(parts[0]).matches()
+                && !parts[0].endsWith(zone.getRules()
+                        .getOffset(Instant.ofEpochMilli(startMillis))
+                        .getId())) {
+            throw InputErrors.create(
+                    "%s=%s has an END without an offset, which may mean that of START or that of %s; give its offset, or a duration"
+                            .formatted(option, text, zone));
+        }
         long endMillis = endIsTime
                 ? resolveMillis(option, parts[1], Instant.ofEpochMilli(startMillis))
                 : startMillis + resolveMillis(option, "+" + parts[1]) - now.toEpochMilli();

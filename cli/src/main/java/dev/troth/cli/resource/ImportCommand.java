@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,9 @@ final class ImportCommand extends ClientCommand {
             ResourceTerms previousTerms = await(client.fetchEditableTerms(before));
             try {
                 ResourceTerms terms = row.applyTo(previousTerms, emptyCells);
+                if (terms.getCapacityKw() != previousTerms.getCapacityKw()) {
+                    LimitKind.requireOthersKept(Set.of(LimitKind.CAPACITY), previousTerms, before.getTerms());
+                }
                 results.add(Resource.newBuilder()
                         .setId(Identifiers.join(getOrganizationId(), row.name()))
                         .setTerms(terms)

@@ -2,6 +2,7 @@ package dev.troth.cli.resource;
 
 import static dev.troth.client.TrothClient.await;
 
+import dev.troth.cli.common.Assignment;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Quantities;
 import dev.troth.cli.common.Text;
@@ -11,12 +12,14 @@ import dev.troth.client.UnknownResultException;
 import dev.troth.core.validation.Defaults;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.protocol.json.InputErrors;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,14 +57,16 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
     @Option(
             names = "--step",
             paramLabel = "START/END=POWER",
+            converter = Assignment.Converter.class,
             description = "Another capacity during a window. Replaces all earlier steps.")
-    Map<String, String> steps = new LinkedHashMap<>();
+    List<Assignment> steps = new ArrayList<>();
 
     @Option(
             names = "--energy-budget",
             paramLabel = "START/END=ENERGY",
+            converter = Assignment.Converter.class,
             description = "The energy available during a period, such as +0s/1d=80MWh. Replaces all earlier budgets.")
-    Map<String, String> energyBudgets = new LinkedHashMap<>();
+    List<Assignment> energyBudgets = new ArrayList<>();
 
     @Option(names = "--clear", paramLabel = "zone|agents|steps|budgets", split = ",", description = "Terms to remove.")
     List<OptionalTerm> clearedTerms = new ArrayList<>();
@@ -90,10 +95,16 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
         }
         long version = expectedVersion != null ? expectedVersion : request.getIfVersion();
         boolean isUnchanged = Defaults.apply(request.getTerms()).equals(previousTerms.build());
-        if (isUnchanged && !setsLimits() && version == request.getIfVersion()) {
-            // An admin who puts the ceiling again lifts the limits that an agent has lowered.
-            return printResource(await(client.getResource(
-                    GetResourceRequest.newBuilder().setName(name).build())));
+        if (version != 0 && version == request.getIfVersion()) {
+            Resource current = await(client.getResource(
+                    GetResourceRequest.newBuilder().setName(name).build()));
+            if (isUnchanged && listGivenLimits().isEmpty()) {
+                // An admin who puts the ceiling again lifts the limits that an agent has lowered.
+                return printResource(current);
+            }
+            if (current.getVersion() == version) {
+                LimitKind.requireOthersKept(listGivenLimits(), previousTerms.build(), current.getTerms());
+            }
         }
         try {
             return printResource(await(
@@ -106,12 +117,14 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
         }
     }
 
-    private boolean setsLimits() {
-        return capacityKw != null
-                || !steps.isEmpty()
-                || !energyBudgets.isEmpty()
-                || clearedTerms.contains(OptionalTerm.STEPS)
-                || clearedTerms.contains(OptionalTerm.BUDGETS);
+    private Set<LimitKind> listGivenLimits() {
+        return Arrays.stream(LimitKind.values())
+                .filter(kind -> switch (kind) {
+                    case CAPACITY -> capacityKw != null;
+                    case STEPS -> !steps.isEmpty() || clearedTerms.contains(OptionalTerm.STEPS);
+                    case BUDGETS -> !energyBudgets.isEmpty() || clearedTerms.contains(OptionalTerm.BUDGETS);
+                })
+                .collect(Collectors.toSet());
     }
 
     private void applyOptions(ResourceTerms.Builder terms) {
@@ -129,15 +142,15 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
         }
         if (!steps.isEmpty() || clearedTerms.contains(OptionalTerm.STEPS)) {
             terms.clearSchedule();
-            steps.forEach((window, power) -> terms.addScheduleBuilder()
-                    .setWindow(times.resolveWindow("--step", window))
-                    .setCapacityKw(Quantities.parsePowerKw(power)));
+            steps.forEach(step -> terms.addScheduleBuilder()
+                    .setWindow(times.resolveWindow("--step", step.key()))
+                    .setCapacityKw(Quantities.parsePowerKw(step.value())));
         }
         if (!energyBudgets.isEmpty() || clearedTerms.contains(OptionalTerm.BUDGETS)) {
             terms.clearEnergyBudgets();
-            energyBudgets.forEach((period, energy) -> terms.addEnergyBudgetsBuilder()
-                    .setPeriod(times.resolveWindow("--energy-budget", period))
-                    .setEnergyKwh(Quantities.parseEnergyKwh(energy)));
+            energyBudgets.forEach(budget -> terms.addEnergyBudgetsBuilder()
+                    .setPeriod(times.resolveWindow("--energy-budget", budget.key()))
+                    .setEnergyKwh(Quantities.parseEnergyKwh(budget.value())));
         }
     }
 }

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
     private static final int MAX_REPORTED_ERROR_COUNT = 10;
     private static final int MW_TO_KW_DIGITS = 3;
+    private static final Pattern NUMBER = Pattern.compile("[0-9]+([., ][0-9]{3})*([.,][0-9]+)?");
+    private static final Pattern SUM_NAME = Pattern.compile("(sub|grand)?totals?|sum");
 
     static ResourceSheet read(Path file, String organizationId, @Nullable Character decimalMark) {
         try {
@@ -76,11 +78,17 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             } catch (IllegalArgumentException e) {
                 throw InputErrors.create(fileName + ": " + e.getMessage());
             }
+            for (int index = 0; index < table.rowsAboveHeader().size(); index++) {
+                if (looksLikeResource(header, table.rowsAboveHeader().get(index))) {
+                    errors.add("row " + (index + 1)
+                            + ": has a name and a capacity, but is above the header; move or delete it");
+                }
+            }
             for (int index = 0; index < table.rows().size(); index++) {
                 try {
                     parseRow(header, table.rows().get(index));
                 } catch (IllegalArgumentException e) {
-                    errors.add("row " + (table.headerRowNumber() + index + 1) + ": " + e.getMessage());
+                    errors.add("row " + (table.rowsAboveHeader().size() + index + 2) + ": " + e.getMessage());
                 }
             }
             if (!errors.isEmpty()) {
@@ -104,18 +112,38 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             return notes;
         }
 
+        /** Sorting a sheet together with its header moves rows above it. */
+        private static boolean looksLikeResource(SheetHeader header, List<String> cells) {
+            String name = Objects.requireNonNull(header.findCell(cells, Column.NAME));
+            return (Identifiers.isValidName(name) || Identifiers.isValidId(name))
+                    && NUMBER.matcher(header.getCapacityCell(cells)).matches();
+        }
+
         private void parseRow(SheetHeader header, List<String> cells) {
-            if (cells.stream().allMatch(String::isEmpty) || SheetHeader.isHeader(cells)) {
+            if (cells.stream().allMatch(String::isEmpty)) {
+                return;
+            }
+            if (SheetHeader.isHeader(cells)) {
+                if (!header.hasSameColumns(new SheetHeader(cells))) {
+                    throw new IllegalArgumentException(
+                            "is a header with other columns or another unit than the first; import each table separately");
+                }
                 return;
             }
             header.requireAligned(cells);
             String name = Objects.requireNonNull(header.findCell(cells, Column.NAME));
             String owner = Objects.requireNonNullElse(header.findCell(cells, Column.ORGANIZATION), organizationId);
             if (Identifiers.isValidId(name)) {
+                if (header.has(Column.ORGANIZATION)
+                        && !owner.isEmpty()
+                        && !owner.equals(Identifiers.getOrganizationId(name))) {
+                    throw new IllegalArgumentException(
+                            "name '" + name + "' contradicts organization " + InputErrors.quote(owner));
+                }
                 owner = Identifiers.getOrganizationId(name);
                 name = Identifiers.getName(name);
             }
-            if (name.equalsIgnoreCase("total")) {
+            if (SUM_NAME.matcher(SheetHeader.normalize(name)).matches()) {
                 throw new IllegalArgumentException("'" + name + "' is a sum, not a resource; delete the row");
             }
             requireName("name", name);
@@ -142,8 +170,7 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
 
         private long parseCapacityKw(SheetHeader header, List<String> cells) {
             boolean inMw = header.has(Column.CAPACITY_MW);
-            String cell =
-                    Objects.requireNonNull(header.findCell(cells, inMw ? Column.CAPACITY_MW : Column.CAPACITY_KW));
+            String cell = header.getCapacityCell(cells);
             try {
                 return SheetNumbers.parse(cell, decimalMark)
                         .movePointRight(inMw ? MW_TO_KW_DIGITS : 0)

@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,7 @@ final class SheetHeader {
 
     /** Drops case, spaces and punctuation, so that "Capacity (kW)" equals "capacity_kw". */
     static String normalize(String text) {
-        return text.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "");
+        return text.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "");
     }
 
     static boolean isHeader(List<String> cells) {
@@ -61,6 +62,10 @@ final class SheetHeader {
                 cells.stream().map(Column::find).flatMap(Optional::stream).toList();
         return columns.contains(Column.NAME)
                 && (columns.contains(Column.CAPACITY_KW) || columns.contains(Column.CAPACITY_MW));
+    }
+
+    boolean hasSameColumns(SheetHeader other) {
+        return indexes.equals(other.indexes);
     }
 
     boolean has(Column column) {
@@ -83,10 +88,15 @@ final class SheetHeader {
         return index < cells.size() ? cells.get(index) : "";
     }
 
-    /** A value beyond the last title means that a separator inside a cell has shifted the row. */
+    String getCapacityCell(List<String> cells) {
+        return Objects.requireNonNull(
+                findCell(cells, has(Column.CAPACITY_MW) ? Column.CAPACITY_MW : Column.CAPACITY_KW));
+    }
+
+    /** A cell beyond the last title, even an empty one, can mean that a separator inside a cell has shifted the row. */
     void requireAligned(List<String> cells) {
         if (cells.stream().skip(countTitledColumns()).anyMatch(cell -> !cell.isEmpty())
-                || cells.size() > titles.size() + 1) {
+                || cells.size() > titles.size()) {
             throw new IllegalArgumentException("has %d cells, but the header has %d; quote cells that hold a separator"
                     .formatted(cells.size(), countTitledColumns()));
         }

@@ -11,11 +11,9 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
 /**
- * The records of an RFC 4180 file from its header on, under the separator with which it has a header.
- *
- * @param headerRowNumber counted from 1, as a spreadsheet shows it
+ * The records of an RFC 4180 file, under the separator with which it has a header.
  */
-record SheetTable(int headerRowNumber, List<String> titles, List<List<String>> rows) {
+record SheetTable(List<List<String>> rowsAboveHeader, List<String> titles, List<List<String>> rows) {
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
     static SheetTable parse(String fileName, String text) {
@@ -28,15 +26,15 @@ record SheetTable(int headerRowNumber, List<String> titles, List<List<String>> r
             List<String> titles = List.of();
             try (CSVParser parser = CSVParser.parse(text, format)) {
                 Iterator<CSVRecord> records = parser.iterator();
-                int rowNumber = 0;
+                List<List<String>> leadingRows = new ArrayList<>();
                 while (!SheetHeader.isHeader(titles) && records.hasNext()) {
                     titles = trimCells(records.next());
-                    rowNumber++;
+                    leadingRows.add(titles);
                 }
                 if (SheetHeader.isHeader(titles)) {
                     List<List<String>> rows = new ArrayList<>();
                     records.forEachRemaining(record -> rows.add(trimCells(record)));
-                    return new SheetTable(rowNumber, titles, rows);
+                    return new SheetTable(leadingRows.subList(0, leadingRows.size() - 1), titles, rows);
                 }
             } catch (IOException | UncheckedIOException e) {
                 // Before the header, invalid quoting is what the wrong separator looks like.

@@ -1,5 +1,6 @@
 package dev.troth.cli.round;
 
+import dev.troth.cli.common.Assignment;
 import dev.troth.cli.common.Quantities;
 import dev.troth.cli.common.Reference;
 import dev.troth.proto.Condition;
@@ -10,14 +11,11 @@ import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.TypeConversionException;
 
 /** The options that make a pledge conditional. All of those given must hold. */
 final class ConditionOptions {
@@ -30,10 +28,7 @@ final class ConditionOptions {
                 if (separatorIndex < 0) {
                     return new Requirement(Reference.parse(text), 0);
                 }
-                long minKw = Quantities.parsePowerKw(text.substring(separatorIndex + 1));
-                if (minKw == 0) {
-                    throw new TypeConversionException("expected a power of at least 1kW; got '" + text + "'");
-                }
+                long minKw = Quantities.parsePositivePowerKw(text.substring(separatorIndex + 1));
                 return new Requirement(Reference.parse(text.substring(0, separatorIndex)), minKw);
             }
         }
@@ -47,8 +42,12 @@ final class ConditionOptions {
     @Nullable
     Long totalKw;
 
-    @Option(names = "--if-zone-total", paramLabel = "ZONE=POWER", description = "Only if a zone's total reaches this.")
-    Map<String, String> zoneTotals = new LinkedHashMap<>();
+    @Option(
+            names = "--if-zone-total",
+            paramLabel = "ZONE=POWER",
+            converter = Assignment.Converter.class,
+            description = "Only if a zone's total reaches this.")
+    List<Assignment> zoneTotals = new ArrayList<>();
 
     @Option(names = "--if-participants", paramLabel = "COUNT", description = "Only if this many resources take part.")
     @Nullable
@@ -77,8 +76,9 @@ final class ConditionOptions {
         if (totalKw != null) {
             all.addConditionsBuilder().setTotalAtLeastKw(totalKw);
         }
-        zoneTotals.forEach((zone, power) -> all.addConditionsBuilder()
-                .setZoneTotalAtLeast(ZoneTotal.newBuilder().setZone(zone).setKw(Quantities.parsePowerKw(power))));
+        zoneTotals.forEach(total -> all.addConditionsBuilder()
+                .setZoneTotalAtLeast(
+                        ZoneTotal.newBuilder().setZone(total.key()).setKw(Quantities.parsePowerKw(total.value()))));
         if (participantCount != null) {
             all.addConditionsBuilder().setParticipantsAtLeast(participantCount);
         }

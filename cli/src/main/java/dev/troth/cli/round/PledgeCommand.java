@@ -41,7 +41,7 @@ public final class PledgeCommand extends RoundCommand {
     @Option(
             names = "--min-power",
             paramLabel = "POWER",
-            converter = Quantities.PowerConverter.class,
+            converter = Quantities.PositivePowerConverter.class,
             description = "In a capped round, the least that may be called. Default: all of it.")
     long minKw;
 

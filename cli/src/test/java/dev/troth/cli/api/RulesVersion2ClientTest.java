@@ -101,7 +101,15 @@ class RulesVersion2ClientTest {
         commands.succeed("resource import " + sheet + " --organization org-01");
 
         assertThat(commands.succeed("resource show org-01:derated")).contains("5 MW (ceiling 40 MW)", "north");
-        assertThat(commands.succeed(put + "--capacity 40MW")).contains("40 MW").doesNotContain("ceiling");
+        assertThat(commands.run(put + "--energy-budget +1d/1d=70MWh").err())
+                .contains("lift limits", "--capacity", "--step");
+        Files.writeString(sheet, "name,capacity_mw\nderated,30");
+        assertThat(commands.run("resource import " + sheet + " --organization org-01")
+                        .err())
+                .contains("lift limits", "--step");
+        assertThat(commands.succeed(put + "--capacity 40MW --clear steps"))
+                .contains("40 MW")
+                .doesNotContain("ceiling");
     }
 
     private static String readNextAction(BufferedReader output) {

@@ -25,7 +25,19 @@ class ArgumentParsingTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"800", "800MWh", "800mW", "800mw", "0.5kW", "1,5MW", "-1MW", "1e3kW", "9999999999999999GW", ""})
+            strings = {
+                "800",
+                "800MWh",
+                "800mW",
+                "800mw",
+                "0.5kW",
+                "40.000kW",
+                "1,5MW",
+                "-1MW",
+                "1e3kW",
+                "9999999999999999GW",
+                ""
+            })
     void refusesPowerThatCouldBeMisread(String text) {
         assertThatThrownBy(() -> Quantities.parsePowerKw(text)).hasMessageContaining("'" + text + "'");
     }
@@ -87,6 +99,14 @@ class ArgumentParsingTest {
     void resolvesWindowEndOnTheDateOfItsStart(String date) {
         assertThat(Text.formatWindow(IN_PARIS.resolveWindow("--window", date + "T15:00/16:00")))
                 .isEqualTo(date + "T14:00:00Z/" + date + "T15:00:00Z");
+    }
+
+    @Test
+    void refusesAWindowWhoseEndHasTwoPossibleOffsets() {
+        assertThatThrownBy(() -> IN_PARIS.resolveWindow("--window", "2027-01-10T23:00Z/23:30"))
+                .hasMessageContaining("END without an offset");
+        assertThat(Text.formatWindow(IN_PARIS.resolveWindow("--window", "2027-01-10T23:00+01:00/23:30")))
+                .isEqualTo("2027-01-10T22:00:00Z/2027-01-10T22:30:00Z");
     }
 
     @Test

@@ -55,6 +55,11 @@ class ResourceSheetTest {
                 "b,40 MW|non-negative",
                 "a,2|appears earlier",
                 "=SUM(A1),2|does not match",
+                "b,40,|has 3 cells",
+                "name,capacity_mw|is a header with other columns",
+                "capacity_kw,name|is a header with other columns",
+                "Subtotal,1|is a sum",
+                "Sum,1|is a sum",
                 "Total,1|is a sum"
             })
     void refusesTheWholeFileForOneInvalidRow(String row, String cause) {
@@ -101,6 +106,19 @@ class ResourceSheetTest {
                 .isEmpty();
         assertThat(row.applyTo(ResourceTerms.getDefaultInstance(), null).getCapacityKw())
                 .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "name,capacity_kw,notes/a,40,000,|row 2: has 4 cells",
+                "name,Capacity (万kW)/a,4|has no header row",
+                "battery,40/name,capacity_kw/plant,9|row 1: has a name and a capacity",
+                "name,capacity_kw,organization/org-02:a,1,org-01|contradicts organization"
+            })
+    void refusesAFileThatHasAnotherReading(String rows, String cause) {
+        assertThatThrownBy(() -> parse(rows.replace('/', '\n'), null)).hasMessageContaining(cause);
     }
 
     @Test

@@ -1,0 +1,37 @@
+package dev.troth.cli.resource;
+
+import dev.troth.proto.ResourceTerms;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The terms that an agent can lower. An admin's put of any of them replaces the agent's values of all of them. */
+enum LimitKind {
+    CAPACITY("--capacity", ResourceTerms::getCapacityKw),
+    STEPS("--step or --clear steps", ResourceTerms::getScheduleList),
+    BUDGETS("--energy-budget or --clear budgets", ResourceTerms::getEnergyBudgetsList);
+
+    private final String options;
+
+    @SuppressWarnings("ImmutableEnumChecker") // A method reference has no state.
+    private final Function<ResourceTerms, Object> getValue;
+
+    LimitKind(String options, Function<ResourceTerms, Object> getValue) {
+        this.options = options;
+        this.getValue = getValue;
+    }
+
+    /** Throws if a put of {@code givenKinds}, based on {@code editable}, would also change another limit in force. */
+    static void requireOthersKept(Set<LimitKind> givenKinds, ResourceTerms editable, ResourceTerms inForce) {
+        String missingOptions = EnumSet.allOf(LimitKind.class).stream()
+                .filter(kind -> !givenKinds.contains(kind)
+                        && !kind.getValue.apply(editable).equals(kind.getValue.apply(inForce)))
+                .map(kind -> kind.options)
+                .collect(Collectors.joining(", and "));
+        if (!givenKinds.isEmpty() && !missingOptions.isEmpty()) {
+            throw new IllegalArgumentException("this change would also lift limits that an agent has set;"
+                    + " state them in `troth resource put` with " + missingOptions);
+        }
+    }
+}

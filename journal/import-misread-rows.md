@@ -1,0 +1,17 @@
+# The import misread rows without a word
+
+Two models that tested the clients found these.
+
+| Input | Was read as | Cause |
+| --- | --- | --- |
+| `a,40,000,` under three titles | 40 kW | One extra cell was tolerated if it was empty |
+| `Capacity (万kW)` | kW, a factor of 10,000 too small | Normalizing a title deleted every letter outside ASCII |
+| Rows sorted above the header | Nothing | All of them counted as titles |
+| `Subtotal`, `Sum` | Resources | Only `Total` was recognized |
+| `org-02:a` with the organization `org-01` | A resource of org-02 | The id won |
+
+Each is now refused with its row and cause. I considered keeping the extra empty cell when every row has one, but a file of one row,
+or one whose capacities are all in the thousands, passes that test too.
+
+`ResourceSheetTest.refusesAFileThatHasAnotherReading` shows them. The cost: a file whose rows end with a separator needs one after
+its header too.
