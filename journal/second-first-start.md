@@ -35,6 +35,7 @@ A disk declaration on empty replicas could also begin a history. It is now refus
 ## Tests
 
 `FirstStartTest` and `ReplicaFilesTest.acceptsNoCopyOfAFirstStartPermit`. `StaleGroup` erases the host directories in every run again.
+Seeds 500 to 899 pass with both profiles, 831 among them. Without the rule, 5 of the 6 cases of `FirstStartTest` fail.
 
 ## Cost
 

@@ -18,11 +18,14 @@ nothing read the log while a replica ran.
   counts as a lost disk until it has recovered. Without the file, the next start would see a valid, shorter log.
 - An answer carries the last height of the log and the certified height. The answers of all voters end a recovery only if the most
   recent log reaches the highest certified block. A candidacy names no height, so the check is in the handshake and not in the vote.
+- A scrub also reads the log's synced records from the device. Damage halts the replica with status 75, as it already did when a read found
+  it, and the next start recovers. Repairing in place would need a second way to refill a log.
 
 ## Tests
 
 `LogLossTest.damagedLogCountsAsLostAcrossRestarts` plays the case with a damaged record, a damaged length field, a truncated file and
 a deleted log. On real processes the three replicas now wait, and name the two lost disks.
+`LostLogTest.scrubHaltsAReplicaWhoseRaftLogIsDamagedOnTheDeviceOnly` covers the scrub, and the simulation has the fault `corrupt_running_raft_log`.
 
 `LostLogTest` expected a halt of the leader after every log was deleted. No leader is elected now, and the test asserts that.
 

@@ -2,6 +2,8 @@ package dev.troth.node.replica;
 
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.HeightRange;
+import dev.troth.node.replication.LogVerifier;
+import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ArchiveStatus;
@@ -24,13 +26,20 @@ final class ArchiveScrubber {
     private final BlockArchive archive;
     private final SerialExecutor executor;
     private final ArchiveRepair repair;
+    private final ReplicatedLog log;
     private @Nullable Pass pass;
 
-    ArchiveScrubber(Environment environment, BlockArchive archive, SerialExecutor executor, ArchiveRepair repair) {
+    ArchiveScrubber(
+            Environment environment,
+            BlockArchive archive,
+            SerialExecutor executor,
+            ArchiveRepair repair,
+            ReplicatedLog log) {
         this.environment = environment;
         this.archive = archive;
         this.executor = executor;
         this.repair = repair;
+        this.log = log;
     }
 
     void start() {
@@ -64,15 +73,24 @@ final class ArchiveScrubber {
         return started;
     }
 
-    /** One pass from height 1. It stops when another replaces it. */
+    /** One pass from height 1, and then over the Raft log, where damage halts the replica. It stops when another replaces it. */
     private final class Pass {
         private final long startNanos = environment.getMonotonicNanos();
         private Duration stepInterval = BACKGROUND_STEP_INTERVAL;
         private long scrubbedHeight;
+        private @Nullable LogVerifier logVerifier;
+        private boolean logVerified;
         private boolean complete;
 
         Duration getAge() {
             return Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
+        }
+
+        private void verifyLog() {
+            if (logVerifier == null) {
+                logVerifier = log.createVerifier();
+            }
+            logVerified = logVerifier != null && logVerifier.verifyRecords(ArchiveRepair.VERIFICATION_STEP_BYTES);
         }
 
         void runStep() {
@@ -88,7 +106,10 @@ final class ArchiveScrubber {
                         new HeightRange(scrubbedHeight + 1, archive.getHeight()),
                         ArchiveRepair.VERIFICATION_STEP_BYTES);
             }
-            complete = scrubbedHeight >= archive.getHeight();
+            if (scrubbedHeight >= archive.getHeight()) {
+                verifyLog();
+            }
+            complete = logVerified && scrubbedHeight >= archive.getHeight();
             executor.schedule(complete ? DELAY_BETWEEN_PASSES : stepInterval, this::runStep);
         }
     }

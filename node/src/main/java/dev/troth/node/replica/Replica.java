@@ -107,7 +107,7 @@ public final class Replica implements ReplicaService {
         transfers = new BlockTransferClient(environment, links, links::getConnectedReplicaIds);
         BlockArchive archive = BlockArchive.open(environment.openDisk(BlockArchive.DIRECTORY_NAME));
         repair = new ArchiveRepair(archive, stages.archive(), transfers);
-        scrubber = new ArchiveScrubber(environment, archive, stages.archive(), repair);
+        scrubber = new ArchiveScrubber(environment, archive, stages.archive(), repair, log);
         history = new ArchivedHistory(
                 archive, stages.archive(), repair, executor.getLoadedChainState(), log::setArchivedHeight);
         checkpoints = new CheckpointWriter(stages, store, history);

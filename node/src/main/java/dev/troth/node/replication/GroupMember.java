@@ -98,6 +98,11 @@ final class GroupMember {
         }
     }
 
+    /** Any thread may call this. */
+    LogVerifier createVerifier() {
+        return local.store().createVerifier();
+    }
+
     DeclarationRules getDeclarationRules() {
         return declarationRules;
     }

@@ -85,6 +85,10 @@ final class LogStore implements RaftStore {
         startSegment();
     }
 
+    LogVerifier createVerifier() {
+        return log.createVerifier();
+    }
+
     LogLoss getLoss() {
         return loss;
     }

@@ -44,7 +44,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private final ReadHeights readHeights;
     private final AtomicLong queuedBytes = new AtomicLong();
 
-    private @Nullable GroupMember member;
+    private volatile @Nullable GroupMember member;
     private @Nullable Listener listener;
     private long reportedLeadingTerm;
     private volatile LogStatus status =
@@ -165,6 +165,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     @Override
     public Executor getExecutor() {
         return executor;
+    }
+
+    @Override
+    public @Nullable LogVerifier createVerifier() {
+        return member == null ? null : member.createVerifier();
     }
 
     @Override

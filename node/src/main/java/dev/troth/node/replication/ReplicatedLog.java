@@ -70,6 +70,10 @@ public interface ReplicatedLog {
     /** Returns the log's executor, so that another thread can observe whether it is stalled. */
     Executor getExecutor();
 
+    /** Starts a pass over the stored records. Returns null while the start is still reading them. */
+    @Nullable
+    LogVerifier createVerifier();
+
     /** Hands leadership to another member, if this replica leads and a fit one responds. */
     void transferLeadership();
 

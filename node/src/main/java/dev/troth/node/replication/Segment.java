@@ -25,7 +25,7 @@ final class Segment {
     private final long number;
     private final DiskFile file;
     private long length;
-    private long syncedLength;
+    private volatile long syncedLength;
     private long maxIndex;
     private long maxHeight;
     private boolean closed;
@@ -88,6 +88,11 @@ final class Segment {
 
     void sync() {
         file.sync();
+        syncedLength = length;
+    }
+
+    /** Records that the valid records were read from the device. */
+    void markSynced() {
         syncedLength = length;
     }
 

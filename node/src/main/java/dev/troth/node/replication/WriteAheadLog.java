@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
@@ -28,7 +29,7 @@ final class WriteAheadLog {
     private static final int MAX_SPARE_COUNT = 64;
 
     private final Disk disk;
-    private final Deque<Segment> segments = new ArrayDeque<>();
+    private final Deque<Segment> segments = new ConcurrentLinkedDeque<>();
     private final Deque<String> spareNames = new ArrayDeque<>();
     private final List<Long> discardedNumbers = new ArrayList<>();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
@@ -83,6 +84,11 @@ final class WriteAheadLog {
         segments.add(new Segment(number, disk.open(getSegmentName(number))));
         disk.syncDirectory();
         append(RaftRecord.newBuilder().setPreviousSegmentLength(previous == null ? 0 : previous.getLength()));
+    }
+
+    /** Any thread may call this. */
+    LogVerifier createVerifier() {
+        return new LogVerifier(disk, segments);
     }
 
     long getSegmentLength() {
@@ -210,6 +216,7 @@ final class WriteAheadLog {
             for (; record != null; record = segment.read(device, segment.getLength())) {
                 reader.accept(record, segment.advance(record));
             }
+            segment.markSynced();
             return true;
         }
     }

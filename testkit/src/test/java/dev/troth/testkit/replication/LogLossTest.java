@@ -144,7 +144,7 @@ class LogLossTest {
     private void assertWaitingForOperator() {
         group.assertNotCommitting();
         assertThat(group.getMembers())
-                .allSatisfy(
-                        member -> assertThat(member.getStatus().waitReason()).contains("have lost their disks"));
+                .allSatisfy(member -> assertThat(member.getStatus().waitReason())
+                        .contains(leader.getId(), damaged.getId(), "have lost their disks"));
     }
 }

@@ -28,6 +28,8 @@ record DiskFaults(
                 new Fault("old_disk", this::rollBackDisk),
                 new Fault("empty_disk_beside_lagging_replica", this::eraseDiskBesideLaggingReplica),
                 new Fault("corrupt_raft_log", this::corruptRaftLog),
+                new Fault("corrupt_running_raft_log", this::corruptRunningRaftLog),
+                new Fault("failed_sync", this::failSyncs),
                 new Fault(
                         "lost_raft_log",
                         organization -> loseData(
@@ -89,6 +91,33 @@ record DiskFaults(
 
     private @Nullable Runnable corruptRaftLog(SimulatedOrganization organization) {
         return loseData(organization, victims.drawReplica(organization), storage -> corruptFile(storage, "raft"));
+    }
+
+    /** Damages an old record on the device only. The loss counts until a scrub passes, so the scrub must find it. */
+    private @Nullable Runnable corruptRunningRaftLog(SimulatedOrganization organization) {
+        SimulatedReplica replica = victims.drawReplica(organization);
+        SimulatedStorage storage = replica.getMachine().getStorage();
+        List<String> names = storage.openDisk("raft").listFiles().stream()
+                .filter(name -> name.endsWith(".log"))
+                .toList();
+        if (names.isEmpty() || !budget.allowsLoss(organization)) {
+            return null;
+        }
+        storage.corruptDeviceByte("raft", choices.drawElement(names), choices.drawInt(0, 1_000));
+        replica.markLogDamaged();
+        var scrubbed = new AtomicBoolean();
+        budget.recordLoss(replica, scrubbed::get);
+        return () -> scrubUntilIntact(replica, context.getSimulation().getWallMillis(), () -> scrubbed.set(true));
+    }
+
+    /** The replicas restart with the data of the failed syncs in their caches, and lose it at a later power loss. */
+    private Runnable failSyncs(SimulatedOrganization organization) {
+        List<SimulatedReplica> replicas = victims.drawReplicas(organization);
+        String namePattern = choices.drawElement(List.of("raft", "archive", ".*"));
+        replicas.forEach(
+                replica -> replica.getMachine().getStorage().setFailingSyncs(name -> name.matches(namePattern)));
+        return () ->
+                replicas.forEach(replica -> replica.getMachine().getStorage().setFailingSyncs(_ -> false));
     }
 
     private @Nullable Runnable corruptArchive(SimulatedOrganization organization) {

@@ -6,6 +6,7 @@ import dev.troth.node.api.TrothService;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
+import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ReplicaStatus;
@@ -36,6 +37,7 @@ final class SimulatedReplica {
     private long requestCount;
     private int outageCount;
     private boolean decommissioned;
+    private boolean logDamaged;
 
     /** {@code requiredHeight} is the last height that the organization had certified when the process started. */
     private record Program(Replica replica, TrothService service, long requiredHeight) {}
@@ -81,6 +83,7 @@ final class SimulatedReplica {
 
     private void startProcess() {
         resetClientConnections();
+        logDamaged = false;
         context.recordStep("replica.start", this);
         program = machine.startProgram(environment -> {
             var replica = new Replica(environment, config);
@@ -114,6 +117,11 @@ final class SimulatedReplica {
         decommissioned = true;
         machine.losePower();
         resetClientConnections();
+    }
+
+    /** Allows the running process to halt on a corrupt Raft log. */
+    void markLogDamaged() {
+        logDamaged = true;
     }
 
     boolean isDecommissioned() {
@@ -216,11 +224,16 @@ final class SimulatedReplica {
         connectionResets.values().forEach(Runnable::run);
     }
 
-    /** A full disk is the only fault within the model that may halt a replica. A supervisor then restarts it. */
+    /** A full disk and a damaged Raft log are the only faults within the model that may halt a replica. A supervisor then restarts it. */
     private void onHalted(Throwable failure) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof SimulatedStorage.DiskFullException) {
                 context.recordStep("replica.halt_on_full_disk", this);
+                context.schedule(RESTART_DELAY, this::start);
+                return;
+            }
+            if (logDamaged && cause instanceof RecoverableCorruptionException) {
+                context.recordStep("replica.halt_on_corrupt_log", this);
                 context.schedule(RESTART_DELAY, this::start);
                 return;
             }

@@ -3,9 +3,12 @@ package dev.troth.testkit.simulation.federation;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
@@ -85,6 +88,22 @@ class LostLogTest extends TwoOrganizationScenario {
         simulation.runFor(ofSeconds(60));
 
         assertThat(delayed.getStatus().getCertifiedHeight()).isEqualTo(participant.getCertifiedHeight());
+    }
+
+    @Test
+    void scrubHaltsAReplicaWhoseRaftLogIsDamagedOnTheDeviceOnly() {
+        SimulatedReplica damaged = findFollower();
+        SimulatedStorage storage = damaged.getMachine().getStorage();
+        storage.openDisk("raft").listFiles().forEach(name -> storage.corruptDeviceByte("raft", name, 9));
+
+        var _ = send(damaged, service -> service.scrubArchive(ADMIN, ScrubArchiveRequest.getDefaultInstance()));
+
+        assertThatThrownBy(() -> simulation.runFor(ofSeconds(5)))
+                .rootCause()
+                .isInstanceOf(RecoverableCorruptionException.class)
+                .hasMessageContaining("is corrupt at position=0");
+        damaged.start();
+        waitUntilReady(participant);
     }
 
     private void produceBlocks(int blockCount) {
