@@ -138,6 +138,7 @@ final class GroupMember {
     }
 
     void tick() {
+        local.store().sealFullSegment();
         local.store().retireSegments();
         if (participant != null) {
             participant.tick();

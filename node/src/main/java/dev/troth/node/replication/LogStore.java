@@ -30,6 +30,11 @@ final class LogStore implements RaftStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
     private static final int SYNC_SAMPLE_COUNT = 4;
 
+    /** A full segment grows until it has had this many syncs, so that sealing takes a small share of a slow disk's time. */
+    private static final int MIN_SYNCS_PER_SEGMENT = 16;
+
+    private static final long MAX_EXCESS_SEGMENT_BYTES = 8 << 20;
+
     private final Environment environment;
     private final LogOptions options;
     private final FailureLatch failures;
@@ -41,6 +46,7 @@ final class LogStore implements RaftStore {
     private LongSummaryStatistics recentSyncs = Arrays.stream(recentSyncNanos).summaryStatistics();
     private long cachedBytes;
     private long syncCount;
+    private long sealSyncCount;
     private RaftVote vote;
     private boolean voteSynced;
     private RaftSnapshot snapshot;
@@ -121,7 +127,7 @@ final class LogStore implements RaftStore {
 
     /** Writes the vote. Call {@link #syncVote} before it has any effect outside this process. */
     void writeVote(RaftVote newVote) {
-        failures.run(() -> append(RaftRecord.newBuilder().setVote(newVote)));
+        failures.run(() -> log.append(RaftRecord.newBuilder().setVote(newVote)));
         vote = newVote;
         voteSynced = false;
     }
@@ -137,10 +143,22 @@ final class LogStore implements RaftStore {
         RaftRecord.Builder record = installed
                 ? RaftRecord.newBuilder().setInstalledSnapshot(manifest)
                 : RaftRecord.newBuilder().setLocalSnapshot(manifest);
-        long segmentNumber = append(record).segment().getNumber();
+        long segmentNumber = log.append(record).segment().getNumber();
         flush();
         snapshot = manifest;
         snapshotSegmentNumber = segmentNumber;
+    }
+
+    /**
+     * Continues in a new segment if the current one is full. That takes two syncs, so call it in a task of its own: in an
+     * append they would add to its sync, for every large entry of its batch, and delay heartbeats beyond their timeout.
+     */
+    void sealFullSegment() {
+        long excessBytes = log.getSegmentLength() - options.segmentBytes();
+        if (excessBytes >= (syncCount - sealSyncCount >= MIN_SYNCS_PER_SEGMENT ? 0 : MAX_EXCESS_SEGMENT_BYTES)) {
+            sealSyncCount = syncCount;
+            failures.run(this::startSegment);
+        }
     }
 
     /** Retires the segments that neither the entries in memory nor the snapshot need. */
@@ -164,7 +182,7 @@ final class LogStore implements RaftStore {
     public void persistLogEntries(List<LogEntry> entries) {
         failures.run(() -> {
             for (LogEntry entry : entries) {
-                Segment.Location location = append(RaftRecord.newBuilder().setEntry(EntryCodec.encodeEntry(entry)));
+                Segment.Location location = log.append(RaftRecord.newBuilder().setEntry(EntryCodec.encodeEntry(entry)));
                 if (entry.getOperation() instanceof LoggedBlock block) {
                     cacheBlock(block, location);
                 }
@@ -177,7 +195,7 @@ final class LogStore implements RaftStore {
         failures.run(() -> {
             for (LoggedBlock block : ((SnapshotPart) chunk.getOperation()).blocks()) {
                 if (!block.isStored()) {
-                    cacheBlock(block, append(RaftRecord.newBuilder().setTailBlock(block.encode())));
+                    cacheBlock(block, log.append(RaftRecord.newBuilder().setTailBlock(block.encode())));
                 }
             }
         });
@@ -216,13 +234,6 @@ final class LogStore implements RaftStore {
     /** The federation file supplies the initial members. */
     @Override
     public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
-
-    private Segment.Location append(RaftRecord.Builder record) {
-        if (log.getSegmentLength() >= options.segmentBytes()) {
-            startSegment();
-        }
-        return log.append(record);
-    }
 
     /** Every segment repeats the vote, so that no segment has to be kept for it. */
     private void startSegment() {

@@ -18,11 +18,6 @@ import org.junit.jupiter.api.Test;
 
 /** An organization that receives more commands than its disks can log. */
 class OverloadTest extends TwoOrganizationScenario {
-    /** With small segments, every large block would start a segment, and take three syncs instead of one. */
-    OverloadTest() {
-        super(List.of(LogOptions.DEFAULT));
-    }
-
     /** https://github.com/tendermint/tendermint/issues/1661: sustained submissions stopped block production. */
     @Test
     void sustainedOverloadIsRefusedAndARoundStillClosesMeanwhile() {

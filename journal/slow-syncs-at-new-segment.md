@@ -1,0 +1,11 @@
+# Slow syncs deposed a leader at a new log segment
+
+Two models that read the journal and the tests' history found that `OverloadTest` had been moved to large log segments after it failed.
+With small ones and syncs of 100 ms, a flood caused an election about every second.
+
+An append that found its segment full synced that segment and the directory, before its own sync. All three ran in one task on the thread
+of the heartbeats, and a batch could do that for each of its entries.
+
+A full segment is now sealed in the log's tick, a task of its own. That ended the elections, but the test still failed: two of every three
+syncs went to sealing, and the round's effect was late. A segment is therefore also kept until it has had 16 syncs, or is 8 MiB too long.
+`OverloadTest` passes with its original sizes again. The cost is that segments can reach about 16 MiB under heavy load.
