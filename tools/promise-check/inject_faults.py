@@ -24,6 +24,8 @@ from launcher import run_replica_command, start_replica
 FAULT_KINDS = ["kill", "pause", "empty_disk", "old_disk", "corrupt_disk", "full_disk", "clock_step"]
 DISK_FAILURE_EXIT_STATUS = 70
 MAX_CLOCK_SKEW_MILLIS = 1000
+# A leader whose clock steps hands over at once. Its successor did not lead this long before, and so keeps its clock.
+LEADER_CHECK_ADVANCE_SECONDS = 1.0
 
 
 class FaultInjector:
@@ -65,10 +67,13 @@ class FaultInjector:
             due_at = first_fault_at + index * self.options.interval
             if due_at < self.get_true_time():
                 continue
+            steps_leader_clock = (kind, target) == ("clock_step", "leader")
+            self.supervise_until(due_at - min(LEADER_CHECK_ADVANCE_SECONDS, self.options.interval / 4))
+            was_leader = steps_leader_clock and self.is_target("leader") and self.get_true_time() < due_at
             self.supervise_until(due_at)
             if not self.is_target(target):
                 continue
-            if (kind, target) == ("clock_step", "leader") and not self.is_only_clock_target():
+            if steps_leader_clock and not (was_leader and self.is_only_clock_target()):
                 kind = "pause"
             getattr(self, f"inject_{kind}")(duration_seconds)
         self.supervise_until(float("inf"))
@@ -90,13 +95,10 @@ class FaultInjector:
         return target == self.replica_id
 
     def is_only_clock_target(self):
-        """A leader whose clock steps hands over at once, so its successor can be the same fault's target too.
-
-        Two wrong clocks would be outside the fault model. A replica that does not respond may have one.
-        """
+        """Returns whether this replica leads and none reports a wrong clock. Two would be outside the fault model."""
         statuses = [self.fetch_status(replica_id) for replica_id in self.organization.replica_urls]
         are_clocks_right = all(
-            status and abs(status.get("clock_skew_millis", 0)) <= MAX_CLOCK_SKEW_MILLIS for status in statuses
+            abs(status.get("clock_skew_millis", 0)) <= MAX_CLOCK_SKEW_MILLIS for status in statuses if status
         )
         return are_clocks_right and self.is_target("leader")
 
