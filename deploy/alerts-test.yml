@@ -1,6 +1,21 @@
 # Run with: promtool test rules deploy/alerts-test.yml
 rule_files: [alerts.yml]
 tests:
+  - name: a leader that certifies nothing alerts
+    interval: 10s
+    input_series:
+      - {series: 'troth_leader{organization="north"}', values: 1x6}
+      - {series: 'troth_ready{organization="north"}', values: 1 1 0x4}
+    alert_rule_test:
+      - {alertname: TrothNoReadyReplica, eval_time: 10s, exp_alerts: []}
+      - alertname: TrothNoReadyReplica
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {organization: north, severity: critical}
+            exp_annotations:
+              summary: north has a leader, but no ready replica
+              description: Its rounds may not close. GET /v1/status gives the wait_reason.
+
   - name: a late effect alerts after an outage, and not again when a restart re-executes it
     interval: 10m
     input_series:

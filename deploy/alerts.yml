@@ -18,6 +18,14 @@ groups:
           summary: "{{ $labels.organization }} has no leader"
           description: "It accepts no pledge and applies no outcome until a majority of its replicas is back."
 
+      - alert: TrothNoReadyReplica
+        expr: max by (organization) (troth_ready) == 0 and max by (organization) (troth_leader) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.organization }} has a leader, but no ready replica"
+          description: "Its rounds may not close. GET /v1/status gives the wait_reason."
+
       - alert: TrothRoundUndecided
         expr: max by (organization) (troth_oldest_undecided_round_seconds) > 30
         labels: {severity: critical}

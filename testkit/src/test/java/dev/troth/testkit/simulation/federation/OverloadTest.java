@@ -5,7 +5,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
