@@ -105,7 +105,8 @@ final class AgreementChecker {
         if (pledge.activationApplied && !local.effectIssued && !local.isCancelled()) {
             violations.add(SETTLEMENT, "%s was acknowledged as activated, but has no effect", pledge.getId());
         }
-        boolean reportIsDue = round.version.includesVersion2() && local.cancelledAtMillis <= settledByMillis;
+        boolean takesReport = pledge.withdrawn ? round.version.includesVersion3() : round.version.includesVersion2();
+        boolean reportIsDue = takesReport && local.cancelledAtMillis <= settledByMillis;
         if (pledge.cancelled ? !local.isCancelled() : local.isCancelled() && reportIsDue) {
             violations.add(DECLINES, "only one of its home and its owner has %s as declined", pledge.getId());
         }

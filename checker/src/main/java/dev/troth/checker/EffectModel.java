@@ -1,5 +1,6 @@
 package dev.troth.checker;
 
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 import static dev.troth.checker.Check.DECLINES;
 import static dev.troth.checker.Check.DEFERRED_EFFECTS;
 import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
@@ -178,9 +179,9 @@ final class EffectModel {
         if (round == null || round.outcome != null) {
             return pledge.isCommitted();
         }
+        boolean isPending = pledge.status == PLEDGE_STATUS_PENDING || pledge.changePending;
         return round.version.includesVersion2()
-                && pledge.status == PLEDGE_STATUS_ACCEPTED
-                && !pledge.changePending
+                && (isPending ? block.getVersion().includesVersion3() : pledge.status == PLEDGE_STATUS_ACCEPTED)
                 && (round.closed || pledge.changeRefused || block.getTimeMillis() >= round.terms.getDeadlineMillis());
     }
 

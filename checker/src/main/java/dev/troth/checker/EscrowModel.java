@@ -1,5 +1,6 @@
 package dev.troth.checker;
 
+import dev.troth.proto.LockChanged;
 import static dev.troth.checker.Check.CEILING;
 import static dev.troth.checker.Check.CORRECT_ANSWERS;
 import static dev.troth.checker.Check.DECLINES;
@@ -113,7 +114,7 @@ final class EscrowModel {
             case WITHDRAW_ANSWERED ->
                 endChange(name, pledge, event.getWithdrawAnswered().hasRefusal());
             case LOCK_CHANGED ->
-                applyLockChanged(name, pledge, event.getLockChanged().getState(), block);
+                applyLockChanged(name, pledge, event.getLockChanged(), block);
             case RESOLVED -> applyResolved(name, pledge, event.getResolved());
             case EFFECT_ISSUED -> effects.applyIssued(getId(name), pledge, event.getEffectIssued(), block);
             case EFFECT_RESPONDED -> {
@@ -173,6 +174,10 @@ final class EscrowModel {
         pledge.resource.pendingReplacements.remove(pledge);
         if (pledge.predecessor != null) {
             endChange(name, pledge.predecessor, answer.hasRefusal());
+            LocalPledge remaining = answer.hasRefusal() ? pledge.predecessor : pledge;
+            if ((pledge.isCancelled() || pledge.predecessor.isCancelled()) && !remaining.isCancelled()) {
+                violations.add(DECLINES, "the answer to replacement %s undid a decline", getId(name));
+            }
         }
         if (answer.hasRefusal()) {
             pledge.status = PLEDGE_STATUS_REFUSED;
@@ -183,7 +188,8 @@ final class EscrowModel {
         pledge.status = PLEDGE_STATUS_ACCEPTED;
         pledge.number = answer.getNumber();
         if (pledge.predecessor != null) {
-            pledge.setClaimedKw(pledge.shared ? 0 : pledge.kw);
+            // A declined predecessor keeps its claim.
+            pledge.setClaimedKw(pledge.shared ? 0 : Math.max(0, pledge.kw - pledge.predecessor.claimedKw));
         }
     }
 
@@ -205,11 +211,14 @@ final class EscrowModel {
         }
         pledge.status = PLEDGE_STATUS_WITHDRAWN;
         pledge.setLocked(false);
-        pledge.setClaimedKw(0);
+        if (!pledge.isCancelled()) {
+            pledge.setClaimedKw(0);
+        }
     }
 
-    private void applyLockChanged(String name, LocalPledge pledge, LockState state, BlockContext block)
+    private void applyLockChanged(String name, LocalPledge pledge, LockChanged change, BlockContext block)
             throws InvalidProtocolBufferException {
+        LockState state = change.getState();
         if (pledge.isCancelled()) {
             if (state != LockState.LOCK_STATE_UNLOCKED) {
                 violations.add(DECLINES, "the lock of declined pledge %s became %s", getId(name), state);
@@ -233,7 +242,11 @@ final class EscrowModel {
         if (pledge.locked && !locked && !block.delivers(StreamMessage.KindCase.RELEASE_LOCKS, pledge)) {
             violations.add(CORRECT_ANSWERS, "the lock of %s was released without its home's message", getId(name));
         }
-        if (state == LockState.LOCK_STATE_TAKEN) {
+        if (state == LockState.LOCK_STATE_TAKEN || change.getAttainableKw() > 0) {
+            Participation round = participations.get(pledge.roundId);
+            if (block.getVersion().includesVersion3() && round != null && !round.closed) {
+                violations.add(NO_AVOIDABLE_ABORT, "%s voted TAKEN before its round had closed", getId(name));
+            }
             pledge.votedTaken = true;
             if (pledge.resource.fitsWithoutOtherLocks(pledge)) {
                 violations.add(NO_AVOIDABLE_ABORT, "%s voted TAKEN although its capacity was not taken", getId(name));

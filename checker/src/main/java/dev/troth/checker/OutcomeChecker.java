@@ -1,5 +1,8 @@
 package dev.troth.checker;
 
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.Map;
 import static dev.troth.checker.Check.CAP;
 import static dev.troth.checker.Check.DISPOSITIONS;
 import static dev.troth.checker.Check.EXPIRY;
@@ -43,6 +46,9 @@ final class OutcomeChecker {
         if (timeMillis < terms.getDeadlineMillis() && !cancelled) {
             violations.add(ONE_OUTCOME, "round %s was decided before its deadline, at %d", round.id, timeMillis);
         }
+        if (!cancelled && summary.getAbortReason() != AbortReason.ABORT_REASON_EXPIRED) {
+            checkRetries();
+        }
         if (summary.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED) {
             if (round.hasExpired(timeMillis)) {
                 violations.add(EXPIRY, "round %s finalized at %d, after it had expired", round.id, timeMillis);
@@ -52,6 +58,25 @@ final class OutcomeChecker {
             checkAborted(decision, timeMillis);
         } else {
             violations.add(ONE_OUTCOME, "round %s was decided as %s", round.id, summary.getStatus());
+        }
+    }
+
+    /** The lock of a pledge that cannot hold must not exclude another pledge of the same round. */
+    private void checkRetries() {
+        Predicate<HomePledge> isRetryable = pledge -> isTaken(pledge) && pledge.attainableKw > 0 && !pledge.retried;
+        if (round.pledges.stream().noneMatch(isRetryable)) {
+            return;
+        }
+        Map<String, Long> possibleKwByResource = solver.solveOffered(pledge -> !isTaken(pledge)).stream()
+                .mapToObj(index -> offers.get(index).getTerms())
+                .filter(Terms::isShared)
+                .collect(Collectors.groupingBy(PledgeTerms::getResource, Collectors.summingLong(PledgeTerms::getKw)));
+        Predicate<HomePledge> fits = isRetryable.and(pledge -> {
+            PledgeTerms offered = offers.get(pledge.number - 1).getTerms();
+            return offered.getKw() + possibleKwByResource.getOrDefault(offered.getResource(), 0L) <= pledge.attainableKw;
+        });
+        if (solver.solveOffered(fits.or(pledge -> !isTaken(pledge))).intersects(solver.select(fits))) {
+            violations.add(NO_AVOIDABLE_ABORT, "round %s did not ask again for a pledge that fits and holds", round.id);
         }
     }
 

@@ -226,6 +226,12 @@ final class RoundModel {
     private void applyVotesRequested(List<Integer> numbers) {
         for (int number : numbers) {
             HomePledge pledge = findPledge(number);
+            if (pledge != null && pledge.vote == Vote.VOTE_TAKEN) {
+                if (pledge.retried || pledge.attainableKw == 0) {
+                    violations.add(DISPOSITIONS, "round %s asked %s again after a final TAKEN", id, pledge.getId());
+                }
+                pledge.retried = true;
+            }
             setVotes(
                     List.of(number),
                     pledge != null && earlyRequests.isReadyUnasked(pledge) ? Vote.VOTE_READY : Vote.VOTE_ASKED);
@@ -237,6 +243,12 @@ final class RoundModel {
         setVotes(votes.getBusyList(), Vote.VOTE_BUSY);
         setVotes(votes.getIdleList(), Vote.VOTE_IDLE);
         setVotes(votes.getTakenList().stream().map(TakenVote::getNumber).toList(), Vote.VOTE_TAKEN);
+        for (TakenVote vote : votes.getTakenList()) {
+            HomePledge pledge = findPledge(vote.getNumber());
+            if (pledge != null) {
+                pledge.attainableKw = vote.getAttainableKw();
+            }
+        }
     }
 
     private void setVotes(List<Integer> numbers, Vote vote) {

@@ -10,4 +10,8 @@ record RulesVersion(int number) {
     boolean includesVersion2() {
         return number >= 2;
     }
+
+    boolean includesVersion3() {
+        return number >= 3;
+    }
 }

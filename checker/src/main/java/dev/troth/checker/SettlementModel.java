@@ -66,7 +66,7 @@ final class SettlementModel {
         pledge.cancelled = true;
         if (round.outcome != null) {
             noticeDue |= pledge.isCommitted();
-        } else {
+        } else if (!pledge.withdrawn) {
             pledge.leftOut = !round.precommitted || (pledge.shared && pledge.vote != Vote.VOTE_READY);
         }
     }

@@ -1,5 +1,6 @@
 package dev.troth.audit.bundle;
 
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import dev.troth.core.round.RoundReplay;
 import dev.troth.core.rules.Rules;
@@ -30,6 +31,7 @@ public final class BundleVerifier {
     private final List<VerifiedRound.CertifiedEvent> events = new ArrayList<>();
     private final Map<MessageLocation, StreamMessage> causes = new HashMap<>();
     private final Map<String, Long> lastSequenceBySender = new HashMap<>();
+    private final Map<Long, Rules> rulesByHeight = new HashMap<>();
     private Event previousEvent = Event.getDefaultInstance();
     private Rules previousRules = Rules.VERSION_1;
 
@@ -53,7 +55,7 @@ public final class BundleVerifier {
         List<Event> log = verifier.events.stream()
                 .map(VerifiedRound.CertifiedEvent::event)
                 .toList();
-        RoundReplay.replay(bundle.getRoundId(), log, verifier.causes::get);
+        RoundReplay.replay(bundle.getRoundId(), log, height -> Objects.requireNonNull(verifier.rulesByHeight.get(height)), verifier.causes::get);
         return new VerifiedRound(bundle.getRoundId(), List.copyOf(verifier.events), certificateCount);
     }
 
@@ -70,6 +72,7 @@ public final class BundleVerifier {
                     + " after a block of version " + previousRules.getVersion());
         }
         previousRules = rules;
+        rulesByHeight.put(header.getHeight(), rules);
         if (header.getHeight() <= previousEvent.getHeight() || header.getTimeMillis() < previousEvent.getTimeMillis()) {
             throw new VerificationException(
                     subject + " is not later than the one at height " + previousEvent.getHeight());

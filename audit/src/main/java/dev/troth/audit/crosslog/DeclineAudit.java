@@ -39,7 +39,7 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
         if (owner == null || pledge == null || home.isAheadOf(owner)) {
             return;
         }
-        boolean reported = pledge.cancelledHeight != 0 && pledge.cancelledHeight <= home.getReceivedHeight(ownerId);
+        boolean reported = pledge.reportedHeight != 0 && pledge.reportedHeight <= home.getReceivedHeight(ownerId);
         if (reported != (reportHeight != null)) {
             report("only one of round " + roundId + " and its owner has logged a decline of pledge " + pledgeId);
         }

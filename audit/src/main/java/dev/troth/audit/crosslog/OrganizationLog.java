@@ -41,7 +41,16 @@ public final class OrganizationLog {
         /** The height of the block in which the pledge was declined or expired, or 0. */
         long cancelledHeight;
 
+        /** The height of the block that sent the decline or the expiry to the home, or 0. */
+        long reportedHeight;
+
+        boolean accepted;
+        
+        boolean changePending;
         boolean conditionLost;
+
+        @Nullable
+        LocalPledge replaced;
 
         LocalPledge(String roundId, Window window, PledgeTerms terms) {
             this.roundId = roundId;
@@ -63,7 +72,7 @@ public final class OrganizationLog {
 
     final List<Violation> violations = new ArrayList<>();
     private final Map<String, Window> windowsByRound = new HashMap<>();
-    private final Set<String> expiringRoundIds = new HashSet<>();
+    private final Map<String, Rules> rulesByRound = new HashMap<>();
     private final Map<String, ResourceCommitments> resources = new HashMap<>();
 
     /** Takes the events of a replay, in order. */
@@ -77,9 +86,7 @@ public final class OrganizationLog {
             Objects.requireNonNull(homeRounds.get(actorId)).applyEvent(event.getRound(), event.getHeight());
         } else if (event.getParticipation().hasAnnounced()) {
             windowsByRound.put(actorId, event.getParticipation().getAnnounced().getWindow());
-            if (Rules.decode(event.getParticipation().getRulesVersion()).has(Feature.WINDOW_EXPIRY)) {
-                expiringRoundIds.add(actorId);
-            }
+            rulesByRound.put(actorId, Rules.decode(event.getParticipation().getRulesVersion()));
         } else if (event.getParticipation().hasNoticeReceived()) {
             noticeAmountsKw
                     .computeIfAbsent(actorId, _ -> new ArrayList<>())
@@ -102,11 +109,17 @@ public final class OrganizationLog {
             case RESOURCE_PUT -> getResource(resourceId).changeTerms(event.getResourcePut(), logged.getTimeMillis());
             case RECORDED -> {
                 Window window = Objects.requireNonNull(windowsByRound.get(event.getRoundId()));
-                pledges.put(
-                        pledgeId,
-                        new LocalPledge(
-                                event.getRoundId(), window, event.getRecorded().getTerms()));
+                PledgeTerms terms = event.getRecorded().getTerms();
+                LocalPledge pledge = new LocalPledge(event.getRoundId(), window, terms);
+                pledges.put(pledgeId, pledge);
+                pledge.replaced = pledges.get(terms.getReplaces());
+                if (pledge.replaced != null) {
+                    pledge.replaced.changePending = true;
+                }
             }
+            case ANSWERED -> answerPledge(pledgeId, resourceId, !event.getAnswered().hasRefusal(), logged.getHeight());
+            case WITHDRAW_REQUESTED -> getPledge(pledgeId).changePending = true;
+            case WITHDRAW_ANSWERED -> endChange(getPledge(pledgeId), !event.getWithdrawAnswered().hasRefusal(), logged.getHeight());
             case LOCK_CHANGED -> {
                 LocalPledge pledge = getPledge(pledgeId);
                 pledge.claimedKw = switch (event.getLockChanged().getState()) {
@@ -143,11 +156,47 @@ public final class OrganizationLog {
         LocalPledge pledge = getPledge(pledgeId);
         if (pledge.cancelledHeight == 0) {
             pledge.cancelledHeight = height;
-            if (pledge.resolution == null) {
-                consumeCapacity(pledgeId, resourceId);
+            if (pledge.accepted) {
+                applyCancellation(pledgeId, resourceId, height);
             }
-            getResource(resourceId).markDeclined(pledge.window, pledge.claimedKw);
         }
+    }
+
+    private void applyCancellation(String pledgeId, String resourceId, long height) {
+        LocalPledge pledge = getPledge(pledgeId);
+        if (pledge.resolution == null) {
+            consumeCapacity(pledgeId, resourceId);
+        }
+        getResource(resourceId).markDeclined(pledge.window, pledge.claimedKw);
+        if (!pledge.changePending || pledge.resolution != null || getRoundRules(pledge).has(Feature.DECLINES_BEHIND_CHANGES)) {
+            pledge.reportedHeight = height;
+        }
+    }
+
+    /** The decline of a pending pledge takes effect with its acceptance. */
+    private void answerPledge(String pledgeId, String resourceId, boolean accepted, long height) {
+        LocalPledge pledge = getPledge(pledgeId);
+        pledge.accepted = accepted;
+        if (pledge.replaced != null) {
+            endChange(pledge.replaced, accepted, height);
+        }
+        if (accepted && pledge.cancelledHeight != 0) {
+            if (pledge.replaced != null && pledge.replaced.cancelledHeight != 0) {
+                pledge.claimedKw = Math.max(0, pledge.claimedKw - pledge.replaced.claimedKw);
+            }
+            applyCancellation(pledgeId, resourceId, height);
+        }
+    }
+
+    private static void endChange(LocalPledge pledge, boolean accepted, long height) {
+        pledge.changePending = false;
+        if (!accepted && pledge.cancelledHeight != 0 && pledge.reportedHeight == 0) {
+            pledge.reportedHeight = height;
+        }
+    }
+
+    private Rules getRoundRules(LocalPledge pledge) {
+        return Objects.requireNonNull(rulesByRound.get(pledge.roundId));
     }
 
     private void consumeCapacity(String pledgeId, String resourceId) {
@@ -168,7 +217,7 @@ public final class OrganizationLog {
     private void issueEffect(String pledgeId, long kw, long timeMillis) {
         LocalPledge pledge = getPledge(pledgeId);
         pledge.issuedKw += kw;
-        boolean expired = expiringRoundIds.contains(pledge.roundId) && timeMillis >= pledge.window.getEndMillis();
+        boolean expired = getRoundRules(pledge).has(Feature.WINDOW_EXPIRY) && timeMillis >= pledge.window.getEndMillis();
         if (expired || pledge.cancelledHeight != 0 || pledge.conditionLost) {
             violations.add(new Violation(
                     Promise.ATOMIC_EFFECTS,

@@ -1,5 +1,7 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import static dev.troth.proto.LockState.LOCK_STATE_LOCKED;
 import static dev.troth.proto.LockState.LOCK_STATE_RECALLED;
 import static dev.troth.proto.LockState.LOCK_STATE_SUBSCRIBED;
@@ -39,6 +41,7 @@ final class LockPass {
     private final LockQueue queue;
 
     private final BiConsumer<OwnPledge, LockChanged> recorder;
+    private final Rules blockRules;
     private final long changeLimit;
     private final long takerVisitLimit;
 
@@ -62,12 +65,13 @@ final class LockPass {
      * @param recorder must apply each event before it returns, because later decisions depend on it
      */
     LockPass(
-            ResourceActor resource, long workLimit, long takerVisitLimit, BiConsumer<OwnPledge, LockChanged> recorder) {
+            ResourceActor resource, Rules blockRules, long workLimit, long takerVisitLimit, BiConsumer<OwnPledge, LockChanged> recorder) {
         holdings = resource.getHoldings();
         capacity = holdings.getCapacity();
         queue = resource.getLockQueue();
 
         this.recorder = recorder;
+        this.blockRules = blockRules;
         this.takerVisitLimit = takerVisitLimit;
         visitCount = (long) queue.getWindowCount() + queue.precommitted.size();
         changeLimit = Math.max(workLimit, visitCount);
@@ -196,7 +200,16 @@ final class LockPass {
             return false;
         }
         SharedClaim claim = Objects.requireNonNull(holdings.getClaims().find(request.getRound()));
-        return request.getKw() + claim.lockedKw - claim.precommittedKw > capacity.getAttainableKw(request.getWindow());
+        long neededKw = isProvisional(request) ? claim.sharedKw : request.getKw() + claim.lockedKw;
+        return neededKw - claim.precommittedKw > capacity.getAttainableKw(request.getWindow());
+    }
+
+    /**
+     * Until the deadline, capacity can become free, and the home does not know which pledges of a claim it needs. So an
+     * early request gets a lock only if its whole claim fits, and otherwise answers IDLE.
+     */
+    private boolean isProvisional(OwnPledge request) {
+        return blockRules.has(Feature.PROVISIONAL_EARLY_LOCKS) && !request.getRound().isClosing();
     }
 
     /** A request that passed a blocked, conflicting one would be recalled for it, and then granted again, forever. */
@@ -210,14 +223,25 @@ final class LockPass {
     }
 
     private void recordTaken(OwnPledge request) {
-        recordChange(
-                request,
-                takenByWindow.computeIfAbsent(
+        if (isProvisional(request)) {
+            changeState(request, LOCK_STATE_UNLOCKED);
+            return;
+        }
+        LockChanged taken = takenByWindow.computeIfAbsent(
                         request.getWindow(),
                         window -> LockChanged.newBuilder()
                                 .setState(LOCK_STATE_TAKEN)
                                 .addAllTakenBy(listTakerIds(capacity.getConflictSpan(window)))
-                                .build()));
+                                .build());
+        SharedClaim claim = Objects.requireNonNull(holdings.getClaims().find(request.getRound()));
+        if (claim.lockedKw > claim.precommittedKw && request.getRound().getRules().has(Feature.VOTE_RETRIES)) {
+            long attainableKw = capacity.getAttainableKw(request.getWindow());
+            if (request.getKw() <= attainableKw) {
+                // The pledge stays live, because the home may release those locks and ask again.
+                taken = taken.toBuilder().setState(LOCK_STATE_UNLOCKED).setAttainableKw(attainableKw + claim.precommittedKw).build();
+            }
+        }
+        recordChange(request, taken);
     }
 
     private List<String> listTakerIds(Window span) {

@@ -195,10 +195,7 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return isSet(PledgeField.CONSUMED_BY_DECLINE);
     }
 
-    /** Returns what the pledge has consumed of its resource. */
-    final long getConsumedKw() {
-        return isConsumedByDecline() ? getKw() : getCommittedKw();
-    }
+    
 
     /** Returns whether an Activate may name the pledge. It may have crossed a decline. */
     final boolean isActivatable() {

@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import java.util.List;
 import static dev.troth.core.escrow.CommandDecision.changePledge;
 import static dev.troth.core.escrow.CommandDecision.denyPermission;
 import static dev.troth.core.escrow.CommandDecision.refuse;
@@ -65,8 +66,16 @@ final class Responses {
                 || pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_REFUSED) {
             return refuseUnissued(request);
         }
-        ApiError refusal = checkEarlyDecline(round, pledge, block.timeMillis());
-        return refusal != null ? refuse(refusal) : changePledge(round, pledge, new PledgeEvent.Responded(response));
+        ApiError refusal = checkEarlyDecline(round, pledge, block);
+        if (refusal != null) {
+            return refuse(refusal);
+        }
+        PledgeEvent declined = new PledgeEvent.Responded(response);
+        OwnPledge replaced = pledge.isPending() ? pledge.findReplaced() : null;
+        // If the home refuses a replacement, the pledge that it was to replace stays in the round.
+        return replaced == null || replaced.isDeclined()
+                ? changePledge(round, pledge, declined)
+                : new CommandDecision.ChangePledge(round, List.of(new PledgeChange(pledge, declined), new PledgeChange(replaced, declined)));
     }
 
     static CommandDecision refuseUnissued(RespondToEffectRequest request) {
@@ -74,7 +83,7 @@ final class Responses {
     }
 
     /** Returns why a pending or accepted pledge cannot be declined before its round's outcome, or null. */
-    private static @Nullable ApiError checkEarlyDecline(Participation round, OwnPledge pledge, long nowMillis) {
+    private static @Nullable ApiError checkEarlyDecline(Participation round, OwnPledge pledge, BlockContext block) {
         if (!round.getRules().has(Feature.ANNOUNCED_DECLINES)) {
             return ApiErrors.create(
                     ERROR_CODE_INVALID_STATE,
@@ -82,12 +91,13 @@ final class Responses {
                             + round.getRules().getVersion() + ", so pledge " + pledge.getId()
                             + " can be withdrawn before the deadline, or declined after the outcome");
         }
-        if (pledge.isPending() || pledge.isChangePending()) {
+        boolean isOpen = !round.isClosed() && block.timeMillis() < round.getDeadlineMillis();
+        if ((pledge.isPending() || pledge.isChangePending()) && (isOpen || !block.rules().has(Feature.DECLINES_WHILE_PENDING))) {
             return ApiErrors.create(
                     ERROR_CODE_UNAVAILABLE, "pledge " + pledge.getId() + " or a change of it awaits the home's answer");
         }
         boolean isWithdrawalRefused = pledge.getDetails().hasRefusal();
-        if (!round.isClosed() && nowMillis < round.getDeadlineMillis() && !isWithdrawalRefused) {
+        if (isOpen && !isWithdrawalRefused) {
             return ApiErrors.create(
                     ERROR_CODE_INVALID_STATE,
                     "round " + round.getId() + " is open until deadline="

@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.rules.Rules;
 import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePages;
@@ -26,6 +27,8 @@ final class RoundPledges extends PledgePages {
     private final Window window;
     private final long deadlineMillis;
 
+    private final Rules rules;
+    private boolean closing;
     private int acceptedCount;
     private long pledgedKw;
 
@@ -52,6 +55,8 @@ final class RoundPledges extends PledgePages {
         this.resourceIds = resourceIds;
         this.window = window;
         deadlineMillis = row.getTerms().getDeadlineMillis();
+        rules = Rules.decode(row.getRulesVersion());
+        closing = row.getClosing();
         acceptedCount = row.getAcceptedCount();
         pledgedKw = row.getPledgedKw();
         answeredCount = row.getOfferedCount();
@@ -161,6 +166,19 @@ final class RoundPledges extends PledgePages {
 
     long getDeadlineMillis() {
         return deadlineMillis;
+    }
+
+    Rules getRules() {
+        return rules;
+    }
+
+    /** Returns whether a Prepare has shown that the home's deadline has passed. */
+    boolean isClosing() {
+        return closing;
+    }
+
+    void markClosing() {
+        closing = true;
     }
 
     int getAcceptedCount() {

@@ -1,5 +1,6 @@
 package dev.troth.core.round;
 
+import dev.troth.core.rules.Feature;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.AttemptStarted;
@@ -16,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Closing {
     private final RoundTerms terms;
+    private final Rules rules;
     private final AcceptedPledges pledges;
     private final VoteTable votes;
+    private final VoteRetries retries;
     private final Solver solver;
     private final BitSet active;
     private final BitSet firm;
@@ -28,15 +31,17 @@ final class Closing {
     private boolean graceElapsed;
     private boolean parked;
 
-    /** Caches {@link #getPossible}, which only a decline or a further TAKEN vote changes. */
+    /** Caches {@link #getPossible}, which only a decline, a retry or a further TAKEN vote changes. */
     private @Nullable BitSet possible;
 
     private int takenCountOfPossible;
 
     Closing(RoundTerms terms, Rules rules, AcceptedPledges pledges, VoteTable votes, ClosingRow row) {
         this.terms = terms;
+        this.rules = rules;
         this.pledges = pledges;
         this.votes = votes;
+        retries = new VoteRetries(pledges, votes);
         solver = compileSolver(terms, rules, pledges);
         active = PledgeSets.select(pledges.size(), pledges::isActive);
         firm = PledgeSets.subtract(active, pledges.getShared());
@@ -67,6 +72,9 @@ final class Closing {
     void requestVotes(VotesRequested event) {
         for (int position = 0; position < event.getNumbersCount(); position++) {
             int index = event.getNumbers(position) - 1;
+            if (votes.findTakenVote(index) != null) {
+                possible = null;
+            }
             if (needsPrepare(index)) {
                 votes.markOutstanding(index);
             } else {
@@ -80,9 +88,9 @@ final class Closing {
      * separately, and most votes lead to none, so they must not cost an evaluation each.
      */
     boolean mayProgressAfter(Votes added) {
-        return parked
-                || added.getIdleCount() > 0
+        return parked || added.getIdleCount() > 0
                 || added.getTakenCount() > 0
+ || (rules.has(Feature.VOTE_RETRIES) && !(findUnasked().isEmpty() && findUnusableLocks().isEmpty()))
                 || (readyMeetsTarget() && (votes.isContended() || !awaitsVote()));
     }
 
@@ -155,9 +163,29 @@ final class Closing {
         return possible;
     }
 
-    /** Returns the possible pledges that have no vote and no outstanding request. */
+    /** Returns the possible pledges that have no vote and no outstanding request, and may be asked now. */
     BitSet getIdle() {
+        BitSet idle = retries.removeCompeting(findUnasked());
+        // The IDLE answers to early requests arrive separately, which must not decide who gets the capacity.
+        return attempt == 1 && !parked && rules.has(Feature.VOTE_RETRIES) ? retries.removeOvertaking(idle) : idle;
+    }
+
+    private BitSet findUnasked() {
         return PledgeSets.subtract(getPossible(), PledgeSets.unite(votes.getOutstanding(), votes.getReady()));
+    }
+
+    /** Returns the TAKEN pledges that would fit and hold without the locks of pledges that are not possible. */
+    BitSet findRetries() {
+        BitSet fitting = retries.findFitting(getPossible());
+        return fitting.isEmpty()
+                ? fitting
+                : PledgeSets.intersect(fitting, solver.solve(PledgeSets.unite(votes.removeTaken(active), fitting)));
+    }
+
+    /** Returns the locked pledges that are not possible. A decline has consumed its lock. */
+    BitSet findUnusableLocks() {
+        BitSet locks = PledgeSets.subtract(PledgeSets.intersect(votes.getReady(), pledges.getShared()), getPossible());
+        return locks.isEmpty() ? locks : PledgeSets.subtract(locks, pledges.selectDeclined());
     }
 
     /** Returns the set to commit now: no firm pledge is left out for lack of an answer. */

@@ -28,6 +28,9 @@ final class VoteTable {
     /** The organizations that were asked before the deadline, as indexes into the audience. */
     private final BitSet askedEarly;
 
+    /** The pledges that were asked again after a TAKEN vote. */
+    private final BitSet retried;
+
     private final NavigableMap<Integer, TakenVote> takenByIndex = new TreeMap<>();
 
     /** The total of {@link #ready}. */
@@ -43,6 +46,7 @@ final class VoteTable {
         precommitted = PledgeSets.decode(row.getPrecommitted());
         askedEarly = PledgeSets.decode(row.getAskedEarly());
         row.getTakenList().forEach(vote -> takenByIndex.put(vote.getNumber() - 1, vote));
+        retried = PledgeSets.decode(row.getRetried());
         contended = row.getContended();
         readyKw = ready.stream().mapToLong(pledges::getCountedKw).sum();
     }
@@ -52,6 +56,10 @@ final class VoteTable {
     }
 
     void markOutstanding(int index) {
+        if (findTakenVote(index) != null) {
+            takenByIndex.remove(index);
+            retried.set(index);
+        }
         outstanding.set(index);
     }
 
@@ -142,6 +150,17 @@ final class VoteTable {
         return recalled;
     }
 
+    BitSet getRetried() {
+        return retried;
+    }
+
+    /** Returns the pledges that were not retried, and that only the round's own locks made TAKEN. */
+    BitSet findRetryable() {
+        BitSet retryable = new BitSet();
+        takenByIndex.forEach((index, vote) -> retryable.set(index, vote.getAttainableKw() > 0 && !retried.get(index)));
+        return retryable;
+    }
+
     int getTakenCount() {
         return takenByIndex.size();
     }
@@ -170,6 +189,6 @@ final class VoteTable {
                 .addAllTaken(takenByIndex.values())
                 .setPrecommitted(PledgeSets.encode(precommitted))
                 .setAskedEarly(PledgeSets.encode(askedEarly))
-                .setContended(contended);
+                .setRetried(PledgeSets.encode(retried)).setContended(contended);
     }
 }

@@ -25,7 +25,19 @@ public enum Feature {
     /** The home asks each participant one round trip before the deadline. */
     EARLY_REQUESTS(2),
 
+    /** The home may ask again for a pledge that only its own round's locks made TAKEN. */
+    VOTE_RETRIES(3),
+
+    /** The home takes the decline of a withdrawn pledge, so a decline is sent directly behind a pending change. */
+    DECLINES_BEHIND_CHANGES(3),
+
     // These follow the version of the block.
+
+    /** An early request is never TAKEN, and a home releases the lock of a pledge whose condition cannot hold. */
+    PROVISIONAL_EARLY_LOCKS(3),
+
+    /** A decline is recorded while the pledge or a change of it awaits the home's answer. */
+    DECLINES_WHILE_PENDING(3),
 
     /** A header's digest covers the whole state, in a logical encoding. Version 1 chains the changed rows. */
     WHOLE_STATE_DIGEST(2),

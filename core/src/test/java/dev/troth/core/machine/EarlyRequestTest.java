@@ -1,5 +1,7 @@
 package dev.troth.core.machine;
 
+import dev.troth.proto.Condition;
+import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.OPERATOR;
@@ -135,5 +137,49 @@ class EarlyRequestTest extends Scenario {
         federation.runFor(REPLY_MILLIS);
 
         assertThat(getResource("west:plant").getHoldersList()).noneMatch(EscrowHolder::getLocked);
+    }
+
+    @Test
+    void givesNoCapacityToAPledgeWhoseConditionIsFalse() {
+        assertUnconditionalPledgeCommits(800);
+    }
+
+    @Test
+    void asksAgainForAPledgeThatTheLockOfItsOwnDependentExcluded() {
+        assertUnconditionalPledgeCommits(100);
+    }
+
+    @Test
+    void abortsIfTwoPledgesRequireEachOtherAndDoNotFitTogether() {
+        openRound(ROUND, createRoundTerms(20));
+        submitAccepted(ROUND, "p", createShared("west:plant", 20).setCondition(requirePledge("west:q")));
+        submitAccepted(ROUND, "q", createShared("west:plant", 20).setCondition(requirePledge("west:p")));
+        putResources(30, "west:plant");
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getRound(ROUND).getAbortReason()).isEqualTo(ABORT_REASON_TARGET_NOT_MET);
+    }
+
+    @Test
+    void usesCapacityThatBecomesFreeAfterTheEarlyRequest() {
+        openRound(ROUND, createRoundTerms(40));
+        submitAccepted(ROUND, "p", createShared("west:plant", 40));
+        putResources(10, "west:plant");
+        federation.runUntil(DEADLINE - 1);
+        putResources(40, "west:plant");
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getPledge("west:p").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+    }
+
+    private void assertUnconditionalPledgeCommits(long requiredTotalKw) {
+        putResources(100, "west:plant");
+        openRound(ROUND, createRoundTerms(40));
+        submitAccepted(ROUND, "conditional", createShared("west:plant", 60).setCondition(Condition.newBuilder().setTotalAtLeastKw(requiredTotalKw)));
+        submitAccepted(ROUND, "unconditional", createShared("west:plant", 40));
+        putResources(60, "west:plant");
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getPledge("west:unconditional").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
     }
 }

@@ -1,5 +1,6 @@
 package dev.troth.core.machine;
 
+import dev.troth.proto.PledgeStatus;
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
@@ -157,7 +158,7 @@ final class Promises {
 
     private static void checkRound(TestFederation federation, TestOrganization home, String roundId) {
         Round round = home.query(queries -> queries.getRound(roundId, "", 1_000).toProto());
-        boolean reportsExpiry = Rules.decode(round.getRulesVersion()).has(Feature.ANNOUNCED_DECLINES);
+        Rules rules = Rules.decode(round.getRulesVersion());
         assertThat(round.getSettled()).as("%s is settled", roundId).isTrue();
         assertThat(home.listRoundEvents(roundId))
                 .filteredOn(event -> event.getRound().hasDecided())
@@ -177,9 +178,9 @@ final class Promises {
             List<Pledge> ownView =
                     filter(view.getPledgesList(), pledge -> pledge.getId().startsWith(organization.id + ":"));
             assertThat(ownView)
-                    .extracting(pledge -> omitOwnersFields(pledge, reportsExpiry))
+                    .extracting(pledge -> omitOwnersFields(pledge, rules))
                     .isEqualTo(own.stream()
-                            .map(pledge -> omitOwnersFields(pledge, reportsExpiry))
+                            .map(pledge -> omitOwnersFields(pledge, rules))
                             .toList());
             assertThat(organization.listEffects())
                     .filteredOn(effect -> effect.getRoundId().equals(roundId))
@@ -199,11 +200,13 @@ final class Promises {
                         .getEffectIssued();
     }
 
-    private static Pledge omitOwnersFields(Pledge pledge, boolean reportsExpiry) {
-        // The home of a version 1 round is not told of an expiry.
-        boolean expired = pledge.getEffectResponse() == EFFECT_RESPONSE_EXPIRED;
+    private static Pledge omitOwnersFields(Pledge pledge, Rules rules) {
+        // Version 1 has no report of an expiry, and version 2 none for a withdrawn pledge.
+        boolean hasNoReport = pledge.getEffectResponse() == EFFECT_RESPONSE_EXPIRED
+                ? !rules.has(Feature.ANNOUNCED_DECLINES)
+                : pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN && !rules.has(Feature.DECLINES_BEHIND_CHANGES);
         return pledge.toBuilder()
-                .setEffectResponse(expired && !reportsExpiry ? EFFECT_RESPONSE_UNSPECIFIED : pledge.getEffectResponse())
+                .setEffectResponse(hasNoReport ? EFFECT_RESPONSE_UNSPECIFIED : pledge.getEffectResponse())
                 .clearWithdrawalRefusal()
                 .clearEffectIssued()
                 .clearLate()
@@ -214,8 +217,7 @@ final class Promises {
             throws VerificationException {
         List<RoundReplay.SentMessage> replayed = RoundReplay.replay(
                 roundId,
-                home.listRoundEvents(roundId),
-                location -> federation
+                home.listRoundEvents(roundId), home.rulesByHeight::get, location -> federation
                         .getOrganization(location.getSender())
                         .sent
                         .get(home.id)

@@ -80,8 +80,7 @@ class RandomFederationTest {
 
         assertThatThrownBy(() -> RoundReplay.replay(
                         roundId,
-                        altered,
-                        location -> federation
+                        altered, home.rulesByHeight::get, location -> federation
                                 .getOrganization(location.getSender())
                                 .sent
                                 .get(home.id)

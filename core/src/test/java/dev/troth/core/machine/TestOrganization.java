@@ -59,6 +59,7 @@ final class TestOrganization {
     /** Covers what block headers and state digests certify: the events, the messages and the rows. */
     final CRC32C outputChecksum = new CRC32C();
 
+    final Map<Long, Rules> rulesByHeight = new TreeMap<>();
     long leaderTerm = 1;
 
     /** How far the organization's clock is ahead of the federation's. */
@@ -105,6 +106,7 @@ final class TestOrganization {
         while (height + 1 >= upgradeHeights.getOrDefault(rules.findNext(), Long.MAX_VALUE)) {
             rules = rules.findNext();
         }
+        rulesByHeight.put(height + 1, rules);
         Block.Builder builder = Block.newBuilder()
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(leaderTerm)
