@@ -1,5 +1,10 @@
 package dev.troth.checker;
 
+import java.util.BitSet;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.HashMap;
+import java.util.Map;
 import static dev.troth.checker.Check.ACKNOWLEDGED_IS_COUNTED;
 import static dev.troth.checker.Check.CORRECT_ANSWERS;
 import static dev.troth.checker.Check.DECLINES;
@@ -53,6 +58,7 @@ final class AgreementChecker {
             checkHomePledge(round, pledge);
         }
         checkNoticesArrived(round);
+checkOwnDeclines(round);
         if (!isDue(round)) {
             return;
         }
@@ -66,6 +72,35 @@ final class AgreementChecker {
                 violations.add(LIVENESS, "%s has not applied the outcome of %s", organizationId, round.id);
             }
         }
+    }
+
+    /** No organization issues an effect whose condition is false without the pledges that it declined in earlier blocks. */
+    private void checkOwnDeclines(RoundModel round) {
+        Map<HomePledge, Long> declineHeights = new HashMap<>();
+        Map<String, NavigableSet<Long>> heightsByOwner = new HashMap<>();
+        for (HomePledge pledge : round.pledges) {
+            LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
+            if (local != null && local.isCancelled() && pledge.isCommitted()) {
+                declineHeights.put(pledge, local.cancelledHeight);
+                heightsByOwner.computeIfAbsent(pledge.organizationId, _ -> new TreeSet<>()).add(local.cancelledHeight);
+            }
+        }
+        heightsByOwner.forEach((ownerId, heights) -> {
+            Map<Long, BitSet> holdingByHeight = new HashMap<>();
+            for (HomePledge pledge : round.pledges) {
+                LocalPledge local = pledge.organizationId.equals(ownerId) ? federation.findLocalPledge(ownerId, pledge.name) : null;
+                Long lastHeight = local == null ? null : heights.lower(local.checkedEffectHeight);
+                if (lastHeight == null) {
+                    continue;
+                }
+                BitSet holding = holdingByHeight.computeIfAbsent(lastHeight, height -> round.getSolver().restrictToOwner(ownerId)
+                        .solveCalled(other -> !other.organizationId.equals(ownerId) || declineHeights.getOrDefault(other, Long.MAX_VALUE) > height));
+                if (!holding.get(pledge.number - 1)) {
+                    violations.add(DECLINES, "the effect of %s rests on a pledge that its owner had declined", pledge.getId());
+                }
+            }
+        });
+        round.releaseSolver();
     }
 
     private void checkNoticesArrived(RoundModel round) {
@@ -102,8 +137,11 @@ final class AgreementChecker {
         if (pledge.deferred && isDue(round) && !local.effectIssued && !local.isCancelled() && !pledge.lost) {
             violations.add(DEFERRED_EFFECTS, "the deferred effect of %s was never issued", pledge.getId());
         }
-        if (pledge.activationApplied && !local.effectIssued && !local.isCancelled()) {
+        if (pledge.activationApplied && !local.effectIssued && !local.isCancelled() && local.withheldAtMillis == 0) {
             violations.add(SETTLEMENT, "%s was acknowledged as activated, but has no effect", pledge.getId());
+        }
+        if (local.withheldAtMillis != 0 && local.withheldAtMillis <= settledByMillis && !pledge.lost && !pledge.cancelled) {
+            violations.add(EFFECTS_MATCH_OUTCOME, "the effect of %s was withheld, but its condition holds", pledge.getId());
         }
         boolean takesReport = pledge.withdrawn ? round.version.includesVersion3() : round.version.includesVersion2();
         boolean reportIsDue = takesReport && local.cancelledAtMillis <= settledByMillis;
@@ -177,7 +215,7 @@ final class AgreementChecker {
                     pledge.disposition,
                     pledge.committedKw);
         }
-        if (local.isCommitted() && !local.deferred && !local.effectIssued && !local.isCancelled()) {
+        if (local.isCommitted() && !local.deferred && !local.effectIssued && !local.isCancelled() && local.withheldAtMillis == 0) {
             violations.add(EFFECTS_MATCH_OUTCOME, "%s is committed, but has no effect", pledge.getId());
         }
     }

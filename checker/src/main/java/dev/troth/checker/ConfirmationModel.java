@@ -19,7 +19,9 @@ final class ConfirmationModel {
     private static final long MAX_FIRST_BOUND_MILLIS = 1_000;
     private static final int MAX_DOUBLING_COUNT = 20;
 
-    private record Answer(long requestMillis, long roundTripMillis) {}
+    private static final long ANSWER_LIFETIME_MILLIS = 2_000;
+
+private record Answer(long requestMillis, long roundTripMillis, long shortestRoundTripMillis) {}
 
     private final RoundModel round;
     private final Violations violations;
@@ -92,8 +94,14 @@ final class ConfirmationModel {
             return organizationId.equals(round.homeId)
                     || (answer != null
                             && !confirmMillis.containsKey(organizationId)
-                            && timeMillis - answer.requestMillis() <= boundMillis);
+                            && timeMillis - answer.requestMillis() <= boundMillis && !hasOutlivedLifetime(answer, timeMillis));
         };
+    }
+
+    private boolean hasOutlivedLifetime(Answer answer, long timeMillis) {
+        long linkMillis = round.version.includesVersion3() ? answer.shortestRoundTripMillis() : answer.roundTripMillis();
+        return round.blockVersion.includesVersion3()
+                && timeMillis - answer.requestMillis() - answer.roundTripMillis() > Math.max(ANSWER_LIFETIME_MILLIS, linkMillis);
     }
 
     private long computeBoundMillis() {
@@ -138,12 +146,12 @@ final class ConfirmationModel {
     private void recordAnswer(String sender, long requestMillis, long timeMillis) {
         answers.merge(
                 sender,
-                new Answer(requestMillis, timeMillis - requestMillis),
-                (earlier, later) -> later.requestMillis() >= earlier.requestMillis() ? later : earlier);
+                new Answer(requestMillis, timeMillis - requestMillis, timeMillis - requestMillis),
+                (earlier, later) -> later.requestMillis() >= earlier.requestMillis() ? new Answer(later.requestMillis(), later.roundTripMillis(), Math.min(later.roundTripMillis(), earlier.shortestRoundTripMillis())) : earlier);
     }
 
     private void applyRequest(List<String> organizationIds, long timeMillis) {
-        if (isAwaiting() && (round.outcome != null || !areSufficient(organizationIds))) {
+        if (isAwaiting() && (round.outcome != null ? !round.blockVersion.includesVersion3() : !areSufficient(organizationIds, timeMillis))) {
             report("sent Confirm while it awaited another that it needs");
         }
         if (!Terms.confirmsFirmPledges(round.terms) || (round.precommitted && round.outcome == null)) {
@@ -154,11 +162,12 @@ final class ConfirmationModel {
     }
 
     /** Returns whether the answers of {@code organizationIds} alone would confirm the carrying set. */
-    private boolean areSufficient(List<String> organizationIds) {
+    private boolean areSufficient(List<String> organizationIds, long timeMillis) {
+Predicate<String> needsNoConfirm = round.blockVersion.includesVersion3() ? matchFresh(timeMillis) : round.homeId::equals;
         RoundSolver solver = round.getSolver();
         BitSet carrying = solver.solveOffered(solver::canCarry);
         BitSet answering = solver.select(pledge ->
-                pledge.organizationId.equals(round.homeId) || organizationIds.contains(pledge.organizationId));
+                needsNoConfirm.test(pledge.organizationId) || organizationIds.contains(pledge.organizationId));
         answering.and(carrying);
         return answering.equals(carrying)
                 || (round.terms.getCapKw() == 0
@@ -179,7 +188,8 @@ final class ConfirmationModel {
         if (!isAwaiting()) {
             report("timed out without an awaited confirmation");
         }
-        if (timeMillis < lastConfirmMillis + Terms.getGraceMillis(round.terms)) {
+        long startMillis = round.blockVersion.includesVersion3() ? Math.max(lastConfirmMillis, round.graceStartMillis) : lastConfirmMillis;
+        if (timeMillis < (round.outcome == null ? round.getWaitEndMillis(startMillis) : startMillis + Terms.getGraceMillis(round.terms))) {
             report("counted an organization as silent before its grace had elapsed");
         }
         silentIds.addAll(confirmMillis.keySet());

@@ -64,6 +64,7 @@ final class EffectModel {
             violations.add(EXACTLY_ONCE, "the effect of %s was issued twice", pledgeId);
         }
         pledge.effectIssued = true;
+pledge.checkedEffectHeight = block.getVersion().includesVersion3() ? block.getHeight() : 0;
         pledge.effectLate = effect.getLate();
         effectCount++;
         boolean late = block.getTimeMillis() > pledge.window.getStartMillis();
@@ -81,7 +82,7 @@ final class EffectModel {
         if (!isDue(pledge, block)) {
             violations.add(DEFERRED_EFFECTS, "the deferred effect of %s was issued without Activate", pledgeId);
         }
-        if (pledge.isCancelled() || pledge.lostHeight != 0) {
+        if (pledge.isCancelled() || pledge.lostHeight != 0 || pledge.withheldAtMillis != 0) {
             violations.add(DECLINES, "the effect of %s was issued after it was cancelled", pledgeId);
         }
         if (block.getVersion().includesVersion2() && block.getTimeMillis() >= pledge.window.getEndMillis()) {
@@ -119,6 +120,14 @@ final class EffectModel {
                 requireNotice(
                         pledge, response == EFFECT_RESPONSE_EXPIRED ? NOTICE_REASON_EXPIRED : NOTICE_REASON_DECLINED);
             }
+        }
+    }
+
+    /** From version 3 on, an owner can find a loss before its home's Notice, which must then agree. */
+    void applyConditionLost(LocalPledge pledge, BlockContext block) {
+        if (block.getVersion().includesVersion3() && !pledge.effectIssued && !pledge.isCancelled()) {
+            pledge.withheldAtMillis = block.getTimeMillis();
+            requireNotice(pledge, NOTICE_REASON_CONDITION_LOST);
         }
     }
 

@@ -61,7 +61,6 @@ final class EscrowModel {
                 pledge.refusalCode = event.getRefused().getRefusal().getCode();
             }
             case RESOURCE_PUT_REFUSED,
-                    CONDITION_LOST,
                     NOTICE_ISSUED,
                     RESOURCE_STATE,
                     PLEDGE_STATE,
@@ -117,7 +116,8 @@ final class EscrowModel {
                 applyLockChanged(name, pledge, event.getLockChanged(), block);
             case RESOLVED -> applyResolved(name, pledge, event.getResolved());
             case EFFECT_ISSUED -> effects.applyIssued(getId(name), pledge, event.getEffectIssued(), block);
-            case EFFECT_RESPONDED -> {
+            case CONDITION_LOST -> effects.applyConditionLost(pledge, block);
+case EFFECT_RESPONDED -> {
                 effects.applyResponse(
                         getId(name), pledge, event.getEffectResponded().getResponse(), block);
                 if (pledge.isCancelled()) {

@@ -52,6 +52,12 @@ final class LocalPledge {
     /** Of the block that delivered the Notice which named the pledge, or 0. */
     long lostHeight;
 
+    /** When the owner logged that the effect had lost its condition before it was issued, or 0. */
+    long withheldAtMillis;
+
+    /** Of the block that issued the effect, if that has at least version 3, or 0. */
+    long checkedEffectHeight;
+
     /** The notices that the feed may hold, each with whether it must. */
     Map<NoticeReason, Boolean> notices = Map.of();
 

@@ -129,7 +129,8 @@ final class OrganizationModel {
             checkVersion(roundId, round.version, block);
         }
         if (round != null) {
-            round.apply(event, stream.sender(), block.getTimeMillis());
+            round.blockVersion = block.getVersion();
+round.apply(event, stream.sender(), block.getTimeMillis());
             changedRounds.add(round);
         } else if (!event.getOfferAnswered().hasRefusal()
                 && !event.getWithdrawAnswered().hasRefusal()) {

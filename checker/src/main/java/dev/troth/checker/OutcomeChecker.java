@@ -115,7 +115,7 @@ final class OutcomeChecker {
     private void checkFinalized(OutcomeSummary summary, long timeMillis) {
         BitSet holding = solver.solveOffered(pledge -> pledge.disposition != Disposition.DISPOSITION_CAPACITY_TAKEN
                 && pledge.disposition != Disposition.DISPOSITION_UNCONFIRMED);
-        boolean graceElapsed = timeMillis >= terms.getDeadlineMillis() + Terms.getGraceMillis(terms);
+        boolean graceElapsed = round.graceElapsed || timeMillis >= round.getWaitEndMillis(round.graceStartMillis);
         for (HomePledge pledge : round.pledges) {
             boolean holds = holding.get(pledge.number - 1);
             boolean valid = switch (pledge.disposition) {

@@ -39,7 +39,10 @@ final class RoundModel {
     private static final Set<RoundEvent.KindCase> VERSION_2_KINDS =
             EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY);
 
-    final String id;
+    private static final long MAX_DELIVERY_MARGIN_MILLIS = 5_000;
+private static final long MAX_WAIT_MARGIN_MILLIS = 2_000;
+
+final String id;
     final String homeId;
     final RoundTerms terms;
     final RulesVersion version;
@@ -52,6 +55,11 @@ final class RoundModel {
     @Nullable
     OutcomeSummary outcome;
 
+    /** Of the block that holds the current event. */
+    RulesVersion blockVersion;
+
+    long graceStartMillis;
+boolean graceElapsed;
     boolean settled;
 
     boolean precommitted;
@@ -85,7 +93,8 @@ final class RoundModel {
         this.terms = opened.getTerms();
         this.audience = opened.getAudienceList();
         this.version = RulesVersion.decode(opened.getRulesVersion());
-        this.lastHeardMillis = lastHeardMillis;
+        this.blockVersion = version;
+this.lastHeardMillis = lastHeardMillis;
         this.violations = violations;
         this.earlyRequests = new EarlyRequestModel(this, violations);
         boolean version2 = version.includesVersion2();
@@ -119,7 +128,13 @@ final class RoundModel {
                 pledges.stream()
                         .filter(pledge -> pledge.vote == Vote.VOTE_READY)
                         .forEach(pledge -> pledge.vote = Vote.VOTE_IDLE);
-            case PRECOMMITTED -> applyPrecommit(timeMillis);
+            case ATTEMPT_STARTED -> {
+graceStartMillis = timeMillis;
+graceElapsed = false;
+}
+case GRACE_ELAPSED -> graceElapsed = timeMillis >= graceStartMillis + Terms.getGraceMillis(terms);
+case GRACE_RESTARTED -> graceStartMillis = event.getGraceRestarted().getStartMillis();
+case PRECOMMITTED -> applyPrecommit(timeMillis);
             case DECIDED -> applyDecision(event.getDecided(), timeMillis);
             case APPLIED -> {
                 if (!appliedBy.add(sender)) {
@@ -162,9 +177,27 @@ final class RoundModel {
 
     boolean hasExpired(long timeMillis) {
         return (terms.getDecideByMillis() != 0 && timeMillis >= terms.getDecideByMillis())
-                || (version.includesVersion2()
+                || ((version.includesVersion2() || blockVersion.includesVersion3())
                         && !precommitted
-                        && timeMillis >= terms.getWindow().getEndMillis());
+                        && timeMillis >= terms.getWindow().getEndMillis() - getDeliveryMarginMillis());
+    }
+
+    long getDeliveryMarginMillis() {
+        long spanMillis = terms.getWindow().getEndMillis() - terms.getDeadlineMillis();
+        return blockVersion.includesVersion3() ? Math.min(spanMillis / 2, MAX_DELIVERY_MARGIN_MILLIS) : 0;
+    }
+
+    /** Returns when a wait for answers that began at {@code startMillis} may end, if the round is not decided before. */
+    long getWaitEndMillis(long startMillis) {
+        long graceEndMillis = startMillis + Terms.getGraceMillis(terms);
+        if (!blockVersion.includesVersion3()) {
+            return graceEndMillis;
+        }
+        long limitMillis = terms.getWindow().getEndMillis() - getDeliveryMarginMillis();
+        if (terms.getCapKw() != 0 && terms.getDecideByMillis() != 0) {
+            limitMillis = Math.min(limitMillis, terms.getDecideByMillis());
+        }
+        return Math.min(graceEndMillis, limitMillis - Math.clamp((limitMillis - startMillis) / 2, 0, MAX_WAIT_MARGIN_MILLIS));
     }
 
     @Nullable
@@ -332,7 +365,7 @@ final class RoundModel {
                 activated.add(pledge);
             }
         }
-        new SupportChecker(this, timeMillis, violations).checkActivated(activated);
+        new SupportChecker(this, timeMillis, violations).checkActivated(activated, timeMillis);
         recordRelease(activated, /* restsOnTarget= */ false, timeMillis);
     }
 

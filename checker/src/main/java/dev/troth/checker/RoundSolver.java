@@ -1,5 +1,7 @@
 package dev.troth.checker;
 
+import dev.troth.proto.Condition;
+import java.util.stream.Stream;
 import dev.troth.proto.Offer;
 import dev.troth.proto.Vote;
 import java.util.BitSet;
@@ -21,6 +23,21 @@ final class RoundSolver {
         Map<String, Integer> indexesById = new HashMap<>();
         round.pledges.forEach(pledge -> indexesById.putIfAbsent(pledge.getId(), pledge.number - 1));
         this.conditions = new ConditionOracle(round.terms, round.version, offers, indexesById);
+    }
+
+    /** Returns a solver with only the conditions that {@code ownerId} knows, and can evaluate from an outcome. */
+    RoundSolver restrictToOwner(String ownerId) {
+        return new RoundSolver(round, round.pledges.stream().map(pledge -> {
+            Offer offer = offers.get(pledge.number - 1);
+            return pledge.organizationId.equals(ownerId) && !readsUnpublishedTotal(offer.getTerms().getCondition())
+                    ? offer : offer.toBuilder().setTerms(offer.getTerms().toBuilder().clearCondition()).build();
+        }).toList());
+    }
+
+    private static boolean readsUnpublishedTotal(Condition condition) {
+        return condition.hasZoneTotalAtLeast() || condition.hasParticipantsAtLeast()
+                || Stream.of(condition.getAllOf().getConditionsList(), condition.getAnyOf().getConditionsList(), condition.getAtLeast().getConditionsList())
+                        .flatMap(List::stream).anyMatch(RoundSolver::readsUnpublishedTotal);
     }
 
     BitSet select(Predicate<HomePledge> filter) {

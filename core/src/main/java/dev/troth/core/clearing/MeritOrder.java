@@ -1,5 +1,9 @@
 package dev.troth.core.clearing;
 
+import dev.troth.core.rules.Rules;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
@@ -37,7 +41,7 @@ final class MeritOrder {
         carrying.setSavepoint();
     }
 
-    static Selection select(ConditionGraph graph, RoundTerms terms, BitSet finalSet, BitSet confirmed) {
+    static Selection select(ConditionGraph graph, RoundTerms terms, BitSet finalSet, BitSet confirmed, Rules blockRules) {
         int[] order = sortMostExpensiveFirst(graph, finalSet);
         long stepLimit = BASE_STEP_LIMIT + STEP_LIMIT_PER_NODE * graph.getSize();
         // A pass that starts gets the whole limit, so the total is at most about twice the limit.
@@ -56,7 +60,53 @@ final class MeritOrder {
             }
             remainingSteps -= search.carrying.getStepCount() + STEPS_PER_NODE_AND_PASS * graph.getSize();
         }
+        if (best.getTotalKw() > terms.getCapKw() && blockRules.has(Feature.CAP_SUBSET_SEARCH)) {
+            return Objects.requireNonNullElse(new SubsetSearch(graph, terms, confirmed, order).findFitting(finalSet, 0, 0), best);
+        }
         return best;
+    }
+
+    /** A depth-first search of the subsets that meet the target, which releases the more expensive pledges first. */
+    private static final class SubsetSearch {
+        private final ConditionGraph graph;
+        private final RoundTerms terms;
+        private final BitSet confirmed;
+        private final int[] order;
+
+        /** Each level costs a pass and removes a pledge, so this limits the recursion to a few hundred levels. */
+        private long remainingSteps = BASE_STEP_LIMIT;
+
+        SubsetSearch(ConditionGraph graph, RoundTerms terms, BitSet confirmed, int[] order) {
+            this.graph = graph;
+            this.terms = terms;
+            this.confirmed = confirmed;
+            this.order = order;
+        }
+
+        /** The members before {@code firstPosition} in the order are kept, and need at least {@code keptKw}. */
+        @Nullable Selection findFitting(BitSet candidates, int firstPosition, long keptKw) {
+            var pass = new MeritOrder(graph, terms, candidates, confirmed);
+            BitSet members = pass.called.getMembers();
+            Selection trimmed = pass.carrying.getTotalKw() < terms.getTargetKw() ? null : pass.trim(order, 0, remainingSteps);
+            remainingSteps -= pass.carrying.getStepCount() + STEPS_PER_NODE_AND_PASS * graph.getSize();
+            if (trimmed == null || trimmed.getTotalKw() <= terms.getCapKw()) {
+                return trimmed;
+            }
+            long neededKw = keptKw;
+            for (int position = firstPosition; position < order.length && neededKw <= terms.getCapKw() && remainingSteps > 0; position++) {
+                int index = order[position];
+                if (members.get(index)) {
+                    members.clear(index);
+                    Selection fitting = findFitting(members, position + 1, neededKw);
+                    if (fitting != null) {
+                        return fitting;
+                    }
+                    members.set(index);
+                    neededKw += graph.getMinKw(index) == 0 ? graph.getPledgedKw(index) : graph.getMinKw(index);
+                }
+            }
+            return null;
+        }
     }
 
     /** Returns the members that add to the total. Of two with the same price, the later one counts as more expensive. */

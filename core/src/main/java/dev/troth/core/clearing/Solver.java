@@ -80,11 +80,11 @@ public final class Solver {
      * @param finalSet a result of {@link #solve}
      * @param confirmed the pledges that may carry the target; if they meet it before the selection, they do after it
      */
-    public Selection select(BitSet finalSet, BitSet confirmed) {
+    public Selection select(BitSet finalSet, BitSet confirmed, Rules blockRules) {
         long totalKw = getTotalKw(finalSet);
         if (terms.getCapKw() == 0 || totalKw <= terms.getCapKw()) {
             return new Selection(graph, (BitSet) finalSet.clone(), graph::getPledgedKw, totalKw);
         }
-        return MeritOrder.select(graph, terms, finalSet, confirmed);
+        return MeritOrder.select(graph, terms, finalSet, confirmed, blockRules);
     }
 }

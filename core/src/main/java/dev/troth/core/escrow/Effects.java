@@ -1,5 +1,7 @@
 package dev.troth.core.escrow;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntToLongFunction;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
@@ -23,6 +25,7 @@ final class Effects {
     private final Participation round;
     private final long remainingKw;
     private final List<PledgeChange> changes = new ArrayList<>();
+private @Nullable LostConditions withheld;
 
     /** @param remainingKw the round's committed kW that still hold, including what the current message reports */
     Effects(Participation round, long remainingKw) {
@@ -32,6 +35,11 @@ final class Effects {
 
     List<PledgeChange> getChanges() {
         return changes;
+    }
+
+    /** Cancels the effects that become due without their condition. The arguments are those of {@link LostConditions}. */
+    void withholdLostEffects(List<OwnPledge> accepted, IntToLongFunction committedKw, long totalKw) {
+        withheld = LostConditions.findLost(round, accepted, committedKw, totalKw);
     }
 
     void addResolution(OwnPledge pledge, PledgeEvent.Resolved resolution, BlockContext block) {
@@ -63,6 +71,9 @@ final class Effects {
         BitSet lostIndexes = new BitSet();
         for (OwnPledge pledge : lost) {
             lostIndexes.set(pledge.getIndex());
+            if (pledge.hasLostCondition()) {
+                continue;
+            }
             addEvent(pledge, new PledgeEvent.ConditionInvalidated());
             if (!pledge.isDeclined() && !pledge.isExpired()) {
                 addNotice(pledge, NOTICE_REASON_CONDITION_LOST);
@@ -91,9 +102,23 @@ final class Effects {
             addNotice(pledge, NOTICE_REASON_EXPIRED);
             return;
         }
+        if (withheld != null && withheld.indexes().get(pledge.getIndex())) {
+            addWithheldEffect(pledge, Math.min(remainingKw, withheld.maxRemainingKw()), block);
+            return;
+        }
         addEvent(pledge, new PledgeEvent.Issued(kw, /* late= */ block.timeMillis() > window.getStartMillis()));
         if (round.hasNotice() && missesTarget(remainingKw)) {
             addNotice(pledge, NOTICE_REASON_TARGET_LOST);
+        }
+    }
+
+    /** A home that sends no Notice does not derive the loss, so it is told of a decline. */
+    private void addWithheldEffect(OwnPledge pledge, long maxRemainingKw, BlockContext block) {
+        if (round.getRules().has(Feature.ANNOUNCED_DECLINES)) {
+            addEvent(pledge, new PledgeEvent.ConditionInvalidated());
+            addNotice(pledge, NOTICE_REASON_CONDITION_LOST, maxRemainingKw);
+} else {
+            addResponse(pledge, EffectResponded.newBuilder().setResponse(EFFECT_RESPONSE_DECLINED).setReason("its condition requires a declined pledge").build(), block);
         }
     }
 
@@ -102,11 +127,15 @@ final class Effects {
     }
 
     private void addNotice(OwnPledge pledge, NoticeReason reason) {
+addNotice(pledge, reason, remainingKw);
+}
+
+private void addNotice(OwnPledge pledge, NoticeReason reason, long statedRemainingKw) {
         addEvent(
                 pledge,
                 new PledgeEvent.Noticed(NoticeIssued.newBuilder()
                         .setReason(reason)
-                        .setRemainingKw(remainingKw)
+                        .setRemainingKw(statedRemainingKw)
                         .setTargetKw(round.getTerms().getTargetKw())
                         .build()));
     }

@@ -171,7 +171,7 @@ final class EscrowRecorder {
         }
         locks.requestPass(resource, log.getTimeMillis());
         rounds.markChanged(round);
-        messages.sendMessages(round, pledge, event, previousState);
+        messages.sendMessages(round, pledge, event, previousState, log.getRules());
         switch (event) {
             case PledgeEvent.Answered _ -> {
                 indexes.applyAnswered(round, pledge);

@@ -1,5 +1,7 @@
 package dev.troth.core.round;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.ConfirmationRequested;
 import dev.troth.proto.ConfirmationTimedOut;
 import dev.troth.proto.RoundEvent;
@@ -15,9 +17,9 @@ final class ConfirmationRules {
     private ConfirmationRules() {}
 
     /** Returns {@code pledges} without those of organizations that have not answered recently. */
-    static BitSet removeStale(RoundActor round, BitSet pledges, long nowMillis) {
+    static BitSet removeStale(RoundActor round, Rules blockRules, BitSet pledges, long nowMillis) {
         Confirmations confirmations = round.findConfirmations();
-        return confirmations == null ? pledges : removeOwners(round, pledges, confirmations.findStale(nowMillis));
+        return confirmations == null ? pledges : removeOwners(round, pledges, confirmations.findStale(blockRules, nowMillis));
     }
 
     /** Returns {@code pledges} without those of organizations that have let a Confirm time out. */
@@ -30,20 +32,23 @@ final class ConfirmationRules {
      * Returns whether the fresh organizations meet the target by themselves, and no pledge of theirs would be deferred
      * for a stale one. A capped round needs every organization, or staleness would change its merit order.
      */
-    static boolean isConfirmed(RoundActor round, BitSet carrying, long nowMillis) {
-        return isSufficient(round, carrying, removeStale(round, carrying, nowMillis));
+    static boolean isConfirmed(RoundActor round, Rules blockRules, BitSet carrying, long nowMillis) {
+        return isSufficient(round, carrying, removeStale(round, blockRules, carrying, nowMillis));
     }
 
     /**
      * Asks the owners of an unconfirmed {@code carrying}. While some owe an answer, it asks the others only if they would
      * be sufficient, and otherwise returns null.
      */
-    static @Nullable RoundEvent confirmCarrying(RoundActor round, BitSet carrying) {
-        BitSet answering = removeOwners(
-                round,
-                carrying,
-                Objects.requireNonNull(round.findConfirmations()).findOwing());
-        return isSufficient(round, carrying, answering) ? requestConfirmation(round, answering) : null;
+    static @Nullable RoundEvent confirmCarrying(RoundActor round, Rules blockRules, BitSet carrying, long nowMillis) {
+        BitSet answering = removeOwing(round, carrying);
+        return isSufficient(round, carrying, answering) ? requestConfirmation(round, blockRules, answering, nowMillis) : null;
+    }
+
+    /** Returns {@code pledges} without those of organizations that owe a Confirmed. */
+    static BitSet removeOwing(RoundActor round, BitSet pledges) {
+        Confirmations confirmations = round.findConfirmations();
+        return confirmations == null ? pledges : removeOwners(round, pledges, confirmations.findOwing());
     }
 
     static boolean isAwaiting(RoundActor round) {
@@ -53,21 +58,25 @@ final class ConfirmationRules {
 
     /**
      * Asks the owners of {@code pledges}, the fresh ones too, because those would be stale by the time that the others
-     * answer. None of them may owe an answer.
+     * answer. It omits a fresh one on a slow link, for the same reason. None of them may owe an answer.
      */
-    static RoundEvent requestConfirmation(RoundActor round, BitSet pledges) {
+    static RoundEvent requestConfirmation(RoundActor round, Rules blockRules, BitSet pledges, long nowMillis) {
+        BitSet omitted = Objects.requireNonNull(round.findConfirmations()).findSlowAndFresh(blockRules, nowMillis);
         int homeIndex = round.getHomeIndex();
         ConfirmationRequested.Builder request = ConfirmationRequested.newBuilder();
         round.getPledges().findOwners(pledges).stream()
-                .filter(index -> index != homeIndex)
+                .filter(index -> index != homeIndex && !omitted.get(index))
                 .mapToObj(round.getAudience()::getOrganizationId)
                 .forEach(request::addOrganizationIds);
         return RoundEvent.newBuilder().setConfirmationRequested(request).build();
     }
 
-    static @Nullable RoundEvent decideTimeout(RoundActor round, long nowMillis) {
-        return nowMillis < RoundTimers.getConfirmationTimeoutMillis(round)
-                ? null
+    static @Nullable RoundEvent decideTimeout(RoundActor round, Rules blockRules, long nowMillis, long discontinuityMillis) {
+        if (nowMillis < RoundTimers.getConfirmationTimeoutMillis(round, blockRules)) {
+            return null;
+        }
+        return blockRules.has(Feature.CONFIRMATION_GRACE) && discontinuityMillis > RoundTimers.getConfirmationStartMillis(round, blockRules)
+                ? RoundEvaluation.restartGrace(discontinuityMillis)
                 : RoundEvent.newBuilder()
                         .setConfirmationTimedOut(ConfirmationTimedOut.getDefaultInstance())
                         .build();

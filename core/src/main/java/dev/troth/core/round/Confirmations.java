@@ -1,5 +1,7 @@
 package dev.troth.core.round;
 
+import dev.troth.core.rules.Rules;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.ConfirmationRow;
 import dev.troth.proto.ConfirmationsRow;
 import dev.troth.proto.RoundEvent;
@@ -19,6 +21,9 @@ final class Confirmations {
 
     private static final int MAX_DOUBLING_COUNT = 20;
 
+    /** From an answer's arrival. It is below the 3 s after which a peer is reported as unreachable. */
+    private static final long ANSWER_LIFETIME_MILLIS = 2_000;
+
     /** Also the request time of a message that answers no request. */
     private static final long UNANSWERED = 0;
 
@@ -30,6 +35,11 @@ final class Confirmations {
 
     private final long[] roundTripMillis;
 
+    /** The latest round trip, unless {@link #tracksShortest}. */
+    private final long[] shortestRoundTripMillis;
+
+    private final boolean tracksShortest;
+
     /** These owe an answer to the last Confirm, which has not timed out. */
     private final BitSet awaited;
 
@@ -39,15 +49,18 @@ final class Confirmations {
     private long requestMillis;
     private int requestCount;
 
-    Confirmations(Audience audience, int homeIndex, ConfirmationsRow row) {
+    Confirmations(Audience audience, int homeIndex, Rules rules, ConfirmationsRow row) {
         this.audience = audience;
         this.homeIndex = homeIndex;
         answeredRequestMillis = new long[audience.size()];
         roundTripMillis = new long[audience.size()];
+shortestRoundTripMillis = new long[audience.size()];
+tracksShortest = rules.has(Feature.SHORTEST_ROUND_TRIPS);
 
         for (ConfirmationRow answer : row.getAnswersList()) {
             answeredRequestMillis[answer.getOrganizationIndex()] = answer.getRequestMillis();
             roundTripMillis[answer.getOrganizationIndex()] = answer.getRoundTripMillis();
+shortestRoundTripMillis[answer.getOrganizationIndex()] = answer.hasShortestRoundTripMillis() ? answer.getShortestRoundTripMillis() : answer.getRoundTripMillis();
         }
         awaited = PledgeSets.decode(row.getAwaited());
         silent = PledgeSets.decode(row.getSilent());
@@ -108,13 +121,20 @@ final class Confirmations {
     }
 
     /** Returns the organizations that owe an answer, or whose answer is old. The home is never one of them. */
-    BitSet findStale(long nowMillis) {
+    BitSet findStale(Rules blockRules, long nowMillis) {
+boolean hasLifetime = blockRules.has(Feature.ANSWER_LIFETIME);
         long oldestFreshMillis = nowMillis - computeBoundMillis();
         return PledgeSets.select(
                 answeredRequestMillis.length,
                 index -> index != homeIndex
                         && (owesAnswer(index)
-                                || (hasAnswered(index) && answeredRequestMillis[index] < oldestFreshMillis)));
+                                || (hasAnswered(index) && (answeredRequestMillis[index] < oldestFreshMillis || (hasLifetime && nowMillis > getLifetimeEndMillis(index))))));
+    }
+
+    /** Returns the fresh organizations whose next answer could outlast the lifetime of the others' answers. */
+    BitSet findSlowAndFresh(Rules blockRules, long nowMillis) {
+        BitSet slow = PledgeSets.select(roundTripMillis.length, index -> blockRules.has(Feature.ANSWER_LIFETIME) && roundTripMillis[index] > ANSWER_LIFETIME_MILLIS / 2);
+        return PledgeSets.subtract(slow, findStale(blockRules, nowMillis));
     }
 
     ConfirmationsRow toRow() {
@@ -125,10 +145,13 @@ final class Confirmations {
                 .setSilent(PledgeSets.encode(silent));
         for (int index = 0; index < answeredRequestMillis.length; index++) {
             if (hasAnswered(index)) {
-                row.addAnswers(ConfirmationRow.newBuilder()
+                ConfirmationRow.Builder answer = row.addAnswersBuilder()
                         .setOrganizationIndex(index)
                         .setRequestMillis(answeredRequestMillis[index])
-                        .setRoundTripMillis(roundTripMillis[index]));
+                        .setRoundTripMillis(roundTripMillis[index]);
+                if (shortestRoundTripMillis[index] < roundTripMillis[index]) {
+                    answer.setShortestRoundTripMillis(shortestRoundTripMillis[index]);
+                }
             }
         }
         return row.build();
@@ -143,9 +166,15 @@ final class Confirmations {
 
     private void recordAnswer(int index, long requestTimeMillis, long nowMillis) {
         if (requestTimeMillis != UNANSWERED && requestTimeMillis >= answeredRequestMillis[index]) {
-            answeredRequestMillis[index] = requestTimeMillis;
             roundTripMillis[index] = nowMillis - requestTimeMillis;
+            shortestRoundTripMillis[index] = tracksShortest && hasAnswered(index) ? Math.min(shortestRoundTripMillis[index], roundTripMillis[index]) : roundTripMillis[index];
+            answeredRequestMillis[index] = requestTimeMillis;
         }
+    }
+
+    /** An organization cannot answer more often than once in a round trip. */
+    private long getLifetimeEndMillis(int index) {
+        return answeredRequestMillis[index] + roundTripMillis[index] + Math.max(ANSWER_LIFETIME_MILLIS, shortestRoundTripMillis[index]);
     }
 
     /** Each repeated request doubles the bound, so that no link is too slow for a decision. */

@@ -1,5 +1,8 @@
 package dev.troth.core.round;
 
+import dev.troth.core.rules.Rules;
+import java.util.function.Supplier;
+import dev.troth.core.rules.Feature;
 import static dev.troth.proto.AbortReason.ABORT_REASON_CANCELLED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
@@ -47,11 +50,12 @@ final class Outcomes {
         this.round = round;
     }
 
-    static RoundEvent finalizeRound(RoundActor round, BitSet finalSet, BitSet carrying, long nowMillis) {
+    static RoundEvent finalizeRound(RoundActor round, Rules blockRules, BitSet finalSet, BitSet carrying, long nowMillis) {
         Closing closing = round.getClosing();
-        Selection selection = closing.getSolver().select(finalSet, carrying);
+        Selection selection = closing.getSolver().select(finalSet, carrying, blockRules);
         BitSet members = selection.getMembers();
-        BitSet deferred = findDeferred(round, selection, nowMillis);
+        BitSet deferred = findDeferred(round, blockRules, selection, nowMillis);
+BitSet holding = blockRules.has(Feature.FINAL_SET_REASONS) ? finalSet : closing.getPossible();
         Outcomes outcome = new Outcomes(round);
         for (int index = 0; index < round.getPledges().size(); index++) {
             if (members.get(index)) {
@@ -59,7 +63,7 @@ final class Outcomes {
             } else if (finalSet.get(index)) {
                 outcome.add(index, DISPOSITION_SURPLUS);
             } else if (!closing.getPossible().get(index)) {
-                outcome.addImpossible(index, DISPOSITION_CONDITION_UNMET);
+                outcome.addImpossible(index, DISPOSITION_CONDITION_UNMET, () -> holding);
             } else if (closing.getFirm().get(index)
                     || round.getVotes().getReady().get(index)) {
                 outcome.addUnmet(index, DISPOSITION_CONDITION_UNMET, finalSet);
@@ -80,7 +84,7 @@ final class Outcomes {
                     : round.getPledges().isActive(index)) {
                 outcome.add(index, DISPOSITION_ROUND_ABORTED);
             } else {
-                outcome.addImpossible(index, DISPOSITION_ROUND_ABORTED);
+                outcome.addImpossible(index, DISPOSITION_ROUND_ABORTED, () -> round.getClosing().getPossible());
             }
         }
         OutcomeSummary.Builder summary =
@@ -103,13 +107,13 @@ final class Outcomes {
      * Returns the members whose conditions rest on an organization that has not answered recently, or on a declined
      * pledge. An organization applies all of its pledges in one block, so a pledge may rest on its own organization's.
      */
-    private static BitSet findDeferred(RoundActor round, Selection selection, long nowMillis) {
+    private static BitSet findDeferred(RoundActor round, Rules blockRules, Selection selection, long nowMillis) {
         AcceptedPledges pledges = round.getPledges();
         BitSet undeclined = round.hasPrecommitted()
                 ? PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined())
                 : selection.getMembers();
         BitSet confirmed = selection.solve(ConfirmationRules.removeStale(
-                round, PledgeSets.intersect(undeclined, round.getVotes().getReady()), nowMillis));
+                round, blockRules, PledgeSets.intersect(undeclined, round.getVotes().getReady()), nowMillis));
         Map<Integer, BitSet> conditionalByOwner = new LinkedHashMap<>();
         BitSet unconfirmed = PledgeSets.subtract(undeclined, confirmed);
         for (int index = unconfirmed.nextSetBit(0); index >= 0; index = unconfirmed.nextSetBit(index + 1)) {
@@ -151,7 +155,7 @@ final class Outcomes {
     }
 
     /** Adds a pledge that no further vote could have committed. */
-    private void addImpossible(int index, Disposition dispositionIfUnmet) {
+    private void addImpossible(int index, Disposition dispositionIfUnmet, Supplier<BitSet> holding) {
         if (!round.getPledges().isActive(index)) {
             add(index, round.getPledges().isWithdrawn(index) ? DISPOSITION_WITHDRAWN : DISPOSITION_DECLINED);
             return;
@@ -164,7 +168,7 @@ final class Outcomes {
                     DispositionDetail.newBuilder()
                             .addAllTakenBy(Holders.limitList(taken.getTakenByList(), takenCount++)));
         } else {
-            addUnmet(index, dispositionIfUnmet, round.getClosing().getPossible());
+            addUnmet(index, dispositionIfUnmet, holding.get());
         }
     }
 

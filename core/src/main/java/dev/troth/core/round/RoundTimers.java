@@ -1,45 +1,115 @@
 package dev.troth.core.round;
 
-import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.rules.Feature;
-import dev.troth.proto.RoundTerms;
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.rules.Rules;
+import java.util.Objects;
 
-/** The times at which a round acts without a message. They derive from its state, and are not stored. */
+/** The times at which a round acts without a message. They derive from its state and the block's rules, and are not stored. */
 final class RoundTimers {
+    /** Covers a delivery, a failover of its receiver, and the difference between two organizations' clocks. */
+    private static final long MAX_DELIVERY_MARGIN_MILLIS = 5_000;
+
+    /** Leaves time for one Confirm between the end of a wait and the round's expiry. */
+    private static final long MAX_WAIT_MARGIN_MILLIS = 2_000;
+
     private RoundTimers() {}
 
     /** Returns when {@link RoundEvaluation} may next have an event for the round. */
-    static long getDueMillis(RoundActor round) {
-        long dueMillis = Math.min(round.getEvaluateAtMillis(), getConfirmationTimeoutMillis(round));
+    static long getDueMillis(RoundActor round, Rules blockRules) {
+        if (round.isOpen()) {
+            return Math.min(round.getEvaluateAtMillis(), round.getDeadlineMillis());
+        }
+        long dueMillis = Math.min(round.getEvaluateAtMillis(), getConfirmationTimeoutMillis(round, blockRules));
         if (round.getOutcome() != null) {
             return dueMillis;
         }
-        if (!round.hasClosing()) {
-            return Math.min(round.getEvaluateAtMillis(), round.getDeadlineMillis());
-        }
         long graceEndMillis = isGraceRunning(round) ? round.getClosing().getGraceEndMillis() : TimerQueue.NEVER;
-        return Math.min(dueMillis, Math.min(getExpiryMillis(round), graceEndMillis));
+        return Math.min(dueMillis, Math.min(getExpiryMillis(round, blockRules), graceEndMillis));
+    }
+
+    /** Returns the next time that changes the evaluation of a round that is not open, and need not lead to an event. */
+    static long getNextEvaluationMillis(RoundActor round, Rules blockRules, long nowMillis) {
+        if (round.getOutcome() != null) {
+            return !round.getSettlement().getDeferred().isEmpty() && isNearWindowEnd(round, blockRules, nowMillis)
+                    ? round.getTerms().getWindow().getEndMillis() + getDeliveryMarginMillis(round)
+                    : TimerQueue.NEVER;
+        }
+        long cutoffMillis = getVoteCutoffMillis(round, blockRules);
+        return nowMillis < cutoffMillis && cutoffMillis < round.getClosing().getGraceEndMillis() ? cutoffMillis : TimerQueue.NEVER;
     }
 
     /** Returns when the round aborts if it is still closing. */
-    static long getExpiryMillis(RoundActor round) {
-        RoundTerms terms = round.getTerms();
-        long decideByMillis = terms.getDecideByMillis() == 0 ? TimerQueue.NEVER : terms.getDecideByMillis();
-        return round.getRules().has(Feature.WINDOW_EXPIRY) && round.isCancellable()
-                ? Math.min(decideByMillis, terms.getWindow().getEndMillis())
-                : decideByMillis;
+    static long getExpiryMillis(RoundActor round, Rules blockRules) {
+        if (!round.isCancellable()) {
+            return getDecideByMillis(round);
+        }
+        if (blockRules.has(Feature.DELIVERY_MARGIN)) {
+            return Math.min(getDecideByMillis(round), getDeliveryLimitMillis(round));
+        }
+        return round.getRules().has(Feature.WINDOW_EXPIRY)
+                ? Math.min(getDecideByMillis(round), round.getTerms().getWindow().getEndMillis())
+                : getDecideByMillis(round);
     }
 
-    static long getConfirmationTimeoutMillis(RoundActor round) {
-        Confirmations confirmations = round.findConfirmations();
-        return confirmations != null && confirmations.isAwaiting()
-                ? confirmations.getRequestMillis() + round.getTerms().getGraceMillis()
-                : TimerQueue.NEVER;
+    /** Returns from when the round may finalize without the missing votes, even if its grace has not elapsed. */
+    static long getVoteCutoffMillis(RoundActor round, Rules blockRules) {
+        return getCutoffMillis(round, blockRules, round.getClosing().getGraceStartMillis());
+    }
+
+    /** Requires a round that is not open. */
+    static long getConfirmationTimeoutMillis(RoundActor round, Rules blockRules) {
+        if (!ConfirmationRules.isAwaiting(round)) {
+            return TimerQueue.NEVER;
+        }
+        long startMillis = getConfirmationStartMillis(round, blockRules);
+        return Math.min(startMillis + round.getTerms().getGraceMillis(), getCutoffMillis(round, blockRules, startMillis));
+    }
+
+    /** Returns since when the awaited organizations have had time to answer. */
+    static long getConfirmationStartMillis(RoundActor round, Rules blockRules) {
+        long requestMillis = Objects.requireNonNull(round.findConfirmations()).getRequestMillis();
+        return blockRules.has(Feature.CONFIRMATION_GRACE) ? Math.max(requestMillis, round.getClosing().getGraceStartMillis()) : requestMillis;
+    }
+
+    /** Returns whether a message could reach one organization before the window's end, and another after it. */
+    static boolean isNearWindowEnd(RoundActor round, Rules blockRules, long nowMillis) {
+        return blockRules.has(Feature.DELIVERY_MARGIN)
+                && nowMillis >= getDeliveryLimitMillis(round)
+                && nowMillis < round.getTerms().getWindow().getEndMillis() + getDeliveryMarginMillis(round);
     }
 
     static boolean isGraceRunning(RoundActor round) {
         return round.getOutcome() == null
                 && round.hasClosing()
                 && !round.getClosing().isGraceElapsed();
+    }
+
+    /** Returns whether a timeout runs that a discontinuity would restart. */
+    static boolean needsHeartbeat(RoundActor round, Rules blockRules) {
+        return isGraceRunning(round) || (blockRules.has(Feature.CONFIRMATION_GRACE) && round.hasClosing() && ConfirmationRules.isAwaiting(round));
+    }
+
+    /** Returns the latest end of a wait from {@code startMillis}. Only a cap adds waits that could outlast decide_by. */
+    private static long getCutoffMillis(RoundActor round, Rules blockRules, long startMillis) {
+        if (!blockRules.has(Feature.DELIVERY_MARGIN) || round.getOutcome() != null) {
+            return TimerQueue.NEVER;
+        }
+        long limitMillis = Math.min(getDeliveryLimitMillis(round), round.getTerms().getCapKw() == 0 ? TimerQueue.NEVER : getDecideByMillis(round));
+        return limitMillis - Math.clamp((limitMillis - startMillis) / 2, 0, MAX_WAIT_MARGIN_MILLIS);
+    }
+
+    private static long getDecideByMillis(RoundActor round) {
+        long decideByMillis = round.getTerms().getDecideByMillis();
+        return decideByMillis == 0 ? TimerQueue.NEVER : decideByMillis;
+    }
+
+    private static long getDeliveryLimitMillis(RoundActor round) {
+        return round.getTerms().getWindow().getEndMillis() - getDeliveryMarginMillis(round);
+    }
+
+    /** A round whose window ends soon after its deadline keeps half of that time for closing. */
+    private static long getDeliveryMarginMillis(RoundActor round) {
+        return Math.clamp((round.getTerms().getWindow().getEndMillis() - round.getDeadlineMillis()) / 2, 0, MAX_DELIVERY_MARGIN_MILLIS);
     }
 }

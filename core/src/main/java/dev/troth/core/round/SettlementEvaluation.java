@@ -1,5 +1,6 @@
 package dev.troth.core.round;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Feature;
@@ -15,15 +16,15 @@ final class SettlementEvaluation {
     private SettlementEvaluation() {}
 
     /** Returns the next event, or null if the round must wait for a message or a timer. */
-    static @Nullable RoundEvent decideNextEvent(RoundActor round, long nowMillis) {
+    static @Nullable RoundEvent decideNextEvent(RoundActor round, Rules blockRules, long nowMillis, long discontinuityMillis) {
         Settlement settlement = round.getSettlement();
         // A notice comes first, because it cancels the deferred effects that have lost their condition.
         if (settlement.isNoticeDue()) {
             return decideNotice(round);
         }
         if (!settlement.getDeferred().isEmpty()) {
-            RoundEvent timeout = ConfirmationRules.decideTimeout(round, nowMillis);
-            return timeout != null ? timeout : decideActivation(round, nowMillis);
+            RoundEvent timeout = ConfirmationRules.decideTimeout(round, blockRules, nowMillis, discontinuityMillis);
+            return timeout != null ? timeout : decideActivation(round, blockRules, nowMillis);
         }
         if (round.isSettled() || !settlement.isComplete()) {
             return null;
@@ -48,7 +49,7 @@ final class SettlementEvaluation {
     }
 
     /** A deferred effect may rest on the pledges that were READY, and on those whose organization has applied. */
-    private static @Nullable RoundEvent decideActivation(RoundActor round, long nowMillis) {
+    private static @Nullable RoundEvent decideActivation(RoundActor round, Rules blockRules, long nowMillis) {
         Settlement settlement = round.getSettlement();
         AcceptedPledges pledges = round.getPledges();
         BitSet applied = pledges.selectByOwner(settlement::hasApplied);
@@ -58,26 +59,43 @@ final class SettlementEvaluation {
         Selection selection = getSelection(round);
         BitSet ready = round.getVotes().getReady();
         BitSet fresh = round.getRules().has(Feature.FRESH_CONFIRMATION)
-                ? ConfirmationRules.removeStale(round, PledgeSets.unite(ready, applied), nowMillis)
+                ? ConfirmationRules.removeStale(round, blockRules, PledgeSets.unite(ready, applied), nowMillis)
                 : PledgeSets.unite(selection.solve(ready), applied);
         // Version 1 activates an effect even if something that it rests on was declined.
         BitSet declined = round.getRules().has(Feature.ANNOUNCED_DECLINES) ? pledges.selectDeclined() : new BitSet();
-        BitSet activated =
-                PledgeSets.intersect(settlement.getDeferred(), selection.solve(PledgeSets.subtract(fresh, declined)));
+        boolean isNearWindowEnd = RoundTimers.isNearWindowEnd(round, blockRules, nowMillis);
+        BitSet activated = findActivatable(round, selection, selection.solve(PledgeSets.subtract(fresh, declined)), isNearWindowEnd);
         if (!activated.isEmpty()) {
             Activate.Builder activation = Activate.newBuilder();
             PledgeSets.forEachNumber(activated, activation::addNumbers);
             return RoundEvent.newBuilder().setActivated(activation).build();
         }
         // An organization that is stale and has not applied needs no Confirm: the Outcome is its request.
-        BitSet answering = PledgeSets.unite(fresh, ConfirmationRules.removeSilent(round, applied));
-        if (answering.equals(fresh) || ConfirmationRules.isAwaiting(round)) {
+        BitSet answering = PledgeSets.unite(fresh, ConfirmationRules.removeOwing(round, applied));
+        if (answering.equals(fresh) || (ConfirmationRules.isAwaiting(round) && !blockRules.has(Feature.INDEPENDENT_ACTIVATION))) {
             return null;
         }
         BitSet holding = selection.solve(PledgeSets.subtract(answering, declined));
-        return holding.intersects(settlement.getDeferred())
-                ? ConfirmationRules.requestConfirmation(round, holding)
-                : null;
+        return findActivatable(round, selection, holding, isNearWindowEnd).isEmpty()
+                ? null : ConfirmationRules.requestConfirmation(round, blockRules, holding, nowMillis);
+    }
+
+    /**
+     * Returns the deferred members of {@code holding}. Near the window's end, an effect must not rest on one that another
+     * organization has yet to issue, because only that one might expire.
+     */
+    private static BitSet findActivatable(RoundActor round, Selection selection, BitSet holding, boolean isNearWindowEnd) {
+        Settlement settlement = round.getSettlement();
+        BitSet activatable = PledgeSets.intersect(settlement.getDeferred(), holding);
+        if (isNearWindowEnd) {
+            BitSet unissued = PledgeSets.unite(settlement.getDeferred(), settlement.getActivating());
+            round.getPledges().findOwners(activatable).stream().forEach(ownerIndex -> {
+                BitSet own = round.getPledges().selectByOwner(owner -> owner == ownerIndex);
+                BitSet supported = selection.solve(PledgeSets.subtract(holding, PledgeSets.subtract(unissued, own)));
+                activatable.andNot(PledgeSets.subtract(own, supported));
+            });
+        }
+        return activatable;
     }
 
     private static Selection getSelection(RoundActor round) {

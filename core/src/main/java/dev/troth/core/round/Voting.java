@@ -22,7 +22,7 @@ final class Voting {
         votes = new VoteTable(round.getPledges(), row);
         confirmations = round.getRules().has(Feature.FRESH_CONFIRMATION)
                         && round.getTerms().getConfirmFirmPledges()
-                ? new Confirmations(round.getAudience(), round.getHomeIndex(), row.getConfirmations())
+                ? new Confirmations(round.getAudience(), round.getHomeIndex(), round.getRules(), row.getConfirmations())
                 : null;
         closing = row.getAttempt() > 0 ? createClosing(row) : null;
     }

@@ -31,6 +31,9 @@ public enum Feature {
     /** The home takes the decline of a withdrawn pledge, so a decline is sent directly behind a pending change. */
     DECLINES_BEHIND_CHANGES(3),
 
+    /** The home records each organization's shortest round trip in the round, so it does not take an outage for a slow link. */
+    SHORTEST_ROUND_TRIPS(3),
+
     // These follow the version of the block.
 
     /** An early request is never TAKEN, and a home releases the lock of a pledge whose condition cannot hold. */
@@ -38,6 +41,30 @@ public enum Feature {
 
     /** A decline is recorded while the pledge or a change of it awaits the home's answer. */
     DECLINES_WHILE_PENDING(3),
+
+    /** A home leaves time to deliver an outcome or an activation before the window ends, and ends its waits before an expiry. */
+    DELIVERY_MARGIN(3),
+
+    /** The timeout of a Confirm starts no earlier than the grace period, and restarts after the home's own outage. */
+    CONFIRMATION_GRACE(3),
+
+    /** An answer is fresh only for a short time after its arrival, however often the bound has doubled. */
+    ANSWER_LIFETIME(3),
+
+    /** A deferred effect does not wait for a Confirmed that its condition does not need. */
+    INDEPENDENT_ACTIVATION(3),
+
+    /** An owner issues no effect whose condition its own declines have made false. */
+    CHECKED_EFFECTS(3),
+
+    /** An owner reports an expired effect as declined if the round's version has no report of an expiry. */
+    REPORTED_EXPIRY(3),
+
+    /** Each reason of a finalized round counts only the pledges that hold. */
+    FINAL_SET_REASONS(3),
+
+    /** If no pass fits the cap, the cap rule searches the subsets of the pledges. */
+    CAP_SUBSET_SEARCH(3),
 
     /** A header's digest covers the whole state, in a logical encoding. Version 1 chains the changed rows. */
     WHOLE_STATE_DIGEST(2),

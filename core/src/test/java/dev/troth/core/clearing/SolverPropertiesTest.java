@@ -74,7 +74,7 @@ class SolverPropertiesTest {
             @ForAll("generateAbsentees") List<Integer> unconfirmed,
             @ForAll @IntRange(min = 1, max = 100) int targetPercent,
             @ForAll @IntRange(max = 5) int capMarginKw) {
-        checkSelection(Rules.VERSION_2, pledges, unconfirmed, targetPercent, capMarginKw);
+        checkSelection(Rules.NEWEST, pledges, unconfirmed, targetPercent, capMarginKw);
     }
 
     private static void checkSelection(
@@ -91,7 +91,7 @@ class SolverPropertiesTest {
                 .setTargetKw(targetKw)
                 .setCapKw(targetKw + capMarginKw)
                 .build();
-        Selection selection = Solver.compile(round, rules, pledges).select(finalSet, confirmed);
+        Selection selection = Solver.compile(round, rules, pledges).select(finalSet, confirmed, rules);
 
         var atCalledAmounts = new BruteForce(pledges, rules, /* capped= */ true, selection::getCalledKw);
         BitSet members = selection.getMembers();
@@ -118,7 +118,7 @@ class SolverPropertiesTest {
                         .setMinKw(1));
         BitSet all = selectAll(pledges.size());
 
-        Selection selection = compileCapped(pledges, capKw, capKw).select(all, all);
+        Selection selection = compileCapped(pledges, capKw, capKw).select(all, all, Rules.NEWEST);
 
         long remainingKw = capKw;
         List<Integer> cheapestFirst = all.stream()

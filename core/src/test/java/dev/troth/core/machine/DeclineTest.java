@@ -1,5 +1,13 @@
 package dev.troth.core.machine;
 
+import java.util.List;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Map;
+import dev.troth.proto.Effect;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.Condition;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.troth.proto.PledgeTerms;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.createFirm;
@@ -103,6 +111,33 @@ class DeclineTest extends Scenario {
         assertThat(federation.getOrganization("east").notices)
                 .extracting(EffectNotice::getReason, EffectNotice::getIssued)
                 .containsExactly(tuple(NOTICE_REASON_CONDITION_LOST, false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withholdsTheEffectsThatRestOnTheOwnersOwnDecline(boolean isDeferred) {
+        openRound(ROUND, createRoundTerms(40));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("west:plant", 10));
+        Map.of("direct", requirePledge("west:p"), "indirect", requirePledge("west:direct"), "total", Condition.newBuilder().setTotalAtLeastKw(90).build(), "unaffected", requirePledge("home:p"))
+                .entrySet().stream().sorted(Map.Entry.comparingByKey()).forEach(entry -> {
+                    PledgeTerms.Builder terms = createFirm("west:plant", 1);
+                    terms.getConditionBuilder().getAllOfBuilder().addConditions(entry.getValue()).addConditions(requirePledge(isDeferred ? "east:p" : "home:p"));
+                    submitAccepted(ROUND, entry.getKey(), terms);
+                });
+        federation.runUntil(DEADLINE);
+        while (!hasRoundEvent(ROUND, isDeferred ? RoundEvent::hasActivated : RoundEvent::hasDecided)) {
+            federation.runFor(1);
+        }
+        declineEffect("west:p");
+        federation.runFor(1_000);
+
+        assertThat(listEffects("west")).extracting(Effect::getId).isEqualTo(isDeferred ? List.of("west:p", "west:unaffected") : List.of("west:unaffected"));
+        assertThat(federation.getOrganization("west").notices)
+                .filteredOn(notice -> notice.getReason() == NOTICE_REASON_CONDITION_LOST)
+                .extracting(EffectNotice::getEffectId)
+                .containsExactly("west:direct", "west:indirect", "west:total");
     }
 
     private void openRoundWithPledges(long targetKw) {

@@ -172,6 +172,73 @@ class EarlyRequestTest extends Scenario {
         assertThat(getPledge("west:p").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
     }
 
+    @Test
+    void keepsTheMeritOrderAfterAnOutageOfTheHome() {
+        openRound(ROUND, createRoundTerms(40).setCapKw(40));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40).setPricePerMwh(900));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40).setPricePerMwh(10));
+        federation.runUntil(DEADLINE - 40);
+        federation.pause("home", DEADLINE + 4_000);
+        federation.isolate("home", DEADLINE + 4_500);
+        federation.runUntil(DEADLINE + 6_000);
+
+        assertThat(getPledge("east:p").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+    }
+
+    @Test
+    void restartsTheTimeoutOfALaterConfirmAfterAnOutageOfTheHome() {
+        openRound(ROUND, createRoundTerms(40).setCapKw(40));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40).setPricePerMwh(900));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40).setPricePerMwh(10));
+        submitAccepted(ROUND, "p", createShared("west:plant", 1));
+        federation.pause("west", HEAL);
+        federation.runUntil(DEADLINE + 3_010);
+        federation.pause("home", DEADLINE + 8_000);
+        federation.isolate("home", DEADLINE + 8_500);
+        federation.runUntil(DEADLINE + 10_000);
+
+        assertThat(getPledge("east:p").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+    }
+
+    @Test
+    void activatesAnEffectWhileAnUnrelatedOrganizationIsAwaited() {
+        openRound(ROUND, createRoundTerms(40).setGraceMillis(60_000));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40).setCondition(requirePledge("west:p")));
+        submitAccepted(ROUND, "p", createFirm("west:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("north:plant", 1));
+        federation.pause("east", DEADLINE + 2_000);
+        federation.pause("west", DEADLINE + 2_000);
+        federation.pause("north", HEAL);
+        federation.runUntil(DEADLINE + 3_000);
+
+        assertThat(getPledge("east:p").getEffectIssued()).isTrue();
+    }
+
+    @Test
+    void finalizesACappedRoundInMeritOrderBeforeDecideBy() {
+        openRound(ROUND, createRoundTerms(40).setCapKw(40).setDecideByMillis(DEADLINE + 2_000));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40).setPricePerMwh(50));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40).setPricePerMwh(10));
+        submitAccepted(ROUND, "p", createFirm("west:plant", 1).setPricePerMwh(900));
+        federation.pause("west", HEAL);
+        federation.runUntil(DEADLINE + 2_100);
+
+        assertThat(getPledge("east:p").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+    }
+
+    @Test
+    void countsNoUnconfirmedPledgeInAReason() {
+        openRound(ROUND, createRoundTerms(40));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40));
+        submitAccepted(ROUND, "p", createShared("west:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 10).setCondition(Condition.newBuilder().setTotalAtLeastKw(100)));
+        federation.pause("west", HEAL);
+        federation.runUntil(DEADLINE + 4_000);
+
+        assertThat(getPledge("east:p").getReason()).isEqualTo("total_at_least_kw: 50 of 100 kW");
+    }
+
     private void assertUnconditionalPledgeCommits(long requiredTotalKw) {
         putResources(100, "west:plant");
         openRound(ROUND, createRoundTerms(40));

@@ -1,5 +1,6 @@
 package dev.troth.core.machine;
 
+import java.util.List;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createRoundTerms;
@@ -177,13 +178,44 @@ class FreshConfirmationTest extends Scenario {
         submitAccepted(ROUND, "p", createFirm("home:plant", 40));
         submitAccepted(ROUND, "p", createFirm("east:plant", 40));
         federation.pause("east", HEAL);
-        federation.runUntil(window.getEndMillis() - 1);
+        federation.runUntil(window.getEndMillis() - 5_001);
         assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_CLOSING);
 
-        federation.runUntil(window.getEndMillis());
+        federation.runUntil(window.getEndMillis() - 5_000);
 
         assertThat(getRound(ROUND).getAbortReason()).isEqualTo(ABORT_REASON_EXPIRED);
         assertThat(getHeldKw("home:plant")).isZero();
+    }
+
+    @Test
+    void doesNotTrustAnOldAnswerAfterManyConfirms() {
+        openRound(ROUND, createRoundTerms(80).setGraceMillis(60_000));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("west:plant", 40));
+        // The pauses overlap, and each doubles the bound.
+        for (int count = 0; count < 8; count++) {
+            federation.runUntil(DEADLINE + 5_000L * count - 100);
+            federation.pause(count % 2 == 0 ? "east" : "west", DEADLINE + 5_000L * (count + 1));
+        }
+        stopAt(DEADLINE + 36_000, "east");
+        federation.runUntil(HEAL - 1);
+
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_CLOSING);
+    }
+
+    @Test
+    void decidesOverSlowLinksWithDifferentRoundTrips() {
+        openRound(ROUND, createRoundTerms(120).setGraceMillis(60_000));
+        List.of("east", "west", "north").forEach(id -> submitAccepted(ROUND, "p", createFirm(id + ":plant", 40)));
+        for (long time = DEADLINE; time < DEADLINE + 300_000; time += 1_500) {
+            federation.runUntil(time);
+            federation.isolate("east", time + 1_500);
+            if ((time - DEADLINE) % 4_500 == 0) {
+                federation.isolate("west", time + 4_500);
+            }
+        }
+
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
     }
 
     /** A shared pledge of an unreachable organization makes the round wait for its grace. */

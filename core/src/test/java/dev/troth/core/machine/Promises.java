@@ -178,7 +178,7 @@ final class Promises {
             List<Pledge> ownView =
                     filter(view.getPledgesList(), pledge -> pledge.getId().startsWith(organization.id + ":"));
             assertThat(ownView)
-                    .extracting(pledge -> omitOwnersFields(pledge, rules))
+                    .extracting(pledge -> omitOwnersFields(replaceReportedExpiry(organization, pledge, rules), rules))
                     .isEqualTo(own.stream()
                             .map(pledge -> omitOwnersFields(pledge, rules))
                             .toList());
@@ -198,6 +198,16 @@ final class Promises {
                 && owner.query(queries -> queries.getPledge(Identifiers.getName(pledge.getId()))
                                 .toProto())
                         .getEffectIssued();
+    }
+
+    /** Returns {@code pledge} as declined if its owner must have reported its expiry as a decline. */
+    private static Pledge replaceReportedExpiry(TestOrganization owner, Pledge pledge, Rules rules) {
+        boolean isReported = pledge.getEffectResponse() == EFFECT_RESPONSE_EXPIRED
+                && !rules.has(Feature.ANNOUNCED_DECLINES)
+                && owner.events.stream().anyMatch(event -> event.getEscrow().hasEffectResponded()
+                        && event.getEscrow().getPledgeName().equals(Identifiers.getName(pledge.getId()))
+                        && owner.rulesByHeight.get(event.getHeight()).has(Feature.REPORTED_EXPIRY));
+        return isReported ? pledge.toBuilder().setEffectResponse(EFFECT_RESPONSE_DECLINED).build() : pledge;
     }
 
     private static Pledge omitOwnersFields(Pledge pledge, Rules rules) {

@@ -83,7 +83,8 @@ class RandomVersion2Test {
                     .containsAll(listValuesExcept(NoticeReason.UNRECOGNIZED))
                     .contains(ABORT_REASON_EXPIRED)
                     .contains((Object[]) DeclinePhase.values())
-                    .contains((Object[]) EarlyChange.values());
+                    // From version 3 on, an early request answers IDLE in place of TAKEN.
+.containsAll(initialRules == Rules.VERSION_2 ? EnumSet.allOf(EarlyChange.class) : listValuesExcept(EarlyChange.TAKEN));
         } else {
             assertThat(observed)
                     .contains(
@@ -147,8 +148,9 @@ class RandomVersion2Test {
         DECLINED,
         RECALLED,
         TAKEN,
-        CANCELLED
-    }
+IDLE,
+CANCELLED
+}
 
     private static TestFederation runWithUpgrades(long seed, TestFederation federation, Runnable workload) {
         federation.scheduleUpgrades(seed, Rules.NEWEST);
@@ -236,7 +238,7 @@ class RandomVersion2Test {
                             !asked.isEmpty() && round.hasLocksReleased(),
                             EarlyChange.TAKEN,
                             !asked.isEmpty() && round.getVotesReceived().getTakenCount() > 0,
-                            EarlyChange.CANCELLED,
+                            EarlyChange.IDLE, !asked.isEmpty() && round.getVotesReceived().getIdleCount() > 0, EarlyChange.CANCELLED,
                             !asked.isEmpty() && round.hasDecided())
                     .forEach((change, occurred) -> {
                         if (occurred) {
