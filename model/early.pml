@@ -7,8 +7,7 @@
 /* EarlyEvaluation.decideNextEvent, for the organizations that were asked early. */
 inline decideEarly(round) {
     requeueRecalled(round);
-    idle = ACTIVE(round) & askedEarly & ~firm & ~(BUG == ASKED_TWICE -> 0 : outstanding) & ~ready &
-            ~(BUG == TAKEN_ASKED_AGAIN -> 0 : taken);
+    idle = ACTIVE(round) & askedEarly & ~firm & ~(BUG == ASKED_TWICE -> 0 : outstanding) & ~ready;
     idle = (IS_WORTH_ASKING(round) -> idle : 0);
     outstanding = outstanding | idle;
     sendToOwners(round, EARLY_PREPARE, idle)

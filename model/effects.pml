@@ -21,7 +21,12 @@ inline addDueEffects(round, organization, pledges) {
             fi
         }
     :: else ->
-        checkIssuedEffects(round, changed);
+        /* LostConditions.findLost. */
+        set = (BUG == OWN_DECLINE_IGNORED -> 0 : declined & pledgesOfOrganization[organization]);
+        set = changed & ~declined & ~solve[MEMBERS(round) & ~set];
+        conditionLost = conditionLost | set;
+        changed = changed & ~set;
+        checkIssuedEffects(round, organization, changed);
         effectIssued = effectIssued | changed;
         set = (MISSES_TARGET(round, organization) && BUG != NO_TARGET_LOST_ON_ACTIVATE -> changed : 0);
         noticeTargetLost(set)
@@ -38,7 +43,8 @@ inline receiveActivate(round, organization) {
 
 /* HomeMessages.decideNotice and Effects.addLosses. */
 inline receiveNotice(round, organization) {
-    CHECK_MESSAGE(second <= remainingKw[STREAM(round, organization)] && IS_SUBSET(first, committed & ~conditionLost));
+    CHECK_MESSAGE(second <= remainingKw[STREAM(round, organization)] && IS_SUBSET(first, committed & ~namedByNotice));
+    namedByNotice = namedByNotice | first;
     conditionLost = conditionLost | first;
     activatable = activatable & ~first;
     changed = PLEDGES_OF(round, organization) & effectIssued & ~declined & ~conditionLost;
@@ -49,13 +55,23 @@ inline receiveNotice(round, organization) {
 
 /* Responses.decideResponse. The participant's clock may be ahead, so a decline can precede the home's deadline. */
 #define MAY_DECLINE(pledge) \
-    HAS(declinable & ~declined & ~expired & (committed | (accepted & ~withdrawn & ~changePending & ~resolved)), pledge)
+    HAS(declinable & ~declined & ~expired & (committed | (((accepted & ~withdrawn) | pending) & ~resolved)), pledge)
 
-/* OwnPledge.applyEvent for a decline. */
-inline declinePledge(pledge) {
+/* OwnPledge.consumeHold and EscrowMessages.sendReport, for an accepted pledge. */
+inline applyDecline(pledge) {
     declined = declined | BIT(pledge);
     consumedByDecline = consumedByDecline | (HAS(firm & ~committed, pledge) || IS_LOCKED(pledge) -> BIT(pledge) : 0);
     endHold(pledge);
     sendMessage(toHome[STREAM(roundOf[pledge], ownerOf[pledge])], EFFECT_DECLINED, BIT(pledge), 0, 0);
     requestLockPass(ownerOf[pledge])
+}
+
+/* A pending pledge is reported once it has a number. The pledge that it replaces is declined with it. */
+inline declinePledge(pledge) {
+    current = (HAS(pending, pledge) -> replaces[pledge] : pledge);
+    if
+    :: current == pledge || (current != NONE && !HAS(declined | resolved, current)) -> applyDecline(current)
+    :: else
+    fi;
+    declined = declined | BIT(pledge)
 }

@@ -1,6 +1,6 @@
 /* The escrow actor's holds and locks. */
 
-/* PledgeState.getConsumedKw. */
+/* OwnPledge.getConsumedKw. */
 #define CONSUMED ((committed | consumedByDecline) & ~(BUG == DECLINE_FREES_CAPACITY -> declined : 0))
 
 /* Capacity.getFreeKw: sets freeKw to what fits throughout `slots`, beside commitments, firm holds and some locks. */
@@ -70,12 +70,13 @@ inline submitPledge(pledge) {
     second = (first == NONE -> kw[pledge] : (kw[pledge] > kw[first] -> kw[pledge] - kw[first] : 0));
     getAdmissionLimitKw(pledge);
     /* Admission.isStillFitting: an original that does not fit has no capacity for its replacement to take over. */
-    third = (first == NONE || HAS(firm | fittingPledges, first) || (BUG == TAKEN_ORIGINAL_FITS && lockState[first] == TAKEN) ->
+    third = (first == NONE || HAS(firm | fittingPledges, first) || BUG == TAKEN_ORIGINAL_FITS ->
             second : kw[pledge]);
     if
     :: second == 0 || third <= limitKw ->
         CHECK(SOUND_ADMISSION, second == 0 || HAS(firm, pledge) || kw[pledge] <= freeKw);
         heldKw[pledge] = second;
+        pending = pending | BIT(pledge);
         changePending = changePending | (first == NONE -> 0 : BIT(first));
         if
         :: BUG == REPLACEMENT_RELEASES_EARLY && first != NONE -> heldKw[first] = 0; heldKw[pledge] = kw[pledge]
@@ -128,13 +129,21 @@ inline tryAnswer(pledge) {
     for (other : 0 .. PLEDGE_COUNT - 1) {
         set = set | (lockState[other] == PRECOMMITTED -> BIT(other) : 0)
     }
+    claimKw = 0;
+    for (other : 0 .. PLEDGE_COUNT - 1) {
+        claimKw = claimKw + (HAS(PLEDGES_OF(roundOf[pledge], ownerOf[pledge]) & ~firm, other) -> heldKw[other] : 0)
+    }
+    getFreeKw(ownerOf[pledge], window[roundOf[pledge]], set & ~pledgesOfRound[roundOf[pledge]]);
+    roundLimitKw = freeKw;
     getFreeKw(ownerOf[pledge], window[roundOf[pledge]], set);
     limitKw = freeKw;
     getFreeKw(ownerOf[pledge], window[roundOf[pledge]], ALL_PLEDGES);
     findBlockedRival(pledge);
     if
-    :: kw[pledge] > (BUG == TAKEN_BY_A_LOCK -> freeKw : limitKw) ->
-        lockState[pledge] = TAKEN;
+    :: !HAS(closed, pledge) && claimKw > roundLimitKw -> lockState[pledge] = UNLOCKED; idleVotes = idleVotes | BIT(pledge)
+    :: HAS(closed, pledge) && kw[pledge] > (BUG == TAKEN_BY_A_LOCK -> freeKw : limitKw) ->
+        attainableKw[pledge] = (kw[pledge] > limitKw && kw[pledge] <= roundLimitKw -> roundLimitKw : 0);
+        lockState[pledge] = (attainableKw[pledge] == 0 || BUG == TAKEN_ASKED_AGAIN -> TAKEN : UNLOCKED);
         takenVotes = takenVotes | BIT(pledge)
     :: else ->
         if

@@ -20,6 +20,7 @@ inline decideRound(round, status) {
     taken = taken & ~pledgesOfRound[round];
     homeExcluded = homeExcluded & ~pledgesOfRound[round];
     askedEarly = askedEarly & ~pledgesOfRound[round];
+    retriedPledges = retriedPledges & ~pledgesOfRound[round];
     retriedRounds = retriedRounds & ~BIT(round);
     endedRounds = endedRounds & ~BIT(round)
 }
@@ -69,6 +70,13 @@ inline tryPrecommit(round) {
     dueRounds = dueRounds | ((pledgesOfRound[round] & NOT_FRESH) != 0 -> BIT(round) : 0)
 }
 
+/* RoundEvaluation.releaseUnusableLocks. */
+inline releaseUnusableLocks(round) {
+    unusableLocks = (BUG == UNUSABLE_LOCK_KEPT -> 0 : pledgesOfRound[round] & ready & ~firm & ~possible & ~homeDeclined);
+    removeVotes(unusableLocks);
+    sendToOwners(round, RELEASE, unusableLocks)
+}
+
 /* RoundEvaluation.decideWhileParked. Clears hasEvent if the round must wait. */
 inline decideWhileParked(round) {
     changed = pledgesOfRound[round] & ready;
@@ -94,16 +102,34 @@ inline decideDuringAttempt(round) {
     :: isComplete && isConfirmed -> finalizeRound(round)
     :: isComplete && !isConfirmed && MAY_CONFIRM(round, carrying) -> confirmCarrying(round)
     :: !isComplete && phase[round] == GRACE_ELAPSED && !IS_AWAITING(round) -> phase[round] = PARKED
-    :: else -> requeueRecalled(round); hasEvent = false
+    :: else -> releaseUnusableLocks(round); requeueRecalled(round); hasEvent = false
     fi
 }
 
 /* Closing.requestVotes and needsPrepare. In the first attempt, an early Confirm stands for the firm pledges' Prepare. */
 inline requestVotes(round) {
+    releaseUnusableLocks(round);
+    retriedPledges = retriedPledges | (BUG == RETRIED_WITHOUT_LIMIT -> 0 : idle & taken);
+    taken = taken & ~idle;
     changed = (HAS(retriedRounds, round) -> 0 : idle & firm & (BUG == FIRM_READY_UNASKED -> firm : askedEarly));
     ready = ready | changed;
     outstanding = outstanding | (idle & ~changed);
     sendToOwners(round, PREPARE, idle & ~changed)
+}
+
+/* Closing.findRetries and getIdle: sets retries and idle. */
+inline findUnasked(round) {
+    retries = 0;
+    idle = possible & ~outstanding & ~ready;
+    for (other : 0 .. PLEDGE_COUNT - 1) {
+        set = PLEDGES_OF(round, ownerOf[other]) & ~firm;
+        retries = retries | (HAS(ACTIVE(round) & taken & ~retriedPledges, other) &&
+                kw[other] + totalKw[set & possible] <= attainableKw[other] && BUG != NO_RETRY -> BIT(other) : 0);
+        changed = retriedPledges |
+                (HAS(earlyRounds & ~retriedRounds, round) && phase[round] != PARKED -> BIT(other) - 1 : 0);
+        idle = idle & ~(HAS(set, other) && (set & outstanding & changed) != 0 -> BIT(other) : 0)
+    }
+    retries = retries & solve[(ACTIVE(round) & ~taken) | retries]
 }
 
 /* RoundTimers.getExpiryMillis. */
@@ -113,9 +139,10 @@ inline requestVotes(round) {
 /* RoundEvaluation.decideNextEvent, between the deadline and the decision. */
 inline decideWhileClosing(round) {
     possible = solve[ACTIVE(round) & ~taken];
-    idle = possible & ~outstanding & ~ready;
+    findUnasked(round);
     if
-    :: HAS_EXPIRED(round) || !MEETS_TARGET(round, possible) -> decideRound(round, ABORTED)
+    :: HAS_EXPIRED(round) || (retries == 0 && !MEETS_TARGET(round, possible)) -> decideRound(round, ABORTED)
+    :: !HAS_EXPIRED(round) && retries != 0 -> idle = retries; requestVotes(round)
     :: else ->
         if
         :: phase[round] == PARKED -> decideWhileParked(round)

@@ -20,6 +20,14 @@ inline receivePledgeAnswer(pledge) {
     :: replaces[pledge] != NONE && kind == OFFER_ACCEPTED -> releaseWithdrawn(replaces[pledge])
     :: replaces[pledge] != NONE && kind == OFFER_REFUSED -> changePending = changePending & ~BIT(replaces[pledge])
     :: else
+    fi;
+    pending = pending & ~BIT(pledge);
+    set = BIT(pledge) | (replaces[pledge] == NONE -> 0 : BIT(replaces[pledge]));
+    if
+    :: kind == OFFER_ACCEPTED && (declined & set) != 0 && BUG != PENDING_DECLINE_FORGOTTEN ->
+        applyDecline(pledge);
+        removeSmallerVersions(consumedByDecline)
+    :: else
     fi
 }
 

@@ -15,7 +15,19 @@ mtype = {
 /* The pledges of the home, and of the organizations that have answered recently and owe no answer. */
 #define FRESH (homePledges | (answered & ~(stale | awaited | silent)))
 
-hidden byte checkedPledge, checkedRound, checkedSlot, checkedSet, finalizedCount;
+hidden byte checkedPledge, checkedRound, checkedSlot, checkedSet, checkedOriginal, checkedSuccessor, finalizedCount;
+
+/* A pledge and its replacement together consume the larger of their amounts. */
+inline removeSmallerVersions(pledges) {
+    for (checkedSuccessor : 0 .. PLEDGE_COUNT - 1) {
+        checkedOriginal = replaces[checkedSuccessor];
+        if
+        :: checkedOriginal != NONE && HAS(pledges, checkedSuccessor) && HAS(pledges, checkedOriginal) ->
+            pledges = pledges & ~BIT((kw[checkedSuccessor] > kw[checkedOriginal] -> checkedOriginal : checkedSuccessor))
+        :: else
+        fi
+    }
+}
 
 /* The homes' decisions and the declined holds and locks, taken together, use no capacity twice. */
 inline checkCapacity() {
@@ -26,8 +38,9 @@ inline checkCapacity() {
                 checkedSet = checkedSet |
                         (HAS(window[checkedRound], checkedSlot) -> PLEDGES_OF(checkedRound, ownerOf[checkedPledge]) : 0)
             }
-            CHECK(NO_DOUBLE_COUNT,
-                    totalKw[checkedSet & (homeCommitted | consumedByDecline)] <= capacityKw[ownerOf[checkedPledge]])
+            checkedSet = checkedSet & (homeCommitted | consumedByDecline);
+            removeSmallerVersions(checkedSet);
+            CHECK(NO_DOUBLE_COUNT, totalKw[checkedSet] <= capacityKw[ownerOf[checkedPledge]])
         }
     }
 }
@@ -62,7 +75,8 @@ inline checkDueEffects(round, pledges) {
 }
 
 /* An agent acts at most once, within the window, and only if its condition holds among owners that were reached. */
-inline checkIssuedEffects(round, pledges) {
+inline checkIssuedEffects(round, organization, pledges) {
+    CHECK(SOUND_EFFECT, IS_SUBSET(pledges, solve[homeCommitted & ~(declined & pledgesOfOrganization[organization])]));
     CHECK(SOUND_EFFECT, ((pledges) & (effectIssued | declined | conditionLost | windowEnded)) == 0);
     CHECK(SOUND_EFFECT, IS_SUBSET(pledges, solve[homeCommitted & reached]));
     CHECK(SOUND_SETTLEMENT, (pledges) == 0 || !HAS(settledRounds, round));
@@ -97,7 +111,7 @@ inline checkBeforeDeadline() {
 inline checkFinalState() {
     CHECK(NO_DEADLOCK, settledRounds == BIT(ROUND_COUNT) - 1);
     CHECK(AGREEMENT, accepted == homeAccepted && withdrawn == homeWithdrawn && resolved == accepted && changePending == 0);
-    CHECK(AGREEMENT, committed == homeCommitted && (declined | expired) == homeDeclined);
+    CHECK(AGREEMENT, committed == homeCommitted && ((declined & accepted) | expired) == homeDeclined);
     CHECK(AGREEMENT, IS_SUBSET(solve[committed & ~homeDeclined], effectIssued) && IS_SUBSET(effectIssued, committed));
     /* Other rounds were told TAKEN on the strength of these. */
     CHECK(SOUND_PRECOMMIT, IS_SUBSET(homePrecommitted, committed));

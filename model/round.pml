@@ -32,22 +32,19 @@ inline receiveVotes(round, organization) {
     taken = taken | (third & outstanding);
     outstanding = outstanding & ~(first | second | third);
     recordAnswer(round, organization, kind == ECHOING_VOTES);
-    /* Before the deadline, any later evaluation asks again for an IDLE pledge. */
-    if
-    :: second != 0 -> requestEarlyEvaluation(round)
-    :: else -> requestEvaluation(round)
-    fi
+    requestEvaluation(round)
 }
 
 /* ParticipantMessages.checkEffectReport, RoundActor.applyReport and Closing.applyDecline. */
 inline receiveReport(round) {
-    CHECK_MESSAGE(IS_SUBSET(first, (kind == EFFECT_EXPIRED -> homeCommitted : homeAccepted) & ~homeWithdrawn & ~homeDeclined));
+    CHECK_MESSAGE(IS_SUBSET(first, (kind == EFFECT_EXPIRED -> homeCommitted : homeAccepted) & ~homeDeclined));
     homeDeclined = homeDeclined | first;
     if
     :: IS_DECIDED(round) ->
         set = (BUG == NO_NOTICE_AFTER_SETTLEMENT && HAS(settledRounds, round) -> 0 : first & homeCommitted);
         recordDeclined(round, set);
         updateSettlement(round)
+    :: !IS_DECIDED(round) && (first & homeWithdrawn) != 0 -> CHECK_MESSAGE(BUG != DECLINE_AFTER_WITHDRAWAL_REJECTED)
     :: else ->
         /* A precommit may rest on these, so they stay in the round. */
         set = ((HAS_PRECOMMITTED(round) && BUG != DECLINE_BREAKS_PRECOMMIT) || BUG == DECLINED_PLEDGE_COMMITTED ->

@@ -38,7 +38,7 @@ inline sendNotice(round) {
 inline decideActivation(round) {
     fresh = pledgesOfRound[round] & (ready | homeApplied) & ~(BUG == STALE_ANSWER_ACTIVATES -> 0 : NOT_FRESH);
     changed = homeDeferred & solve[MEMBERS(round) & fresh & ~homeDeclined];
-    holding = solve[MEMBERS(round) & (fresh | (homeApplied & ~silent)) & ~homeDeclined];
+    holding = solve[MEMBERS(round) & (fresh | (homeApplied & ~silent & ~awaited)) & ~homeDeclined];
     if
     :: changed != 0 ->
         checkDueEffects(round, changed);
@@ -46,7 +46,7 @@ inline decideActivation(round) {
         homeActivating = homeActivating | changed;
         sendToOwners(round, ACTIVATE, changed);
         updateSettlement(round)
-    :: changed == 0 && (holding & homeDeferred) != 0 && !IS_AWAITING(round) && BUG != NO_CONFIRM_AFTER_DECISION ->
+    :: changed == 0 && (holding & homeDeferred) != 0 && BUG != NO_CONFIRM_AFTER_DECISION ->
         requestConfirmation(round, holding)
     :: else -> hasEvent = false
     fi

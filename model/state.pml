@@ -37,6 +37,7 @@ byte homeDeclined;   /* The pledges that were reported as declined or expired. *
 byte homeExcluded;   /* The declined pledges that an undecided round leaves out. */
 byte endedRounds;    /* The undecided rounds whose window has ended, by the home's clock. */
 byte askedEarly;     /* The pledges whose organization was asked before the deadline. */
+byte retriedPledges; /* The pledges that were asked again after a TAKEN vote. */
 byte retriedRounds;  /* The undecided rounds that asked early and are past their first attempt. */
 #define IS_DECIDED(round) (phase[round] >= FINALIZED)
 #define HAS_PRECOMMITTED(round) ((homePrecommitted & pledgesOfRound[round]) != 0)
@@ -55,14 +56,15 @@ byte answered, stale, awaited, silent;
 #define TAKEN 5
 #define PRECOMMITTED 6
 byte lockState[PLEDGE_COUNT], heldKw[PLEDGE_COUNT];
-byte submitted, accepted, withdrawn, changePending, withdrawalRequested, resolved, committed, effectIssued;
+byte attainableKw[PLEDGE_COUNT]; /* A field of the TAKEN vote. The home reads it only once that vote has arrived. */
+byte submitted, pending, accepted, withdrawn, changePending, withdrawalRequested, resolved, committed, effectIssued;
 byte queueExpired;   /* The pledges whose queued_until has passed. */
 byte closed;         /* The pledges whose organization has received an Outcome, or a Prepare that is not early. */
 byte reached;        /* The same for any Prepare, Confirm or Outcome. Only the properties read it. */
 byte confirmedFirm;  /* The firm pledges whose READY vote leaves with the next lock pass. */
 byte echoDue;        /* The pledges whose organization echoes a Prepare with the next lock pass. */
 byte windowEnded;    /* The pledges whose window has ended, by their organization's clock. */
-byte activatable, declined, consumedByDecline, expired, conditionLost, targetLost;
+byte activatable, declined, consumedByDecline, expired, conditionLost, namedByNotice, targetLost;
 byte remainingKw[ROUND_COUNT * ORGANIZATION_COUNT];
 byte dueOrganizations;
 #define IS_RELEASABLE(pledge) (lockState[pledge] == LOCKED || lockState[pledge] == RECALLED)
@@ -76,8 +78,8 @@ byte messageCount, earlyTimeoutCount, staleAnswerCount;
 hidden mtype kind;
 hidden byte first, second, third, set, changed, current, other, slot, receiver, rival, fittingKw, fittingPledges;
 hidden byte possible, idle, carrying, finalSet, fresh, holding, hasEvent, isComplete, isConfirmed;
-hidden byte readyVotes, idleVotes, takenVotes, recalls, blockedRounds;
-hidden short usedKw, freeKw, limitKw;
+hidden byte retries, unusableLocks, claimKw, readyVotes, idleVotes, takenVotes, recalls, blockedRounds;
+hidden short roundLimitKw, usedKw, freeKw, limitKw;
 
 inline defineRound(round, target, slots) {
     targetKw[round] = target;

@@ -12,8 +12,10 @@ from views import (
     CLOCK_TOLERANCE_SECONDS,
     SUMMARY_FIELDS,
     compute_overlap_seconds,
+    get_closing_millis,
     get_summary,
     get_terms,
+    get_waited_seconds,
     is_decided,
     parse_window,
     select_fields,
@@ -41,15 +43,16 @@ def check_one_outcome(history):
                 yield f"{entry['organization']} reported {reported} for {pledge['id']}; its home ended with {expected}"
     for round_id, outcome in history.outcomes.items():
         decided_at, reason = parse_time(outcome["decided_at"]), outcome.get("abort_reason")
-        terms = history.round_terms[round_id]
-        expiry = min(terms["window"]["end"], terms.get("decide_by", terms["window"]["end"]), key=parse_time)
+        closing_seconds = get_closing_millis(history, outcome) / 1000
+        expiry = f"{closing_seconds} s after its deadline"
+        is_expired = get_waited_seconds(history, outcome) >= closing_seconds
         if reason == "CANCELLED" and round_id not in cancelled_round_ids:
             yield f"{round_id} is CANCELLED without a request"
-        if reason == "EXPIRED" and decided_at < parse_time(expiry):
+        if reason == "EXPIRED" and not is_expired:
             yield f"{round_id} is EXPIRED at {outcome['decided_at']}, before {expiry}"
         is_precommitted = get_precommitted_numbers(history.valid_bundles.get(round_id, []))
-        if outcome["status"] == "FINALIZED" and decided_at >= parse_time(expiry) and not is_precommitted:
-            yield f"{round_id} is FINALIZED at {outcome['decided_at']}, but it expired at {expiry}"
+        if outcome["status"] == "FINALIZED" and is_expired and not is_precommitted:
+            yield f"{round_id} is FINALIZED at {outcome['decided_at']}, but it expired {expiry}"
         if reason != "CANCELLED" and decided_at < history.get_deadline(round_id):
             yield f"{round_id} was decided at {outcome['decided_at']}, before its deadline"
 

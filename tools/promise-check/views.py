@@ -1,11 +1,18 @@
 """Reads terms, times and summaries from requests and responses."""
 
 import math
+from typing import TYPE_CHECKING
 
 from client import parse_time
 
+if TYPE_CHECKING:
+    from history import History
+
 # How far a home's block time may be from the recording host's clock. A replica further off is an outlier.
 CLOCK_TOLERANCE_SECONDS = 1
+DELIVERY_MARGIN_VERSION = 3
+MAX_DELIVERY_MARGIN_MILLIS = 5000
+MAX_WAIT_MARGIN_MILLIS = 2000
 SUMMARY_FIELDS = ("status", "committed_kw", "abort_reason", "shortfall_kw", "decided_at")
 TERMS_FIELDS = ("resource", "kw", "escrow", "condition", "replaces", "min_kw", "price_per_mwh")
 ACKNOWLEDGED_STATUSES = ("ACCEPTED", "WITHDRAWN")
@@ -64,8 +71,25 @@ def get_summary(view):
     return {**summary, "decided_at_millis": parse_millis(view["decided_at"])}
 
 
+def get_closing_millis(history: "History", outcome: dict, *, with_decide_by: bool = True) -> int:
+    """Returns the time from the round's deadline to its expiry."""
+    terms, deadline = history.round_terms[outcome["id"]], history.get_deadline(outcome["id"])
+    closing_millis = round(1000 * (parse_time(terms["window"]["end"]) - deadline))
+    if outcome.get("rules_version", 1) >= DELIVERY_MARGIN_VERSION:
+        closing_millis -= min(closing_millis // 2, MAX_DELIVERY_MARGIN_MILLIS)
+    if with_decide_by and "decide_by" in terms:
+        return min(closing_millis, round(1000 * (parse_time(terms["decide_by"]) - deadline)))
+    return closing_millis
+
+
 def get_grace_seconds(history, outcome):
-    return float(history.round_terms[outcome["id"]].get("grace", "PT3S")[2:-1])
+    """Returns how long the first attempt waits for votes."""
+    terms = history.round_terms[outcome["id"]]
+    grace_seconds = float(terms.get("grace", "PT3S")[2:-1])
+    if outcome.get("rules_version", 1) < DELIVERY_MARGIN_VERSION:
+        return grace_seconds
+    closing_millis = get_closing_millis(history, outcome, with_decide_by="cap_kw" in terms)
+    return min(grace_seconds, (closing_millis - min(closing_millis // 2, MAX_WAIT_MARGIN_MILLIS)) / 1000)
 
 
 def get_waited_seconds(history, outcome):

@@ -1,10 +1,5 @@
 package dev.troth.checker;
 
-import java.util.BitSet;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.HashMap;
-import java.util.Map;
 import static dev.troth.checker.Check.ACKNOWLEDGED_IS_COUNTED;
 import static dev.troth.checker.Check.CORRECT_ANSWERS;
 import static dev.troth.checker.Check.DECLINES;
@@ -21,7 +16,12 @@ import static dev.troth.checker.Check.SETTLEMENT;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.Vote;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Compares the logs of different organizations. */
 final class AgreementChecker {
@@ -58,7 +58,7 @@ final class AgreementChecker {
             checkHomePledge(round, pledge);
         }
         checkNoticesArrived(round);
-checkOwnDeclines(round);
+        checkOwnDeclines(round);
         if (!isDue(round)) {
             return;
         }
@@ -82,21 +82,29 @@ checkOwnDeclines(round);
             LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
             if (local != null && local.isCancelled() && pledge.isCommitted()) {
                 declineHeights.put(pledge, local.cancelledHeight);
-                heightsByOwner.computeIfAbsent(pledge.organizationId, _ -> new TreeSet<>()).add(local.cancelledHeight);
+                heightsByOwner
+                        .computeIfAbsent(pledge.organizationId, _ -> new TreeSet<>())
+                        .add(local.cancelledHeight);
             }
         }
         heightsByOwner.forEach((ownerId, heights) -> {
             Map<Long, BitSet> holdingByHeight = new HashMap<>();
             for (HomePledge pledge : round.pledges) {
-                LocalPledge local = pledge.organizationId.equals(ownerId) ? federation.findLocalPledge(ownerId, pledge.name) : null;
+                LocalPledge local =
+                        pledge.organizationId.equals(ownerId) ? federation.findLocalPledge(ownerId, pledge.name) : null;
                 Long lastHeight = local == null ? null : heights.lower(local.checkedEffectHeight);
                 if (lastHeight == null) {
                     continue;
                 }
-                BitSet holding = holdingByHeight.computeIfAbsent(lastHeight, height -> round.getSolver().restrictToOwner(ownerId)
-                        .solveCalled(other -> !other.organizationId.equals(ownerId) || declineHeights.getOrDefault(other, Long.MAX_VALUE) > height));
+                BitSet holding = holdingByHeight.computeIfAbsent(
+                        lastHeight,
+                        height -> round.getSolver()
+                                .restrictToOwner(ownerId)
+                                .solveCalled(other -> !other.organizationId.equals(ownerId)
+                                        || declineHeights.getOrDefault(other, Long.MAX_VALUE) > height));
                 if (!holding.get(pledge.number - 1)) {
-                    violations.add(DECLINES, "the effect of %s rests on a pledge that its owner had declined", pledge.getId());
+                    violations.add(
+                            DECLINES, "the effect of %s rests on a pledge that its owner had declined", pledge.getId());
                 }
             }
         });
@@ -140,8 +148,12 @@ checkOwnDeclines(round);
         if (pledge.activationApplied && !local.effectIssued && !local.isCancelled() && local.withheldAtMillis == 0) {
             violations.add(SETTLEMENT, "%s was acknowledged as activated, but has no effect", pledge.getId());
         }
-        if (local.withheldAtMillis != 0 && local.withheldAtMillis <= settledByMillis && !pledge.lost && !pledge.cancelled) {
-            violations.add(EFFECTS_MATCH_OUTCOME, "the effect of %s was withheld, but its condition holds", pledge.getId());
+        if (local.withheldAtMillis != 0
+                && local.withheldAtMillis <= settledByMillis
+                && !pledge.lost
+                && !pledge.cancelled) {
+            violations.add(
+                    EFFECTS_MATCH_OUTCOME, "the effect of %s was withheld, but its condition holds", pledge.getId());
         }
         boolean takesReport = pledge.withdrawn ? round.version.includesVersion3() : round.version.includesVersion2();
         boolean reportIsDue = takesReport && local.cancelledAtMillis <= settledByMillis;
@@ -215,7 +227,11 @@ checkOwnDeclines(round);
                     pledge.disposition,
                     pledge.committedKw);
         }
-        if (local.isCommitted() && !local.deferred && !local.effectIssued && !local.isCancelled() && local.withheldAtMillis == 0) {
+        if (local.isCommitted()
+                && !local.deferred
+                && !local.effectIssued
+                && !local.isCancelled()
+                && local.withheldAtMillis == 0) {
             violations.add(EFFECTS_MATCH_OUTCOME, "%s is committed, but has no effect", pledge.getId());
         }
     }

@@ -21,7 +21,7 @@ final class ConfirmationModel {
 
     private static final long ANSWER_LIFETIME_MILLIS = 2_000;
 
-private record Answer(long requestMillis, long roundTripMillis, long shortestRoundTripMillis) {}
+    private record Answer(long requestMillis, long roundTripMillis, long shortestRoundTripMillis) {}
 
     private final RoundModel round;
     private final Violations violations;
@@ -94,14 +94,17 @@ private record Answer(long requestMillis, long roundTripMillis, long shortestRou
             return organizationId.equals(round.homeId)
                     || (answer != null
                             && !confirmMillis.containsKey(organizationId)
-                            && timeMillis - answer.requestMillis() <= boundMillis && !hasOutlivedLifetime(answer, timeMillis));
+                            && timeMillis - answer.requestMillis() <= boundMillis
+                            && !hasOutlivedLifetime(answer, timeMillis));
         };
     }
 
     private boolean hasOutlivedLifetime(Answer answer, long timeMillis) {
-        long linkMillis = round.version.includesVersion3() ? answer.shortestRoundTripMillis() : answer.roundTripMillis();
+        long linkMillis =
+                round.version.includesVersion3() ? answer.shortestRoundTripMillis() : answer.roundTripMillis();
         return round.blockVersion.includesVersion3()
-                && timeMillis - answer.requestMillis() - answer.roundTripMillis() > Math.max(ANSWER_LIFETIME_MILLIS, linkMillis);
+                && timeMillis - answer.requestMillis() - answer.roundTripMillis()
+                        > Math.max(ANSWER_LIFETIME_MILLIS, linkMillis);
     }
 
     private long computeBoundMillis() {
@@ -147,11 +150,19 @@ private record Answer(long requestMillis, long roundTripMillis, long shortestRou
         answers.merge(
                 sender,
                 new Answer(requestMillis, timeMillis - requestMillis, timeMillis - requestMillis),
-                (earlier, later) -> later.requestMillis() >= earlier.requestMillis() ? new Answer(later.requestMillis(), later.roundTripMillis(), Math.min(later.roundTripMillis(), earlier.shortestRoundTripMillis())) : earlier);
+                (earlier, later) -> later.requestMillis() >= earlier.requestMillis()
+                        ? new Answer(
+                                later.requestMillis(),
+                                later.roundTripMillis(),
+                                Math.min(later.roundTripMillis(), earlier.shortestRoundTripMillis()))
+                        : earlier);
     }
 
     private void applyRequest(List<String> organizationIds, long timeMillis) {
-        if (isAwaiting() && (round.outcome != null ? !round.blockVersion.includesVersion3() : !areSufficient(organizationIds, timeMillis))) {
+        if (isAwaiting()
+                && (round.outcome != null
+                        ? !round.blockVersion.includesVersion3()
+                        : !areSufficient(organizationIds, timeMillis))) {
             report("sent Confirm while it awaited another that it needs");
         }
         if (!Terms.confirmsFirmPledges(round.terms) || (round.precommitted && round.outcome == null)) {
@@ -163,7 +174,8 @@ private record Answer(long requestMillis, long roundTripMillis, long shortestRou
 
     /** Returns whether the answers of {@code organizationIds} alone would confirm the carrying set. */
     private boolean areSufficient(List<String> organizationIds, long timeMillis) {
-Predicate<String> needsNoConfirm = round.blockVersion.includesVersion3() ? matchFresh(timeMillis) : round.homeId::equals;
+        Predicate<String> needsNoConfirm =
+                round.blockVersion.includesVersion3() ? matchFresh(timeMillis) : round.homeId::equals;
         RoundSolver solver = round.getSolver();
         BitSet carrying = solver.solveOffered(solver::canCarry);
         BitSet answering = solver.select(pledge ->
@@ -188,8 +200,13 @@ Predicate<String> needsNoConfirm = round.blockVersion.includesVersion3() ? match
         if (!isAwaiting()) {
             report("timed out without an awaited confirmation");
         }
-        long startMillis = round.blockVersion.includesVersion3() ? Math.max(lastConfirmMillis, round.graceStartMillis) : lastConfirmMillis;
-        if (timeMillis < (round.outcome == null ? round.getWaitEndMillis(startMillis) : startMillis + Terms.getGraceMillis(round.terms))) {
+        long startMillis = round.blockVersion.includesVersion3()
+                ? Math.max(lastConfirmMillis, round.graceStartMillis)
+                : lastConfirmMillis;
+        if (timeMillis
+                < (round.outcome == null
+                        ? round.getWaitEndMillis(startMillis)
+                        : startMillis + Terms.getGraceMillis(round.terms))) {
             report("counted an organization as silent before its grace had elapsed");
         }
         silentIds.addAll(confirmMillis.keySet());

@@ -1,6 +1,5 @@
 package dev.troth.checker;
 
-import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 import static dev.troth.checker.Check.DECLINES;
 import static dev.troth.checker.Check.DEFERRED_EFFECTS;
 import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
@@ -13,6 +12,7 @@ import static dev.troth.proto.NoticeReason.NOTICE_REASON_DECLINED;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_EXPIRED;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.checker.BlockContext.Message;
@@ -64,7 +64,7 @@ final class EffectModel {
             violations.add(EXACTLY_ONCE, "the effect of %s was issued twice", pledgeId);
         }
         pledge.effectIssued = true;
-pledge.checkedEffectHeight = block.getVersion().includesVersion3() ? block.getHeight() : 0;
+        pledge.checkedEffectHeight = block.getVersion().includesVersion3() ? block.getHeight() : 0;
         pledge.effectLate = effect.getLate();
         effectCount++;
         boolean late = block.getTimeMillis() > pledge.window.getStartMillis();

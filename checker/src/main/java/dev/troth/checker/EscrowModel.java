@@ -1,6 +1,5 @@
 package dev.troth.checker;
 
-import dev.troth.proto.LockChanged;
 import static dev.troth.checker.Check.CEILING;
 import static dev.troth.checker.Check.CORRECT_ANSWERS;
 import static dev.troth.checker.Check.DECLINES;
@@ -16,6 +15,7 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.PledgeAnswered;
 import dev.troth.proto.PledgeResolved;
@@ -112,12 +112,11 @@ final class EscrowModel {
             case WITHDRAW_REQUESTED -> beginChange(name, pledge);
             case WITHDRAW_ANSWERED ->
                 endChange(name, pledge, event.getWithdrawAnswered().hasRefusal());
-            case LOCK_CHANGED ->
-                applyLockChanged(name, pledge, event.getLockChanged(), block);
+            case LOCK_CHANGED -> applyLockChanged(name, pledge, event.getLockChanged(), block);
             case RESOLVED -> applyResolved(name, pledge, event.getResolved());
             case EFFECT_ISSUED -> effects.applyIssued(getId(name), pledge, event.getEffectIssued(), block);
             case CONDITION_LOST -> effects.applyConditionLost(pledge, block);
-case EFFECT_RESPONDED -> {
+            case EFFECT_RESPONDED -> {
                 effects.applyResponse(
                         getId(name), pledge, event.getEffectResponded().getResponse(), block);
                 if (pledge.isCancelled()) {

@@ -106,8 +106,12 @@ final class FeedChecker {
         boolean heard = round.remainingAmountsKw.contains(notice.getRemainingKw());
         boolean remainderAgrees = switch (notice.getReason()) {
             // An owner that finds the loss itself states an upper bound, which the home's Notice must not exceed.
-case NOTICE_REASON_CONDITION_LOST -> heard || (local.withheldAtMillis != 0 && notice.getRemainingKw() <= round.outcome.getCommittedKw()
- && (local.lostHeight == 0 || notice.getRemainingKw() >= round.remainingAmountsKw.getLast()));
+            case NOTICE_REASON_CONDITION_LOST ->
+                heard
+                        || (local.withheldAtMillis != 0
+                                && notice.getRemainingKw() <= round.outcome.getCommittedKw()
+                                && (local.lostHeight == 0
+                                        || notice.getRemainingKw() >= round.remainingAmountsKw.getLast()));
             case NOTICE_REASON_TARGET_LOST -> heard && notice.getRemainingKw() < notice.getTargetKw();
             default -> heard || notice.getRemainingKw() == round.outcome.getCommittedKw();
         };

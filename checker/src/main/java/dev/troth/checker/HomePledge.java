@@ -17,7 +17,7 @@ final class HomePledge {
 
     boolean withdrawn;
     Vote vote = Vote.VOTE_IDLE;
-    
+
     /** Of the last TAKEN vote; 0 unless only the round's own locks caused it. */
     long attainableKw;
 

@@ -130,7 +130,7 @@ final class OrganizationModel {
         }
         if (round != null) {
             round.blockVersion = block.getVersion();
-round.apply(event, stream.sender(), block.getTimeMillis());
+            round.apply(event, stream.sender(), block.getTimeMillis());
             changedRounds.add(round);
         } else if (!event.getOfferAnswered().hasRefusal()
                 && !event.getWithdrawAnswered().hasRefusal()) {

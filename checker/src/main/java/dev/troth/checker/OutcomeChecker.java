@@ -1,8 +1,5 @@
 package dev.troth.checker;
 
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.Map;
 import static dev.troth.checker.Check.CAP;
 import static dev.troth.checker.Check.DISPOSITIONS;
 import static dev.troth.checker.Check.EXPIRY;
@@ -21,6 +18,9 @@ import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Vote;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Judges one round's decision, given the pledges and votes that its home had logged. */
 final class OutcomeChecker {
@@ -73,7 +73,8 @@ final class OutcomeChecker {
                 .collect(Collectors.groupingBy(PledgeTerms::getResource, Collectors.summingLong(PledgeTerms::getKw)));
         Predicate<HomePledge> fits = isRetryable.and(pledge -> {
             PledgeTerms offered = offers.get(pledge.number - 1).getTerms();
-            return offered.getKw() + possibleKwByResource.getOrDefault(offered.getResource(), 0L) <= pledge.attainableKw;
+            return offered.getKw() + possibleKwByResource.getOrDefault(offered.getResource(), 0L)
+                    <= pledge.attainableKw;
         });
         if (solver.solveOffered(fits.or(pledge -> !isTaken(pledge))).intersects(solver.select(fits))) {
             violations.add(NO_AVOIDABLE_ABORT, "round %s did not ask again for a pledge that fits and holds", round.id);

@@ -40,9 +40,9 @@ final class RoundModel {
             EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY);
 
     private static final long MAX_DELIVERY_MARGIN_MILLIS = 5_000;
-private static final long MAX_WAIT_MARGIN_MILLIS = 2_000;
+    private static final long MAX_WAIT_MARGIN_MILLIS = 2_000;
 
-final String id;
+    final String id;
     final String homeId;
     final RoundTerms terms;
     final RulesVersion version;
@@ -59,7 +59,7 @@ final String id;
     RulesVersion blockVersion;
 
     long graceStartMillis;
-boolean graceElapsed;
+    boolean graceElapsed;
     boolean settled;
 
     boolean precommitted;
@@ -94,7 +94,7 @@ boolean graceElapsed;
         this.audience = opened.getAudienceList();
         this.version = RulesVersion.decode(opened.getRulesVersion());
         this.blockVersion = version;
-this.lastHeardMillis = lastHeardMillis;
+        this.lastHeardMillis = lastHeardMillis;
         this.violations = violations;
         this.earlyRequests = new EarlyRequestModel(this, violations);
         boolean version2 = version.includesVersion2();
@@ -129,12 +129,12 @@ this.lastHeardMillis = lastHeardMillis;
                         .filter(pledge -> pledge.vote == Vote.VOTE_READY)
                         .forEach(pledge -> pledge.vote = Vote.VOTE_IDLE);
             case ATTEMPT_STARTED -> {
-graceStartMillis = timeMillis;
-graceElapsed = false;
-}
-case GRACE_ELAPSED -> graceElapsed = timeMillis >= graceStartMillis + Terms.getGraceMillis(terms);
-case GRACE_RESTARTED -> graceStartMillis = event.getGraceRestarted().getStartMillis();
-case PRECOMMITTED -> applyPrecommit(timeMillis);
+                graceStartMillis = timeMillis;
+                graceElapsed = false;
+            }
+            case GRACE_ELAPSED -> graceElapsed = timeMillis >= graceStartMillis + Terms.getGraceMillis(terms);
+            case GRACE_RESTARTED -> graceStartMillis = event.getGraceRestarted().getStartMillis();
+            case PRECOMMITTED -> applyPrecommit(timeMillis);
             case DECIDED -> applyDecision(event.getDecided(), timeMillis);
             case APPLIED -> {
                 if (!appliedBy.add(sender)) {
@@ -197,7 +197,8 @@ case PRECOMMITTED -> applyPrecommit(timeMillis);
         if (terms.getCapKw() != 0 && terms.getDecideByMillis() != 0) {
             limitMillis = Math.min(limitMillis, terms.getDecideByMillis());
         }
-        return Math.min(graceEndMillis, limitMillis - Math.clamp((limitMillis - startMillis) / 2, 0, MAX_WAIT_MARGIN_MILLIS));
+        return Math.min(
+                graceEndMillis, limitMillis - Math.clamp((limitMillis - startMillis) / 2, 0, MAX_WAIT_MARGIN_MILLIS));
     }
 
     @Nullable

@@ -1,7 +1,6 @@
 package dev.troth.checker;
 
 import dev.troth.proto.Condition;
-import java.util.stream.Stream;
 import dev.troth.proto.Offer;
 import dev.troth.proto.Vote;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Selects and solves sets of one round's pledges. A pledge's index is its number minus 1. */
 final class RoundSolver {
@@ -27,17 +27,32 @@ final class RoundSolver {
 
     /** Returns a solver with only the conditions that {@code ownerId} knows, and can evaluate from an outcome. */
     RoundSolver restrictToOwner(String ownerId) {
-        return new RoundSolver(round, round.pledges.stream().map(pledge -> {
-            Offer offer = offers.get(pledge.number - 1);
-            return pledge.organizationId.equals(ownerId) && !readsUnpublishedTotal(offer.getTerms().getCondition())
-                    ? offer : offer.toBuilder().setTerms(offer.getTerms().toBuilder().clearCondition()).build();
-        }).toList());
+        return new RoundSolver(
+                round,
+                round.pledges.stream()
+                        .map(pledge -> {
+                            Offer offer = offers.get(pledge.number - 1);
+                            return pledge.organizationId.equals(ownerId)
+                                            && !readsUnpublishedTotal(
+                                                    offer.getTerms().getCondition())
+                                    ? offer
+                                    : offer.toBuilder()
+                                            .setTerms(
+                                                    offer.getTerms().toBuilder().clearCondition())
+                                            .build();
+                        })
+                        .toList());
     }
 
     private static boolean readsUnpublishedTotal(Condition condition) {
-        return condition.hasZoneTotalAtLeast() || condition.hasParticipantsAtLeast()
-                || Stream.of(condition.getAllOf().getConditionsList(), condition.getAnyOf().getConditionsList(), condition.getAtLeast().getConditionsList())
-                        .flatMap(List::stream).anyMatch(RoundSolver::readsUnpublishedTotal);
+        return condition.hasZoneTotalAtLeast()
+                || condition.hasParticipantsAtLeast()
+                || Stream.of(
+                                condition.getAllOf().getConditionsList(),
+                                condition.getAnyOf().getConditionsList(),
+                                condition.getAtLeast().getConditionsList())
+                        .flatMap(List::stream)
+                        .anyMatch(RoundSolver::readsUnpublishedTotal);
     }
 
     BitSet select(Predicate<HomePledge> filter) {

@@ -1,8 +1,7 @@
 package dev.troth.checker;
 
-import java.util.stream.Collectors;
-import static dev.troth.checker.Check.EXPIRY;
 import static dev.troth.checker.Check.DEFERRED_EFFECTS;
+import static dev.troth.checker.Check.EXPIRY;
 import static dev.troth.checker.Check.FRESH_CONFIRMATION;
 
 import java.util.BitSet;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a precommit, a decision or an activation rests on organizations that have answered. */
@@ -87,12 +87,20 @@ final class SupportChecker {
     /** Version 2 activates an effect only if its own organization has answered recently as well. */
     void checkActivated(List<HomePledge> activated, long timeMillis) {
         if (Math.abs(timeMillis - round.terms.getWindow().getEndMillis()) < round.getDeliveryMarginMillis()) {
-            activated.stream().collect(Collectors.groupingBy(pledge -> pledge.organizationId)).forEach((ownerId, own) -> {
-                Predicate<HomePledge> isIssued = other -> !other.deferred || (confirmations == null ? other.activated : other.activationApplied);
-                if (!own.stream().allMatch(matchHolding(isIssued.or(other -> other.organizationId.equals(ownerId))))) {
-                    violations.add(EXPIRY, "round %s activated an effect of %s that rests on one that may expire", round.id, ownerId);
-                }
-            });
+            activated.stream()
+                    .collect(Collectors.groupingBy(pledge -> pledge.organizationId))
+                    .forEach((ownerId, own) -> {
+                        Predicate<HomePledge> isIssued = other ->
+                                !other.deferred || (confirmations == null ? other.activated : other.activationApplied);
+                        if (!own.stream()
+                                .allMatch(matchHolding(isIssued.or(other -> other.organizationId.equals(ownerId))))) {
+                            violations.add(
+                                    EXPIRY,
+                                    "round %s activated an effect of %s that rests on one that may expire",
+                                    round.id,
+                                    ownerId);
+                        }
+                    });
         }
         Predicate<HomePledge> isSupported = confirmations == null ? matchSupported() : matchConfirmed();
         activated.stream().filter(isSupported.negate()).forEach(this::reportUnsupported);

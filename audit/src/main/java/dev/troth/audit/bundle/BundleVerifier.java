@@ -1,6 +1,5 @@
 package dev.troth.audit.bundle;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import dev.troth.core.round.RoundReplay;
 import dev.troth.core.rules.Rules;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Verifies a bundle with the federation file alone: its certificates, its events, its messages and its decisions. */
 public final class BundleVerifier {
@@ -55,7 +55,11 @@ public final class BundleVerifier {
         List<Event> log = verifier.events.stream()
                 .map(VerifiedRound.CertifiedEvent::event)
                 .toList();
-        RoundReplay.replay(bundle.getRoundId(), log, height -> Objects.requireNonNull(verifier.rulesByHeight.get(height)), verifier.causes::get);
+        RoundReplay.replay(
+                bundle.getRoundId(),
+                log,
+                height -> Objects.requireNonNull(verifier.rulesByHeight.get(height)),
+                verifier.causes::get);
         return new VerifiedRound(bundle.getRoundId(), List.copyOf(verifier.events), certificateCount);
     }
 

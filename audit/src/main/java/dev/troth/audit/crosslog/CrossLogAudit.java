@@ -128,7 +128,10 @@ public final class CrossLogAudit {
                 || !pledge.roundId.equals(roundId)
                 || pledge.resolution == null
                 || pledge.resolution.getCommittedKw() != expected.committedKw()
-                || (due && pledge.issuedKw != expected.committedKw() && pledge.cancelledHeight == 0 && !pledge.conditionLost)) {
+                || (due
+                        && pledge.issuedKw != expected.committedKw()
+                        && pledge.cancelledHeight == 0
+                        && !pledge.conditionLost)) {
             report(
                     Promise.ATOMIC_EFFECTS,
                     "round " + roundId + " committed " + expected.committedKw() + " kW of pledge " + pledgeId

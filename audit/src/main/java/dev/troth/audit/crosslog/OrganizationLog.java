@@ -13,12 +13,10 @@ import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The facts of one organization's log that the cross-log audit compares. */
@@ -45,7 +43,7 @@ public final class OrganizationLog {
         long reportedHeight;
 
         boolean accepted;
-        
+
         boolean changePending;
         boolean conditionLost;
 
@@ -117,9 +115,11 @@ public final class OrganizationLog {
                     pledge.replaced.changePending = true;
                 }
             }
-            case ANSWERED -> answerPledge(pledgeId, resourceId, !event.getAnswered().hasRefusal(), logged.getHeight());
+            case ANSWERED ->
+                answerPledge(pledgeId, resourceId, !event.getAnswered().hasRefusal(), logged.getHeight());
             case WITHDRAW_REQUESTED -> getPledge(pledgeId).changePending = true;
-            case WITHDRAW_ANSWERED -> endChange(getPledge(pledgeId), !event.getWithdrawAnswered().hasRefusal(), logged.getHeight());
+            case WITHDRAW_ANSWERED ->
+                endChange(getPledge(pledgeId), !event.getWithdrawAnswered().hasRefusal(), logged.getHeight());
             case LOCK_CHANGED -> {
                 LocalPledge pledge = getPledge(pledgeId);
                 pledge.claimedKw = switch (event.getLockChanged().getState()) {
@@ -168,7 +168,9 @@ public final class OrganizationLog {
             consumeCapacity(pledgeId, resourceId);
         }
         getResource(resourceId).markDeclined(pledge.window, pledge.claimedKw);
-        if (!pledge.changePending || pledge.resolution != null || getRoundRules(pledge).has(Feature.DECLINES_BEHIND_CHANGES)) {
+        if (!pledge.changePending
+                || pledge.resolution != null
+                || getRoundRules(pledge).has(Feature.DECLINES_BEHIND_CHANGES)) {
             pledge.reportedHeight = height;
         }
     }
@@ -217,7 +219,8 @@ public final class OrganizationLog {
     private void issueEffect(String pledgeId, long kw, long timeMillis) {
         LocalPledge pledge = getPledge(pledgeId);
         pledge.issuedKw += kw;
-        boolean expired = getRoundRules(pledge).has(Feature.WINDOW_EXPIRY) && timeMillis >= pledge.window.getEndMillis();
+        boolean expired =
+                getRoundRules(pledge).has(Feature.WINDOW_EXPIRY) && timeMillis >= pledge.window.getEndMillis();
         if (expired || pledge.cancelledHeight != 0 || pledge.conditionLost) {
             violations.add(new Violation(
                     Promise.ATOMIC_EFFECTS,

@@ -1,12 +1,12 @@
 package dev.troth.core.clearing;
 
-import dev.troth.core.rules.Rules;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cap rule. Its results are logged and replayed, so any change to the order of trials or to the
@@ -41,7 +41,8 @@ final class MeritOrder {
         carrying.setSavepoint();
     }
 
-    static Selection select(ConditionGraph graph, RoundTerms terms, BitSet finalSet, BitSet confirmed, Rules blockRules) {
+    static Selection select(
+            ConditionGraph graph, RoundTerms terms, BitSet finalSet, BitSet confirmed, Rules blockRules) {
         int[] order = sortMostExpensiveFirst(graph, finalSet);
         long stepLimit = BASE_STEP_LIMIT + STEP_LIMIT_PER_NODE * graph.getSize();
         // A pass that starts gets the whole limit, so the total is at most about twice the limit.
@@ -61,7 +62,8 @@ final class MeritOrder {
             remainingSteps -= search.carrying.getStepCount() + STEPS_PER_NODE_AND_PASS * graph.getSize();
         }
         if (best.getTotalKw() > terms.getCapKw() && blockRules.has(Feature.CAP_SUBSET_SEARCH)) {
-            return Objects.requireNonNullElse(new SubsetSearch(graph, terms, confirmed, order).findFitting(finalSet, 0, 0), best);
+            return Objects.requireNonNullElse(
+                    new SubsetSearch(graph, terms, confirmed, order).findFitting(finalSet, 0, 0), best);
         }
         return best;
     }
@@ -84,16 +86,20 @@ final class MeritOrder {
         }
 
         /** The members before {@code firstPosition} in the order are kept, and need at least {@code keptKw}. */
-        @Nullable Selection findFitting(BitSet candidates, int firstPosition, long keptKw) {
+        @Nullable
+        Selection findFitting(BitSet candidates, int firstPosition, long keptKw) {
             var pass = new MeritOrder(graph, terms, candidates, confirmed);
             BitSet members = pass.called.getMembers();
-            Selection trimmed = pass.carrying.getTotalKw() < terms.getTargetKw() ? null : pass.trim(order, 0, remainingSteps);
+            Selection trimmed =
+                    pass.carrying.getTotalKw() < terms.getTargetKw() ? null : pass.trim(order, 0, remainingSteps);
             remainingSteps -= pass.carrying.getStepCount() + STEPS_PER_NODE_AND_PASS * graph.getSize();
             if (trimmed == null || trimmed.getTotalKw() <= terms.getCapKw()) {
                 return trimmed;
             }
             long neededKw = keptKw;
-            for (int position = firstPosition; position < order.length && neededKw <= terms.getCapKw() && remainingSteps > 0; position++) {
+            for (int position = firstPosition;
+                    position < order.length && neededKw <= terms.getCapKw() && remainingSteps > 0;
+                    position++) {
                 int index = order[position];
                 if (members.get(index)) {
                     members.clear(index);

@@ -1,7 +1,5 @@
 package dev.troth.core.escrow;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntToLongFunction;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
@@ -19,13 +17,15 @@ import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the events that tell the agents of one round's committed pledges what to do: effects and notices. */
 final class Effects {
     private final Participation round;
     private final long remainingKw;
     private final List<PledgeChange> changes = new ArrayList<>();
-private @Nullable LostConditions withheld;
+    private @Nullable LostConditions withheld;
 
     /** @param remainingKw the round's committed kW that still hold, including what the current message reports */
     Effects(Participation round, long remainingKw) {
@@ -117,8 +117,14 @@ private @Nullable LostConditions withheld;
         if (round.getRules().has(Feature.ANNOUNCED_DECLINES)) {
             addEvent(pledge, new PledgeEvent.ConditionInvalidated());
             addNotice(pledge, NOTICE_REASON_CONDITION_LOST, maxRemainingKw);
-} else {
-            addResponse(pledge, EffectResponded.newBuilder().setResponse(EFFECT_RESPONSE_DECLINED).setReason("its condition requires a declined pledge").build(), block);
+        } else {
+            addResponse(
+                    pledge,
+                    EffectResponded.newBuilder()
+                            .setResponse(EFFECT_RESPONSE_DECLINED)
+                            .setReason("its condition requires a declined pledge")
+                            .build(),
+                    block);
         }
     }
 
@@ -127,10 +133,10 @@ private @Nullable LostConditions withheld;
     }
 
     private void addNotice(OwnPledge pledge, NoticeReason reason) {
-addNotice(pledge, reason, remainingKw);
-}
+        addNotice(pledge, reason, remainingKw);
+    }
 
-private void addNotice(OwnPledge pledge, NoticeReason reason, long statedRemainingKw) {
+    private void addNotice(OwnPledge pledge, NoticeReason reason, long statedRemainingKw) {
         addEvent(
                 pledge,
                 new PledgeEvent.Noticed(NoticeIssued.newBuilder()

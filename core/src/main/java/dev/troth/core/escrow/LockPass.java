@@ -1,13 +1,13 @@
 package dev.troth.core.escrow;
 
-import dev.troth.core.rules.Feature;
-import dev.troth.core.rules.Rules;
 import static dev.troth.proto.LockState.LOCK_STATE_LOCKED;
 import static dev.troth.proto.LockState.LOCK_STATE_RECALLED;
 import static dev.troth.proto.LockState.LOCK_STATE_SUBSCRIBED;
 import static dev.troth.proto.LockState.LOCK_STATE_TAKEN;
 import static dev.troth.proto.LockState.LOCK_STATE_UNLOCKED;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Window;
@@ -65,7 +65,11 @@ final class LockPass {
      * @param recorder must apply each event before it returns, because later decisions depend on it
      */
     LockPass(
-            ResourceActor resource, Rules blockRules, long workLimit, long takerVisitLimit, BiConsumer<OwnPledge, LockChanged> recorder) {
+            ResourceActor resource,
+            Rules blockRules,
+            long workLimit,
+            long takerVisitLimit,
+            BiConsumer<OwnPledge, LockChanged> recorder) {
         holdings = resource.getHoldings();
         capacity = holdings.getCapacity();
         queue = resource.getLockQueue();
@@ -209,7 +213,8 @@ final class LockPass {
      * early request gets a lock only if its whole claim fits, and otherwise answers IDLE.
      */
     private boolean isProvisional(OwnPledge request) {
-        return blockRules.has(Feature.PROVISIONAL_EARLY_LOCKS) && !request.getRound().isClosing();
+        return blockRules.has(Feature.PROVISIONAL_EARLY_LOCKS)
+                && !request.getRound().isClosing();
     }
 
     /** A request that passed a blocked, conflicting one would be recalled for it, and then granted again, forever. */
@@ -228,17 +233,21 @@ final class LockPass {
             return;
         }
         LockChanged taken = takenByWindow.computeIfAbsent(
-                        request.getWindow(),
-                        window -> LockChanged.newBuilder()
-                                .setState(LOCK_STATE_TAKEN)
-                                .addAllTakenBy(listTakerIds(capacity.getConflictSpan(window)))
-                                .build());
+                request.getWindow(),
+                window -> LockChanged.newBuilder()
+                        .setState(LOCK_STATE_TAKEN)
+                        .addAllTakenBy(listTakerIds(capacity.getConflictSpan(window)))
+                        .build());
         SharedClaim claim = Objects.requireNonNull(holdings.getClaims().find(request.getRound()));
-        if (claim.lockedKw > claim.precommittedKw && request.getRound().getRules().has(Feature.VOTE_RETRIES)) {
+        if (claim.lockedKw > claim.precommittedKw
+                && request.getRound().getRules().has(Feature.VOTE_RETRIES)) {
             long attainableKw = capacity.getAttainableKw(request.getWindow());
             if (request.getKw() <= attainableKw) {
                 // The pledge stays live, because the home may release those locks and ask again.
-                taken = taken.toBuilder().setState(LOCK_STATE_UNLOCKED).setAttainableKw(attainableKw + claim.precommittedKw).build();
+                taken = taken.toBuilder()
+                        .setState(LOCK_STATE_UNLOCKED)
+                        .setAttainableKw(attainableKw + claim.precommittedKw)
+                        .build();
             }
         }
         recordChange(request, taken);

@@ -69,7 +69,9 @@ final class LockScheduler {
         ResourceActor resource;
         while (remainingWork > 0 && (resource = timers.pollDue(nowMillis)) != null) {
             LockPass pass = new LockPass(
-                    resource, block.rules(), remainingWork,
+                    resource,
+                    block.rules(),
+                    remainingWork,
                     countsTakerVisits ? remainingWork * TAKER_VISITS_PER_WORK : Long.MAX_VALUE,
                     this::recordChange);
             boolean complete = pass.run(nowMillis);

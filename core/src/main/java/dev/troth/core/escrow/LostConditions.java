@@ -1,17 +1,17 @@
 package dev.troth.core.escrow;
 
-import dev.troth.core.clearing.Selection;
-import java.util.AbstractList;
-import java.util.function.IntToLongFunction;
-import dev.troth.protocol.Identifiers;
-import dev.troth.core.clearing.Solver;
 import dev.troth.core.clearing.Candidate;
-import dev.troth.proto.PledgeTerms;
-import java.util.BitSet;
-import dev.troth.core.clearing.Conditions;
-import dev.troth.proto.Condition;
 import dev.troth.core.clearing.ConditionReferences;
+import dev.troth.core.clearing.Conditions;
+import dev.troth.core.clearing.Selection;
+import dev.troth.core.clearing.Solver;
+import dev.troth.proto.Condition;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.protocol.Identifiers;
+import java.util.AbstractList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * Finds the committed pledges whose conditions this organization's own declines have made false, before the home's Notice
@@ -22,9 +22,8 @@ import java.util.List;
  */
 record LostConditions(BitSet indexes, long maxRemainingKw) {
     /** A pledge counts itself, so this always holds. */
-    private static final Condition TRUE_LEAF = Condition.newBuilder().setParticipantsAtLeast(1).build();
-
-    
+    private static final Condition TRUE_LEAF =
+            Condition.newBuilder().setParticipantsAtLeast(1).build();
 
     /**
      * Parses no condition unless a committed pledge is declined.
@@ -33,7 +32,8 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
      * @param committedKw the amount of each, by its position in {@code accepted}
      * @param totalKw the outcome's committed kW
      */
-    static LostConditions findLost(Participation round, List<OwnPledge> accepted, IntToLongFunction committedKw, long totalKw) {
+    static LostConditions findLost(
+            Participation round, List<OwnPledge> accepted, IntToLongFunction committedKw, long totalKw) {
         BitSet delivering = new BitSet();
         boolean hasDecline = false;
         long ownKw = 0;
@@ -47,17 +47,19 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
         }
         BitSet lost = new BitSet();
         if (!hasDecline) {
-return new LostConditions(lost, totalKw);
-}
-            int othersPosition = accepted.size();
-            long othersKw = Math.max(0, totalKw - ownKw);
-            delivering.set(othersPosition);
-            Selection selection = Solver.compile(round.getTerms(), round.getRules(), viewCandidates(round, accepted))
-                    .restoreSelection(othersPosition + 1, position -> position == othersPosition ? othersKw : committedKw.applyAsLong(position));
-BitSet holding = selection.solve(delivering);
-delivering.andNot(holding);
-            delivering.clear(othersPosition);
-            delivering.stream().forEach(position -> lost.set(accepted.get(position).getIndex()));
+            return new LostConditions(lost, totalKw);
+        }
+        int othersPosition = accepted.size();
+        long othersKw = Math.max(0, totalKw - ownKw);
+        delivering.set(othersPosition);
+        Selection selection = Solver.compile(round.getTerms(), round.getRules(), viewCandidates(round, accepted))
+                .restoreSelection(
+                        othersPosition + 1,
+                        position -> position == othersPosition ? othersKw : committedKw.applyAsLong(position));
+        BitSet holding = selection.solve(delivering);
+        delivering.andNot(holding);
+        delivering.clear(othersPosition);
+        delivering.stream().forEach(position -> lost.set(accepted.get(position).getIndex()));
         return new LostConditions(lost, selection.getTotalKw(holding));
     }
 
@@ -72,9 +74,11 @@ delivering.andNot(holding);
                 OwnPledge pledge = accepted.get(position);
                 PledgeTerms.Builder terms = pledge.getTerms().toBuilder();
                 if (terms.hasCondition()) {
-                    terms.setCondition(relaxCondition(terms.getCondition(), Identifiers.getOrganizationId(pledge.getId())));
+                    terms.setCondition(
+                            relaxCondition(terms.getCondition(), Identifiers.getOrganizationId(pledge.getId())));
                 }
-                return new Candidate(pledge.getId(), terms.build(), pledge.getCountedKw() > 0 ? round.getProduct() : "", "");
+                return new Candidate(
+                        pledge.getId(), terms.build(), pledge.getCountedKw() > 0 ? round.getProduct() : "", "");
             }
 
             @Override
@@ -90,12 +94,19 @@ delivering.andNot(holding);
         return switch (condition.getKindCase()) {
             case ALL_OF, ANY_OF, AT_LEAST -> {
                 relaxed.getAtLeastBuilder().setCount((int) Conditions.getThreshold(condition));
-                Conditions.getChildren(condition).forEach(child -> relaxed.getAtLeastBuilder().addConditions(relaxCondition(child, organizationId)));
+                Conditions.getChildren(condition)
+                        .forEach(child ->
+                                relaxed.getAtLeastBuilder().addConditions(relaxCondition(child, organizationId)));
                 yield relaxed.build();
             }
             case TOTAL_AT_LEAST_KW -> condition;
-            case ZONE_TOTAL_AT_LEAST -> relaxed.setTotalAtLeastKw(Conditions.getThreshold(condition)).build();
-            case REQUIRES_PLEDGE, REQUIRES_RESOURCE -> Identifiers.getOrganizationId(ConditionReferences.getReferencedId(condition)).equals(organizationId) ? condition : TRUE_LEAF;
+            case ZONE_TOTAL_AT_LEAST ->
+                relaxed.setTotalAtLeastKw(Conditions.getThreshold(condition)).build();
+            case REQUIRES_PLEDGE, REQUIRES_RESOURCE ->
+                Identifiers.getOrganizationId(ConditionReferences.getReferencedId(condition))
+                                .equals(organizationId)
+                        ? condition
+                        : TRUE_LEAF;
             case PARTICIPANTS_AT_LEAST, KIND_NOT_SET -> TRUE_LEAF;
         };
     }

@@ -195,8 +195,6 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return isSet(PledgeField.CONSUMED_BY_DECLINE);
     }
 
-    
-
     /** Returns whether an Activate may name the pledge. It may have crossed a decline. */
     final boolean isActivatable() {
         return isCommitted()

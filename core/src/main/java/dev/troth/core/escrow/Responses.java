@@ -1,6 +1,5 @@
 package dev.troth.core.escrow;
 
-import java.util.List;
 import static dev.troth.core.escrow.CommandDecision.changePledge;
 import static dev.troth.core.escrow.CommandDecision.denyPermission;
 import static dev.troth.core.escrow.CommandDecision.refuse;
@@ -20,6 +19,7 @@ import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.protocol.ApiErrors;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the command that acknowledges or declines the effect of a pledge. */
@@ -75,7 +75,8 @@ final class Responses {
         // If the home refuses a replacement, the pledge that it was to replace stays in the round.
         return replaced == null || replaced.isDeclined()
                 ? changePledge(round, pledge, declined)
-                : new CommandDecision.ChangePledge(round, List.of(new PledgeChange(pledge, declined), new PledgeChange(replaced, declined)));
+                : new CommandDecision.ChangePledge(
+                        round, List.of(new PledgeChange(pledge, declined), new PledgeChange(replaced, declined)));
     }
 
     static CommandDecision refuseUnissued(RespondToEffectRequest request) {
@@ -92,7 +93,8 @@ final class Responses {
                             + " can be withdrawn before the deadline, or declined after the outcome");
         }
         boolean isOpen = !round.isClosed() && block.timeMillis() < round.getDeadlineMillis();
-        if ((pledge.isPending() || pledge.isChangePending()) && (isOpen || !block.rules().has(Feature.DECLINES_WHILE_PENDING))) {
+        if ((pledge.isPending() || pledge.isChangePending())
+                && (isOpen || !block.rules().has(Feature.DECLINES_WHILE_PENDING))) {
             return ApiErrors.create(
                     ERROR_CODE_UNAVAILABLE, "pledge " + pledge.getId() + " or a change of it awaits the home's answer");
         }

@@ -1,9 +1,9 @@
 package dev.troth.core.escrow;
 
-import dev.troth.core.rules.Rules;
 import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePages;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.Window;

@@ -1,7 +1,7 @@
 package dev.troth.core.round;
 
-import dev.troth.core.rules.Feature;
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.AttemptStarted;
 import dev.troth.proto.ClosingRow;
@@ -88,9 +88,11 @@ final class Closing {
      * separately, and most votes lead to none, so they must not cost an evaluation each.
      */
     boolean mayProgressAfter(Votes added) {
-        return parked || added.getIdleCount() > 0
+        return parked
+                || added.getIdleCount() > 0
                 || added.getTakenCount() > 0
- || (rules.has(Feature.VOTE_RETRIES) && !(findUnasked().isEmpty() && findUnusableLocks().isEmpty()))
+                || (rules.has(Feature.VOTE_RETRIES)
+                        && !(findUnasked().isEmpty() && findUnusableLocks().isEmpty()))
                 || (readyMeetsTarget() && (votes.isContended() || !awaitsVote()));
     }
 

@@ -19,7 +19,9 @@ final class ConfirmationRules {
     /** Returns {@code pledges} without those of organizations that have not answered recently. */
     static BitSet removeStale(RoundActor round, Rules blockRules, BitSet pledges, long nowMillis) {
         Confirmations confirmations = round.findConfirmations();
-        return confirmations == null ? pledges : removeOwners(round, pledges, confirmations.findStale(blockRules, nowMillis));
+        return confirmations == null
+                ? pledges
+                : removeOwners(round, pledges, confirmations.findStale(blockRules, nowMillis));
     }
 
     /** Returns {@code pledges} without those of organizations that have let a Confirm time out. */
@@ -42,7 +44,9 @@ final class ConfirmationRules {
      */
     static @Nullable RoundEvent confirmCarrying(RoundActor round, Rules blockRules, BitSet carrying, long nowMillis) {
         BitSet answering = removeOwing(round, carrying);
-        return isSufficient(round, carrying, answering) ? requestConfirmation(round, blockRules, answering, nowMillis) : null;
+        return isSufficient(round, carrying, answering)
+                ? requestConfirmation(round, blockRules, answering, nowMillis)
+                : null;
     }
 
     /** Returns {@code pledges} without those of organizations that owe a Confirmed. */
@@ -71,11 +75,13 @@ final class ConfirmationRules {
         return RoundEvent.newBuilder().setConfirmationRequested(request).build();
     }
 
-    static @Nullable RoundEvent decideTimeout(RoundActor round, Rules blockRules, long nowMillis, long discontinuityMillis) {
+    static @Nullable RoundEvent decideTimeout(
+            RoundActor round, Rules blockRules, long nowMillis, long discontinuityMillis) {
         if (nowMillis < RoundTimers.getConfirmationTimeoutMillis(round, blockRules)) {
             return null;
         }
-        return blockRules.has(Feature.CONFIRMATION_GRACE) && discontinuityMillis > RoundTimers.getConfirmationStartMillis(round, blockRules)
+        return blockRules.has(Feature.CONFIRMATION_GRACE)
+                        && discontinuityMillis > RoundTimers.getConfirmationStartMillis(round, blockRules)
                 ? RoundEvaluation.restartGrace(discontinuityMillis)
                 : RoundEvent.newBuilder()
                         .setConfirmationTimedOut(ConfirmationTimedOut.getDefaultInstance())

@@ -1,7 +1,7 @@
 package dev.troth.core.round;
 
-import dev.troth.core.rules.Rules;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.ConfirmationRow;
 import dev.troth.proto.ConfirmationsRow;
 import dev.troth.proto.RoundEvent;
@@ -54,13 +54,15 @@ final class Confirmations {
         this.homeIndex = homeIndex;
         answeredRequestMillis = new long[audience.size()];
         roundTripMillis = new long[audience.size()];
-shortestRoundTripMillis = new long[audience.size()];
-tracksShortest = rules.has(Feature.SHORTEST_ROUND_TRIPS);
+        shortestRoundTripMillis = new long[audience.size()];
+        tracksShortest = rules.has(Feature.SHORTEST_ROUND_TRIPS);
 
         for (ConfirmationRow answer : row.getAnswersList()) {
             answeredRequestMillis[answer.getOrganizationIndex()] = answer.getRequestMillis();
             roundTripMillis[answer.getOrganizationIndex()] = answer.getRoundTripMillis();
-shortestRoundTripMillis[answer.getOrganizationIndex()] = answer.hasShortestRoundTripMillis() ? answer.getShortestRoundTripMillis() : answer.getRoundTripMillis();
+            shortestRoundTripMillis[answer.getOrganizationIndex()] = answer.hasShortestRoundTripMillis()
+                    ? answer.getShortestRoundTripMillis()
+                    : answer.getRoundTripMillis();
         }
         awaited = PledgeSets.decode(row.getAwaited());
         silent = PledgeSets.decode(row.getSilent());
@@ -122,18 +124,23 @@ shortestRoundTripMillis[answer.getOrganizationIndex()] = answer.hasShortestRound
 
     /** Returns the organizations that owe an answer, or whose answer is old. The home is never one of them. */
     BitSet findStale(Rules blockRules, long nowMillis) {
-boolean hasLifetime = blockRules.has(Feature.ANSWER_LIFETIME);
+        boolean hasLifetime = blockRules.has(Feature.ANSWER_LIFETIME);
         long oldestFreshMillis = nowMillis - computeBoundMillis();
         return PledgeSets.select(
                 answeredRequestMillis.length,
                 index -> index != homeIndex
                         && (owesAnswer(index)
-                                || (hasAnswered(index) && (answeredRequestMillis[index] < oldestFreshMillis || (hasLifetime && nowMillis > getLifetimeEndMillis(index))))));
+                                || (hasAnswered(index)
+                                        && (answeredRequestMillis[index] < oldestFreshMillis
+                                                || (hasLifetime && nowMillis > getLifetimeEndMillis(index))))));
     }
 
     /** Returns the fresh organizations whose next answer could outlast the lifetime of the others' answers. */
     BitSet findSlowAndFresh(Rules blockRules, long nowMillis) {
-        BitSet slow = PledgeSets.select(roundTripMillis.length, index -> blockRules.has(Feature.ANSWER_LIFETIME) && roundTripMillis[index] > ANSWER_LIFETIME_MILLIS / 2);
+        BitSet slow = PledgeSets.select(
+                roundTripMillis.length,
+                index ->
+                        blockRules.has(Feature.ANSWER_LIFETIME) && roundTripMillis[index] > ANSWER_LIFETIME_MILLIS / 2);
         return PledgeSets.subtract(slow, findStale(blockRules, nowMillis));
     }
 
@@ -167,14 +174,18 @@ boolean hasLifetime = blockRules.has(Feature.ANSWER_LIFETIME);
     private void recordAnswer(int index, long requestTimeMillis, long nowMillis) {
         if (requestTimeMillis != UNANSWERED && requestTimeMillis >= answeredRequestMillis[index]) {
             roundTripMillis[index] = nowMillis - requestTimeMillis;
-            shortestRoundTripMillis[index] = tracksShortest && hasAnswered(index) ? Math.min(shortestRoundTripMillis[index], roundTripMillis[index]) : roundTripMillis[index];
+            shortestRoundTripMillis[index] = tracksShortest && hasAnswered(index)
+                    ? Math.min(shortestRoundTripMillis[index], roundTripMillis[index])
+                    : roundTripMillis[index];
             answeredRequestMillis[index] = requestTimeMillis;
         }
     }
 
     /** An organization cannot answer more often than once in a round trip. */
     private long getLifetimeEndMillis(int index) {
-        return answeredRequestMillis[index] + roundTripMillis[index] + Math.max(ANSWER_LIFETIME_MILLIS, shortestRoundTripMillis[index]);
+        return answeredRequestMillis[index]
+                + roundTripMillis[index]
+                + Math.max(ANSWER_LIFETIME_MILLIS, shortestRoundTripMillis[index]);
     }
 
     /** Each repeated request doubles the bound, so that no link is too slow for a decision. */

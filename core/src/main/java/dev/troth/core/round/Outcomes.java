@@ -1,8 +1,5 @@
 package dev.troth.core.round;
 
-import dev.troth.core.rules.Rules;
-import java.util.function.Supplier;
-import dev.troth.core.rules.Feature;
 import static dev.troth.proto.AbortReason.ABORT_REASON_CANCELLED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
@@ -19,6 +16,8 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import dev.troth.core.actor.Holders;
 import dev.troth.core.clearing.Explainer;
 import dev.troth.core.clearing.Selection;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.Caller;
@@ -33,6 +32,7 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Computes a round's outcome: one disposition for each accepted pledge, and which effects are deferred. */
 final class Outcomes {
@@ -50,12 +50,13 @@ final class Outcomes {
         this.round = round;
     }
 
-    static RoundEvent finalizeRound(RoundActor round, Rules blockRules, BitSet finalSet, BitSet carrying, long nowMillis) {
+    static RoundEvent finalizeRound(
+            RoundActor round, Rules blockRules, BitSet finalSet, BitSet carrying, long nowMillis) {
         Closing closing = round.getClosing();
         Selection selection = closing.getSolver().select(finalSet, carrying, blockRules);
         BitSet members = selection.getMembers();
         BitSet deferred = findDeferred(round, blockRules, selection, nowMillis);
-BitSet holding = blockRules.has(Feature.FINAL_SET_REASONS) ? finalSet : closing.getPossible();
+        BitSet holding = blockRules.has(Feature.FINAL_SET_REASONS) ? finalSet : closing.getPossible();
         Outcomes outcome = new Outcomes(round);
         for (int index = 0; index < round.getPledges().size(); index++) {
             if (members.get(index)) {
@@ -84,7 +85,10 @@ BitSet holding = blockRules.has(Feature.FINAL_SET_REASONS) ? finalSet : closing.
                     : round.getPledges().isActive(index)) {
                 outcome.add(index, DISPOSITION_ROUND_ABORTED);
             } else {
-                outcome.addImpossible(index, DISPOSITION_ROUND_ABORTED, () -> round.getClosing().getPossible());
+                outcome.addImpossible(
+                        index,
+                        DISPOSITION_ROUND_ABORTED,
+                        () -> round.getClosing().getPossible());
             }
         }
         OutcomeSummary.Builder summary =
@@ -113,7 +117,10 @@ BitSet holding = blockRules.has(Feature.FINAL_SET_REASONS) ? finalSet : closing.
                 ? PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined())
                 : selection.getMembers();
         BitSet confirmed = selection.solve(ConfirmationRules.removeStale(
-                round, blockRules, PledgeSets.intersect(undeclined, round.getVotes().getReady()), nowMillis));
+                round,
+                blockRules,
+                PledgeSets.intersect(undeclined, round.getVotes().getReady()),
+                nowMillis));
         Map<Integer, BitSet> conditionalByOwner = new LinkedHashMap<>();
         BitSet unconfirmed = PledgeSets.subtract(undeclined, confirmed);
         for (int index = unconfirmed.nextSetBit(0); index >= 0; index = unconfirmed.nextSetBit(index + 1)) {

@@ -1,7 +1,7 @@
 package dev.troth.core.round;
 
-import dev.troth.core.rules.Feature;
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import java.util.Objects;
 
@@ -36,7 +36,9 @@ final class RoundTimers {
                     : TimerQueue.NEVER;
         }
         long cutoffMillis = getVoteCutoffMillis(round, blockRules);
-        return nowMillis < cutoffMillis && cutoffMillis < round.getClosing().getGraceEndMillis() ? cutoffMillis : TimerQueue.NEVER;
+        return nowMillis < cutoffMillis && cutoffMillis < round.getClosing().getGraceEndMillis()
+                ? cutoffMillis
+                : TimerQueue.NEVER;
     }
 
     /** Returns when the round aborts if it is still closing. */
@@ -48,7 +50,8 @@ final class RoundTimers {
             return Math.min(getDecideByMillis(round), getDeliveryLimitMillis(round));
         }
         return round.getRules().has(Feature.WINDOW_EXPIRY)
-                ? Math.min(getDecideByMillis(round), round.getTerms().getWindow().getEndMillis())
+                ? Math.min(
+                        getDecideByMillis(round), round.getTerms().getWindow().getEndMillis())
                 : getDecideByMillis(round);
     }
 
@@ -63,13 +66,16 @@ final class RoundTimers {
             return TimerQueue.NEVER;
         }
         long startMillis = getConfirmationStartMillis(round, blockRules);
-        return Math.min(startMillis + round.getTerms().getGraceMillis(), getCutoffMillis(round, blockRules, startMillis));
+        return Math.min(
+                startMillis + round.getTerms().getGraceMillis(), getCutoffMillis(round, blockRules, startMillis));
     }
 
     /** Returns since when the awaited organizations have had time to answer. */
     static long getConfirmationStartMillis(RoundActor round, Rules blockRules) {
         long requestMillis = Objects.requireNonNull(round.findConfirmations()).getRequestMillis();
-        return blockRules.has(Feature.CONFIRMATION_GRACE) ? Math.max(requestMillis, round.getClosing().getGraceStartMillis()) : requestMillis;
+        return blockRules.has(Feature.CONFIRMATION_GRACE)
+                ? Math.max(requestMillis, round.getClosing().getGraceStartMillis())
+                : requestMillis;
     }
 
     /** Returns whether a message could reach one organization before the window's end, and another after it. */
@@ -87,7 +93,10 @@ final class RoundTimers {
 
     /** Returns whether a timeout runs that a discontinuity would restart. */
     static boolean needsHeartbeat(RoundActor round, Rules blockRules) {
-        return isGraceRunning(round) || (blockRules.has(Feature.CONFIRMATION_GRACE) && round.hasClosing() && ConfirmationRules.isAwaiting(round));
+        return isGraceRunning(round)
+                || (blockRules.has(Feature.CONFIRMATION_GRACE)
+                        && round.hasClosing()
+                        && ConfirmationRules.isAwaiting(round));
     }
 
     /** Returns the latest end of a wait from {@code startMillis}. Only a cap adds waits that could outlast decide_by. */
@@ -95,7 +104,9 @@ final class RoundTimers {
         if (!blockRules.has(Feature.DELIVERY_MARGIN) || round.getOutcome() != null) {
             return TimerQueue.NEVER;
         }
-        long limitMillis = Math.min(getDeliveryLimitMillis(round), round.getTerms().getCapKw() == 0 ? TimerQueue.NEVER : getDecideByMillis(round));
+        long limitMillis = Math.min(
+                getDeliveryLimitMillis(round),
+                round.getTerms().getCapKw() == 0 ? TimerQueue.NEVER : getDecideByMillis(round));
         return limitMillis - Math.clamp((limitMillis - startMillis) / 2, 0, MAX_WAIT_MARGIN_MILLIS);
     }
 
@@ -110,6 +121,9 @@ final class RoundTimers {
 
     /** A round whose window ends soon after its deadline keeps half of that time for closing. */
     private static long getDeliveryMarginMillis(RoundActor round) {
-        return Math.clamp((round.getTerms().getWindow().getEndMillis() - round.getDeadlineMillis()) / 2, 0, MAX_DELIVERY_MARGIN_MILLIS);
+        return Math.clamp(
+                (round.getTerms().getWindow().getEndMillis() - round.getDeadlineMillis()) / 2,
+                0,
+                MAX_DELIVERY_MARGIN_MILLIS);
     }
 }

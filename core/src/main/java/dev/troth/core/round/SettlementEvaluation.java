@@ -1,9 +1,9 @@
 package dev.troth.core.round;
 
-import dev.troth.core.rules.Rules;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Activate;
 import dev.troth.proto.Notice;
 import dev.troth.proto.RoundEvent;
@@ -16,7 +16,8 @@ final class SettlementEvaluation {
     private SettlementEvaluation() {}
 
     /** Returns the next event, or null if the round must wait for a message or a timer. */
-    static @Nullable RoundEvent decideNextEvent(RoundActor round, Rules blockRules, long nowMillis, long discontinuityMillis) {
+    static @Nullable RoundEvent decideNextEvent(
+            RoundActor round, Rules blockRules, long nowMillis, long discontinuityMillis) {
         Settlement settlement = round.getSettlement();
         // A notice comes first, because it cancels the deferred effects that have lost their condition.
         if (settlement.isNoticeDue()) {
@@ -64,7 +65,8 @@ final class SettlementEvaluation {
         // Version 1 activates an effect even if something that it rests on was declined.
         BitSet declined = round.getRules().has(Feature.ANNOUNCED_DECLINES) ? pledges.selectDeclined() : new BitSet();
         boolean isNearWindowEnd = RoundTimers.isNearWindowEnd(round, blockRules, nowMillis);
-        BitSet activated = findActivatable(round, selection, selection.solve(PledgeSets.subtract(fresh, declined)), isNearWindowEnd);
+        BitSet activated = findActivatable(
+                round, selection, selection.solve(PledgeSets.subtract(fresh, declined)), isNearWindowEnd);
         if (!activated.isEmpty()) {
             Activate.Builder activation = Activate.newBuilder();
             PledgeSets.forEachNumber(activated, activation::addNumbers);
@@ -72,19 +74,22 @@ final class SettlementEvaluation {
         }
         // An organization that is stale and has not applied needs no Confirm: the Outcome is its request.
         BitSet answering = PledgeSets.unite(fresh, ConfirmationRules.removeOwing(round, applied));
-        if (answering.equals(fresh) || (ConfirmationRules.isAwaiting(round) && !blockRules.has(Feature.INDEPENDENT_ACTIVATION))) {
+        if (answering.equals(fresh)
+                || (ConfirmationRules.isAwaiting(round) && !blockRules.has(Feature.INDEPENDENT_ACTIVATION))) {
             return null;
         }
         BitSet holding = selection.solve(PledgeSets.subtract(answering, declined));
         return findActivatable(round, selection, holding, isNearWindowEnd).isEmpty()
-                ? null : ConfirmationRules.requestConfirmation(round, blockRules, holding, nowMillis);
+                ? null
+                : ConfirmationRules.requestConfirmation(round, blockRules, holding, nowMillis);
     }
 
     /**
      * Returns the deferred members of {@code holding}. Near the window's end, an effect must not rest on one that another
      * organization has yet to issue, because only that one might expire.
      */
-    private static BitSet findActivatable(RoundActor round, Selection selection, BitSet holding, boolean isNearWindowEnd) {
+    private static BitSet findActivatable(
+            RoundActor round, Selection selection, BitSet holding, boolean isNearWindowEnd) {
         Settlement settlement = round.getSettlement();
         BitSet activatable = PledgeSets.intersect(settlement.getDeferred(), holding);
         if (isNearWindowEnd) {

@@ -55,9 +55,12 @@ final class VoteRetries {
             return idle;
         }
         Map<String, Integer> firstIndexByResource = new HashMap<>();
-        selectSiblings(votes.getOutstanding(), sharedIdle).stream().forEach(index -> firstIndexByResource.putIfAbsent(getResourceId(index), index));
+        selectSiblings(votes.getOutstanding(), sharedIdle).stream()
+                .forEach(index -> firstIndexByResource.putIfAbsent(getResourceId(index), index));
         BitSet remaining = (BitSet) idle.clone();
-        sharedIdle.stream().filter(index -> firstIndexByResource.getOrDefault(getResourceId(index), index) < index).forEach(remaining::clear);
+        sharedIdle.stream()
+                .filter(index -> firstIndexByResource.getOrDefault(getResourceId(index), index) < index)
+                .forEach(remaining::clear);
         return remaining;
     }
 

@@ -189,6 +189,7 @@ final class VoteTable {
                 .addAllTaken(takenByIndex.values())
                 .setPrecommitted(PledgeSets.encode(precommitted))
                 .setAskedEarly(PledgeSets.encode(askedEarly))
-                .setRetried(PledgeSets.encode(retried)).setContended(contended);
+                .setRetried(PledgeSets.encode(retried))
+                .setContended(contended);
     }
 }

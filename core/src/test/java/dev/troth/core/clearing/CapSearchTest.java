@@ -1,25 +1,28 @@
 package dev.troth.core.clearing;
 
-import dev.troth.core.rules.Rules;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.LongStream;
+
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.PledgeTerms;
-import java.util.ArrayList;
 import dev.troth.proto.RoundTerms;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.SplittableRandom;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CapSearchTest {
     @Test
     void smallRoundFitsItsCapWheneverASubsetDoes() {
-        assertThat(LongStream.range(0, 3_000).filter(seed -> missesAFit(seed, Rules.NEWEST))).isEmpty();
+        assertThat(LongStream.range(0, 3_000).filter(seed -> missesAFit(seed, Rules.NEWEST)))
+                .isEmpty();
     }
 
     @Test
     void version2MissesSomeOfThoseSubsets() {
-        assertThat(LongStream.range(0, 3_000).filter(seed -> missesAFit(seed, Rules.VERSION_2))).isNotEmpty();
+        assertThat(LongStream.range(0, 3_000).filter(seed -> missesAFit(seed, Rules.VERSION_2)))
+                .isNotEmpty();
     }
 
     /** The target and the cap are the sum of a random subset of the pledges. */
@@ -31,12 +34,21 @@ class CapSearchTest {
             long kw = random.nextInt(10, 100);
             long minKw = random.nextInt(5) == 0 ? kw - 2 : kw;
             capKw += capKw == 0 || random.nextBoolean() ? random.nextLong(minKw, kw + 1) : 0;
-            PledgeTerms terms = PledgeTerms.newBuilder().setResource("east:plant").setKw(kw).setMinKw(minKw).setPricePerMwh(random.nextInt(10)).build();
+            PledgeTerms terms = PledgeTerms.newBuilder()
+                    .setResource("east:plant")
+                    .setKw(kw)
+                    .setMinKw(minKw)
+                    .setPricePerMwh(random.nextInt(10))
+                    .build();
             pledges.add(new Candidate("east:p" + count, terms, "shed", ""));
         }
         BitSet all = new BitSet();
         all.set(0, pledges.size());
-        RoundTerms terms = RoundTerms.newBuilder().setProduct("shed").setTargetKw(capKw).setCapKw(capKw).build();
+        RoundTerms terms = RoundTerms.newBuilder()
+                .setProduct("shed")
+                .setTargetKw(capKw)
+                .setCapKw(capKw)
+                .build();
         return Solver.compile(terms, rules, pledges).select(all, all, rules).getTotalKw() != capKw;
     }
 }

@@ -158,7 +158,8 @@ class SolverTest {
     }
 
     private static long[] selectAmounts(List<Candidate> pledges, long targetKw, long capKw, BitSet confirmed) {
-        Selection selection = compileCapped(pledges, targetKw, capKw).select(selectAll(pledges.size()), confirmed, Rules.VERSION_1);
+        Selection selection =
+                compileCapped(pledges, targetKw, capKw).select(selectAll(pledges.size()), confirmed, Rules.VERSION_1);
         return IntStream.range(0, pledges.size())
                 .mapToLong(selection::getCalledKw)
                 .toArray();

@@ -1,13 +1,5 @@
 package dev.troth.core.machine;
 
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Map;
-import dev.troth.proto.Effect;
-import dev.troth.proto.RoundEvent;
-import dev.troth.proto.Condition;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.troth.proto.PledgeTerms;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.createFirm;
@@ -27,12 +19,20 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
+import dev.troth.proto.Condition;
+import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundEvent;
 import dev.troth.protocol.Identifiers;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** East requires west's pledge, and west declines. */
 class DeclineTest extends Scenario {
@@ -120,10 +120,24 @@ class DeclineTest extends Scenario {
         submitAccepted(ROUND, "p", createFirm("home:plant", 40));
         submitAccepted(ROUND, "p", createFirm("east:plant", 40));
         submitAccepted(ROUND, "p", createFirm("west:plant", 10));
-        Map.of("direct", requirePledge("west:p"), "indirect", requirePledge("west:direct"), "total", Condition.newBuilder().setTotalAtLeastKw(90).build(), "unaffected", requirePledge("home:p"))
-                .entrySet().stream().sorted(Map.Entry.comparingByKey()).forEach(entry -> {
+        Map.of(
+                        "direct",
+                        requirePledge("west:p"),
+                        "indirect",
+                        requirePledge("west:direct"),
+                        "total",
+                        Condition.newBuilder().setTotalAtLeastKw(90).build(),
+                        "unaffected",
+                        requirePledge("home:p"))
+                .entrySet()
+                .stream()
+                .sorted(Map.Entry.comparingByKey())
+                .forEach(entry -> {
                     PledgeTerms.Builder terms = createFirm("west:plant", 1);
-                    terms.getConditionBuilder().getAllOfBuilder().addConditions(entry.getValue()).addConditions(requirePledge(isDeferred ? "east:p" : "home:p"));
+                    terms.getConditionBuilder()
+                            .getAllOfBuilder()
+                            .addConditions(entry.getValue())
+                            .addConditions(requirePledge(isDeferred ? "east:p" : "home:p"));
                     submitAccepted(ROUND, entry.getKey(), terms);
                 });
         federation.runUntil(DEADLINE);
@@ -133,7 +147,9 @@ class DeclineTest extends Scenario {
         declineEffect("west:p");
         federation.runFor(1_000);
 
-        assertThat(listEffects("west")).extracting(Effect::getId).isEqualTo(isDeferred ? List.of("west:p", "west:unaffected") : List.of("west:unaffected"));
+        assertThat(listEffects("west"))
+                .extracting(Effect::getId)
+                .isEqualTo(isDeferred ? List.of("west:p", "west:unaffected") : List.of("west:unaffected"));
         assertThat(federation.getOrganization("west").notices)
                 .filteredOn(notice -> notice.getReason() == NOTICE_REASON_CONDITION_LOST)
                 .extracting(EffectNotice::getEffectId)

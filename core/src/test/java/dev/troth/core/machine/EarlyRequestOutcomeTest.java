@@ -1,31 +1,30 @@
 package dev.troth.core.machine;
 
-import java.util.stream.Collectors;
+import static dev.troth.core.machine.Requests.AGENT;
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.START;
+import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createResourceTerms;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.createWithdraw;
+import static dev.troth.core.machine.Requests.requirePledge;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeTerms;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.troth.core.machine.Requests.createResourceTerms;
+import dev.troth.proto.Round;
+import dev.troth.proto.RoundEvent;
 import dev.troth.protocol.Identifiers;
-import static dev.troth.core.machine.Requests.createRoundTerms;
-import static dev.troth.core.machine.Requests.AGENT;
-import static dev.troth.core.machine.Requests.requirePledge;
-import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
-import org.junit.jupiter.api.Test;
-import static dev.troth.core.machine.Requests.createFirm;
-import dev.troth.core.rules.Rules;
-import static dev.troth.core.machine.Requests.createWithdraw;
-import static dev.troth.core.machine.Requests.DEADLINE;
-import java.util.Comparator;
-import java.util.stream.LongStream;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.troth.proto.RoundEvent;
-import static dev.troth.core.machine.Requests.createShared;
-import java.util.LinkedHashMap;
-import dev.troth.proto.Round;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static dev.troth.core.machine.Requests.START;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** Early requests change when a round is decided, and not what is decided. */
 class EarlyRequestOutcomeTest {
@@ -44,7 +43,9 @@ class EarlyRequestOutcomeTest {
     private static long[] listDifferingSeeds(Rules rules) {
         return LongStream.range(0, SEED_COUNT)
                 .parallel()
-                .filter(seed -> !new RandomRound(rules, seed).runRound(/* asksEarly= */ true).equals(new RandomRound(rules, seed).runRound(/* asksEarly= */ false)))
+                .filter(seed -> !new RandomRound(rules, seed)
+                        .runRound(/* asksEarly= */ true)
+                        .equals(new RandomRound(rules, seed).runRound(/* asksEarly= */ false)))
                 .toArray();
     }
 
@@ -80,10 +81,14 @@ class EarlyRequestOutcomeTest {
             federation.runUntil(DEADLINE + 60_000);
 
             assertThatCode(() -> Promises.checkAll(federation)).doesNotThrowAnyException();
-            assertThat(hasRoundEvent(ROUND, RoundEvent::hasAskedEarly) && !asksEarly).isFalse();
+            assertThat(hasRoundEvent(ROUND, RoundEvent::hasAskedEarly) && !asksEarly)
+                    .isFalse();
             Round round = getRound(ROUND);
-            // The disposition of a pledge that neither fits nor holds depends on which of the two the home learns first.
-            return List.of(round.getStatus(), round.getPledgesList().stream().collect(Collectors.toMap(Pledge::getId, Pledge::getCommittedKw)));
+            // The disposition of a pledge that neither fits nor holds depends on which of the two the home learns
+            // first.
+            return List.of(
+                    round.getStatus(),
+                    round.getPledgesList().stream().collect(Collectors.toMap(Pledge::getId, Pledge::getCommittedKw)));
         }
 
         private void submitPledges() {
@@ -91,7 +96,8 @@ class EarlyRequestOutcomeTest {
                 String resourceId = RESOURCE_IDS.get(random.nextInt(RESOURCE_IDS.size()));
                 termsById.put(
                         Identifiers.join(Identifiers.getOrganizationId(resourceId), "p" + count),
-                        (random.nextInt(8) == 0 ? createFirm(resourceId, 10) : createShared(resourceId, drawKw(6))).setPricePerMwh(count));
+                        (random.nextInt(8) == 0 ? createFirm(resourceId, 10) : createShared(resourceId, drawKw(6)))
+                                .setPricePerMwh(count));
             }
             List<String> ids = List.copyOf(termsById.keySet());
             termsById.forEach((id, terms) -> {
@@ -108,7 +114,11 @@ class EarlyRequestOutcomeTest {
             String name = Identifiers.getName(id);
             switch (random.nextInt(8)) {
                 case 0 -> federation.execute(Identifiers.getOrganizationId(id), AGENT, createWithdraw(ROUND, name));
-                case 1 -> submitPledge(ROUND, name + "-lower", terms.clone().setKw(terms.getKw() / 2).setReplaces(id));
+                case 1 ->
+                    submitPledge(
+                            ROUND,
+                            name + "-lower",
+                            terms.clone().setKw(terms.getKw() / 2).setReplaces(id));
                 default -> {}
             }
         }

@@ -1,7 +1,5 @@
 package dev.troth.core.machine;
 
-import dev.troth.proto.Condition;
-import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.OPERATOR;
@@ -13,6 +11,7 @@ import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.createWithdraw;
 import static dev.troth.core.machine.Requests.requirePledge;
+import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_WITHDRAWN;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
@@ -22,6 +21,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
+import dev.troth.proto.Condition;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.RoundEvent;
 import org.junit.jupiter.api.AfterEach;
@@ -232,7 +232,10 @@ class EarlyRequestTest extends Scenario {
         openRound(ROUND, createRoundTerms(40));
         submitAccepted(ROUND, "p", createFirm("home:plant", 40));
         submitAccepted(ROUND, "p", createShared("west:plant", 40));
-        submitAccepted(ROUND, "p", createFirm("east:plant", 10).setCondition(Condition.newBuilder().setTotalAtLeastKw(100)));
+        submitAccepted(
+                ROUND,
+                "p",
+                createFirm("east:plant", 10).setCondition(Condition.newBuilder().setTotalAtLeastKw(100)));
         federation.pause("west", HEAL);
         federation.runUntil(DEADLINE + 4_000);
 
@@ -242,7 +245,11 @@ class EarlyRequestTest extends Scenario {
     private void assertUnconditionalPledgeCommits(long requiredTotalKw) {
         putResources(100, "west:plant");
         openRound(ROUND, createRoundTerms(40));
-        submitAccepted(ROUND, "conditional", createShared("west:plant", 60).setCondition(Condition.newBuilder().setTotalAtLeastKw(requiredTotalKw)));
+        submitAccepted(
+                ROUND,
+                "conditional",
+                createShared("west:plant", 60)
+                        .setCondition(Condition.newBuilder().setTotalAtLeastKw(requiredTotalKw)));
         submitAccepted(ROUND, "unconditional", createShared("west:plant", 40));
         putResources(60, "west:plant");
         federation.runUntil(DEADLINE + 1_000);

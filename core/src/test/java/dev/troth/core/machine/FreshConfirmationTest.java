@@ -1,6 +1,5 @@
 package dev.troth.core.machine;
 
-import java.util.List;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createRoundTerms;
@@ -16,6 +15,7 @@ import dev.troth.core.validation.Defaults;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Window;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

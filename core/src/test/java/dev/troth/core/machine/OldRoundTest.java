@@ -1,20 +1,21 @@
 package dev.troth.core.machine;
 
-import org.junit.jupiter.api.Tag;
-import dev.troth.core.rules.Rules;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.troth.core.machine.Requests.AGENT;
-import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.DEADLINE;
-import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
-import org.junit.jupiter.api.AfterEach;
-import static dev.troth.core.machine.Requests.requirePledge;
-import dev.troth.proto.Window;
 import static dev.troth.core.machine.Requests.createFirm;
-import dev.troth.ledger.VerificationException;
-import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.core.machine.Requests.createResponse;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.requirePledge;
+import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.core.rules.Rules;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.Window;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** North has not upgraded, so the round follows rules version 1 in the newest blocks of the others. */
@@ -57,7 +58,8 @@ class OldRoundTest extends Scenario {
         declineRequiredPledge("east:plant");
 
         assertThat(listEffects("east")).isEmpty();
-        assertThat(getRound(ROUND).getPledgesList().getLast().getEffectResponse()).isEqualTo(EFFECT_RESPONSE_DECLINED);
+        assertThat(getRound(ROUND).getPledgesList().getLast().getEffectResponse())
+                .isEqualTo(EFFECT_RESPONSE_DECLINED);
     }
 
     /** Version 1 has no message that cancels a deferred effect. This passes while the effect is issued without a notice. */
@@ -83,7 +85,10 @@ class OldRoundTest extends Scenario {
     private void openRoundWithPledges(long targetKw) {
         List.of("home", "east", "west").forEach(id -> federation.getOrganization(id).rules = Rules.NEWEST);
         putResources(80, "home:plant", "east:plant", "west:plant");
-        openRound(ROUND, createRoundTerms(targetKw).setWindow(Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(END)));
+        openRound(
+                ROUND,
+                createRoundTerms(targetKw)
+                        .setWindow(Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(END)));
         submitAccepted(ROUND, "p", createFirm("home:plant", 40));
         submitAccepted(ROUND, "p", createFirm("east:plant", 20).setCondition(requirePledge("west:p")));
         submitAccepted(ROUND, "p", createFirm("west:plant", 1));

@@ -1,27 +1,28 @@
 package dev.troth.core.machine;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.troth.core.machine.Requests.createSubmit;
-import org.junit.jupiter.params.ParameterizedClass;
-import dev.troth.proto.EscrowHolder;
-import static dev.troth.core.machine.Requests.createFirm;
-import dev.troth.proto.Command;
-import dev.troth.ledger.VerificationException;
-import dev.troth.core.rules.Rules;
-import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
-import dev.troth.proto.Condition;
-import static dev.troth.core.machine.Requests.createWithdraw;
-import org.junit.jupiter.params.ParameterizedTest;
-import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.AGENT;
-import static dev.troth.core.machine.Requests.getRefusal;
-import static dev.troth.core.machine.Requests.createResponse;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import static dev.troth.core.machine.Requests.DEADLINE;
-import org.junit.jupiter.params.provider.CsvSource;
+import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createResponse;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createSubmit;
+import static dev.troth.core.machine.Requests.createWithdraw;
+import static dev.troth.core.machine.Requests.getRefusal;
+import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.core.rules.Rules;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.Command;
+import dev.troth.proto.Condition;
+import dev.troth.proto.EscrowHolder;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** West's plant trips while the home is down, and has something pending. East requires that plant. */
 @ParameterizedClass
@@ -38,7 +39,10 @@ class PendingDeclineTest extends Scenario {
         federation.getOrganization("west").rules = Rules.NEWEST;
         putResources(40, "east:plant", "west:plant");
         openRound(ROUND, createRoundTerms(50));
-        submitAccepted(ROUND, "p", createFirm("east:plant", 40).setCondition(Condition.newBuilder().setRequiresResource("west:plant")));
+        submitAccepted(
+                ROUND,
+                "p",
+                createFirm("east:plant", 40).setCondition(Condition.newBuilder().setRequiresResource("west:plant")));
     }
 
     @ParameterizedTest
@@ -50,9 +54,14 @@ class PendingDeclineTest extends Scenario {
 
     @ParameterizedTest
     @CsvSource({"false, west:p, 30", "false, west:q, 30", "true, west:p, 40", "true, west:q, 40"})
-    void declinesAPledgeTogetherWithItsPendingReplacement(boolean isAccepted, String pledgeId, long consumedKw) throws VerificationException {
+    void declinesAPledgeTogetherWithItsPendingReplacement(boolean isAccepted, String pledgeId, long consumedKw)
+            throws VerificationException {
         submitAccepted(ROUND, "p", createFirm("west:plant", 30));
-        declineWhilePending(createSubmit(ROUND, "q", createFirm("west:plant", 40).setReplaces("west:p")), isAccepted, pledgeId, consumedKw);
+        declineWhilePending(
+                createSubmit(ROUND, "q", createFirm("west:plant", 40).setReplaces("west:p")),
+                isAccepted,
+                pledgeId,
+                consumedKw);
     }
 
     @ParameterizedTest
@@ -62,18 +71,24 @@ class PendingDeclineTest extends Scenario {
     }
 
     /** The partition delays the answer to {@code command}, and unless {@code isAccepted} its request too. */
-    private void declineWhilePending(Command command, boolean isAccepted, String pledgeId, long consumedKw) throws VerificationException {
+    private void declineWhilePending(Command command, boolean isAccepted, String pledgeId, long consumedKw)
+            throws VerificationException {
         federation.execute("west", AGENT, command);
         federation.runFor(isAccepted ? 40 : 0);
         federation.pause("home", DEADLINE + 7_000);
         federation.runUntil(DEADLINE);
 
-        assertThat(getRefusal(federation.execute("west", AGENT, createResponse(pledgeId, EFFECT_RESPONSE_DECLINED))).getMessage()).isEmpty();
+        assertThat(getRefusal(federation.execute("west", AGENT, createResponse(pledgeId, EFFECT_RESPONSE_DECLINED)))
+                        .getMessage())
+                .isEmpty();
         federation.runUntil(DEADLINE + 60_000);
 
         assertThat(getRound(ROUND).getAbortReason()).isEqualTo(ABORT_REASON_TARGET_NOT_MET);
         assertThat(listEffects("east")).isEmpty();
-        assertThat(getResource("west:plant").getHoldersList().stream().mapToLong(EscrowHolder::getKw).sum()).isEqualTo(consumedKw);
+        assertThat(getResource("west:plant").getHoldersList().stream()
+                        .mapToLong(EscrowHolder::getKw)
+                        .sum())
+                .isEqualTo(consumedKw);
         Promises.checkAll(federation);
     }
 }

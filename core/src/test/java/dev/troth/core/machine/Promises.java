@@ -1,6 +1,5 @@
 package dev.troth.core.machine;
 
-import dev.troth.proto.PledgeStatus;
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
@@ -27,6 +26,7 @@ import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Round;
@@ -204,17 +204,21 @@ final class Promises {
     private static Pledge replaceReportedExpiry(TestOrganization owner, Pledge pledge, Rules rules) {
         boolean isReported = pledge.getEffectResponse() == EFFECT_RESPONSE_EXPIRED
                 && !rules.has(Feature.ANNOUNCED_DECLINES)
-                && owner.events.stream().anyMatch(event -> event.getEscrow().hasEffectResponded()
-                        && event.getEscrow().getPledgeName().equals(Identifiers.getName(pledge.getId()))
-                        && owner.rulesByHeight.get(event.getHeight()).has(Feature.REPORTED_EXPIRY));
-        return isReported ? pledge.toBuilder().setEffectResponse(EFFECT_RESPONSE_DECLINED).build() : pledge;
+                && owner.events.stream()
+                        .anyMatch(event -> event.getEscrow().hasEffectResponded()
+                                && event.getEscrow().getPledgeName().equals(Identifiers.getName(pledge.getId()))
+                                && owner.rulesByHeight.get(event.getHeight()).has(Feature.REPORTED_EXPIRY));
+        return isReported
+                ? pledge.toBuilder().setEffectResponse(EFFECT_RESPONSE_DECLINED).build()
+                : pledge;
     }
 
     private static Pledge omitOwnersFields(Pledge pledge, Rules rules) {
         // Version 1 has no report of an expiry, and version 2 none for a withdrawn pledge.
         boolean hasNoReport = pledge.getEffectResponse() == EFFECT_RESPONSE_EXPIRED
                 ? !rules.has(Feature.ANNOUNCED_DECLINES)
-                : pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN && !rules.has(Feature.DECLINES_BEHIND_CHANGES);
+                : pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN
+                        && !rules.has(Feature.DECLINES_BEHIND_CHANGES);
         return pledge.toBuilder()
                 .setEffectResponse(hasNoReport ? EFFECT_RESPONSE_UNSPECIFIED : pledge.getEffectResponse())
                 .clearWithdrawalRefusal()
@@ -227,7 +231,9 @@ final class Promises {
             throws VerificationException {
         List<RoundReplay.SentMessage> replayed = RoundReplay.replay(
                 roundId,
-                home.listRoundEvents(roundId), home.rulesByHeight::get, location -> federation
+                home.listRoundEvents(roundId),
+                home.rulesByHeight::get,
+                location -> federation
                         .getOrganization(location.getSender())
                         .sent
                         .get(home.id)

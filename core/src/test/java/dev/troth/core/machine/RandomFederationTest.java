@@ -80,7 +80,9 @@ class RandomFederationTest {
 
         assertThatThrownBy(() -> RoundReplay.replay(
                         roundId,
-                        altered, home.rulesByHeight::get, location -> federation
+                        altered,
+                        home.rulesByHeight::get,
+                        location -> federation
                                 .getOrganization(location.getSender())
                                 .sent
                                 .get(home.id)

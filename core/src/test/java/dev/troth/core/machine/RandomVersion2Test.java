@@ -84,7 +84,10 @@ class RandomVersion2Test {
                     .contains(ABORT_REASON_EXPIRED)
                     .contains((Object[]) DeclinePhase.values())
                     // From version 3 on, an early request answers IDLE in place of TAKEN.
-.containsAll(initialRules == Rules.VERSION_2 ? EnumSet.allOf(EarlyChange.class) : listValuesExcept(EarlyChange.TAKEN));
+                    .containsAll(
+                            initialRules == Rules.VERSION_2
+                                    ? EnumSet.allOf(EarlyChange.class)
+                                    : listValuesExcept(EarlyChange.TAKEN));
         } else {
             assertThat(observed)
                     .contains(
@@ -148,9 +151,9 @@ class RandomVersion2Test {
         DECLINED,
         RECALLED,
         TAKEN,
-IDLE,
-CANCELLED
-}
+        IDLE,
+        CANCELLED
+    }
 
     private static TestFederation runWithUpgrades(long seed, TestFederation federation, Runnable workload) {
         federation.scheduleUpgrades(seed, Rules.NEWEST);
@@ -238,7 +241,9 @@ CANCELLED
                             !asked.isEmpty() && round.hasLocksReleased(),
                             EarlyChange.TAKEN,
                             !asked.isEmpty() && round.getVotesReceived().getTakenCount() > 0,
-                            EarlyChange.IDLE, !asked.isEmpty() && round.getVotesReceived().getIdleCount() > 0, EarlyChange.CANCELLED,
+                            EarlyChange.IDLE,
+                            !asked.isEmpty() && round.getVotesReceived().getIdleCount() > 0,
+                            EarlyChange.CANCELLED,
                             !asked.isEmpty() && round.hasDecided())
                     .forEach((change, occurred) -> {
                         if (occurred) {

@@ -1,16 +1,17 @@
 package dev.troth.core.machine;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.DEADLINE;
-import java.util.stream.LongStream;
-import static dev.troth.core.machine.Requests.requirePledge;
-import org.junit.jupiter.params.ParameterizedTest;
-import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static dev.troth.core.machine.Requests.createFirm;
-import dev.troth.proto.Window;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.requirePledge;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.troth.ledger.VerificationException;
+import dev.troth.proto.Window;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** East returns from an outage around the window's end, and has no fault afterwards. Its clock is ahead of the home's. */
 class WindowEndTest extends Scenario {
@@ -45,7 +46,10 @@ class WindowEndTest extends Scenario {
     private void closeRound(long targetKw, long returnOffsetMillis) throws VerificationException {
         federation.getOrganization("east").clockOffsetMillis = 1_500;
         putResources(80, "home:plant", "east:plant");
-        openRound(ROUND, createRoundTerms(targetKw).setWindow(Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(END)));
+        openRound(
+                ROUND,
+                createRoundTerms(targetKw)
+                        .setWindow(Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(END)));
         submitAccepted(ROUND, "unconditional", createFirm("home:plant", 40));
         submitAccepted(ROUND, "p", createFirm("home:plant", 40).setCondition(requirePledge("east:p")));
         submitAccepted(ROUND, "p", createFirm("east:plant", 40).setCondition(requirePledge("home:p")));

@@ -83,7 +83,11 @@ class OfferBudgetTest {
         fillRound("r", "east");
         List<Event> events = log.endBlock().list();
 
-        assertThat(RoundReplay.replay("home:r", events, _ -> Rules.VERSION_2, cause -> received.get((int) cause.getSequence()))
+        assertThat(RoundReplay.replay(
+                                "home:r",
+                                events,
+                                _ -> Rules.VERSION_2,
+                                cause -> received.get((int) cause.getSequence()))
                         .getLast()
                         .message()
                         .getPledgeAnswer()
