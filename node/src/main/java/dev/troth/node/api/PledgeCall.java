@@ -1,5 +1,6 @@
 package dev.troth.node.api;
 
+import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.PledgeView;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
@@ -41,7 +42,13 @@ final class PledgeCall {
     }
 
     /** A call with its command. Only the call lives on while the home answers, which keeps the young generation small. */
-    record Submission(PledgeCall call, Command command) {}
+    record Submission(PledgeCall call, Command command) {
+        String getRoundId() {
+            return call.withdrawal
+                    ? command.getWithdrawPledge().getRoundId()
+                    : command.getSubmitPledge().getRoundId();
+        }
+    }
 
     final Group group;
     final String pledgeName;
@@ -56,6 +63,12 @@ final class PledgeCall {
     /** The pledge's last known state, while this call waits for the home's answer. */
     @Nullable
     PledgeView pendingPledge;
+
+    /** For an executed withdrawal: the results of its batch, whose identity locates its block. */
+    List<CommandResult> batchResults = List.of();
+
+    /** For an executed withdrawal: whether this organization is the round's home. */
+    boolean localHome;
 
     private PledgeCall(Group group, Command command, long index, long costBytes) {
         this.group = group;

@@ -22,7 +22,9 @@ import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.Identifiers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +64,11 @@ final class PledgeDispatcher {
 
     /** Each value heads a list through {@link PledgeCall#nextWaiting}, which almost always has one element. */
     private final Map<String, PledgeCall> waitingCallsByName = new HashMap<>();
+    /**
+     * The results, by identity, of the withdrawals' batches whose blocks have not reached {@link #onCertified}. Until
+     * then, every answer is older than their commands.
+     */
+    private final Set<List<CommandResult>> resultsAwaitingBlock = Collections.newSetFromMap(new IdentityHashMap<>());
     /** In order of arrival, and so of expiry. */
     private final SequencedSet<Group> unexpiredGroups = new LinkedHashSet<>();
 
@@ -99,16 +107,43 @@ final class PledgeDispatcher {
 
     /** Call it before signalling the block's events, because it registers the calls that wait for them. */
     void onCertified(CertifiedBlock block) {
+        handleAnswers(block.output().results(), block.output().answeredPledges(), block);
+    }
+
+    /**
+     * Gives each answer only to calls whose commands executed before it. Every answer is newer than a PENDING pledge, so
+     * this restricts only withdrawals. Another home's answers execute before the block's commands. This organization
+     * answers right after each command, so its last answer about a pledge follows all of the block's withdrawals of it.
+     *
+     * @param block the source of receipts, or null to read them from the archive
+     */
+    void handleAnswers(
+            List<List<CommandResult>> results, List<PledgeView> answeredPledges, @Nullable CertifiedBlock block) {
         runCompletions();
-        if (!waitingCallsByName.isEmpty()) {
-            for (PledgeView pledge : block.output().answeredPledges()) {
-                for (PledgeCall call = waitingCallsByName.remove(pledge.getName()), next; call != null; call = next) {
-                    next = call.nextWaiting;
+        advanceWaitingCalls(answeredPledges, _ -> true, block);
+        int awaitingCount = resultsAwaitingBlock.size();
+        results.forEach(resultsAwaitingBlock::remove);
+        if (resultsAwaitingBlock.size() < awaitingCount) {
+            advanceWaitingCalls(answeredPledges.reversed(), call -> call.localHome, block);
+        }
+        flush();
+    }
+
+    private void advanceWaitingCalls(
+            List<PledgeView> answeredPledges, Predicate<PledgeCall> filter, @Nullable CertifiedBlock block) {
+        if (waitingCallsByName.isEmpty()) {
+            return;
+        }
+        for (PledgeView pledge : answeredPledges) {
+            for (PledgeCall call = waitingCallsByName.remove(pledge.getName()), next; call != null; call = next) {
+                next = call.nextWaiting;
+                if (filter.test(call) && !resultsAwaitingBlock.contains(call.batchResults)) {
                     advance(call, pledge, block);
+                } else {
+                    call.nextWaiting = waitingCallsByName.put(call.pledgeName, call);
                 }
             }
         }
-        flush();
     }
 
     private void admit(List<Submission> submissions) {
@@ -195,6 +230,11 @@ final class PledgeDispatcher {
         Map<String, List<Submission>> submissionsByUnknownRound = new LinkedHashMap<>();
         for (int index = 0; index < submissions.size(); index++) {
             Submission submission = submissions.get(index);
+            if (submission.command().hasWithdrawPledge()) {
+                resultsAwaitingBlock.add(results);
+                submission.call().batchResults = results;
+                submission.call().localHome = getHomeId(submission).equals(replica.getOrganizationId());
+            }
             switch (results.get(index)) {
                 case CommandResult.OfPledge(PledgeView pledge) -> advance(submission.call(), pledge, null);
                 case CommandResult.Refused(ApiError error)
@@ -346,7 +386,6 @@ final class PledgeDispatcher {
     }
 
     private static String getHomeId(Submission submission) {
-        return Identifiers.getOrganizationId(
-                submission.command().getSubmitPledge().getRoundId());
+        return Identifiers.getOrganizationId(submission.getRoundId());
     }
 }
