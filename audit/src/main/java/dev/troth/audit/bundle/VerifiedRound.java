@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A round's log from its first event, certified by its home and reproduced by re-execution.
  *
- * <p>No proof shows that a log has no later event. Once a round is settled, a later event can only refuse a late
- * request or report an agent's response, so a settled log holds everything that bears on the outcome.
+ * <p>No proof shows that a log has no later event, even in its last block. Once a round is settled, a later event can
+ * only refuse a late request, report an agent's response or announce a decline, none of which changes the outcome.
  *
  * @param certificateCount the certificates of the home's blocks and of the participants' batches
  */

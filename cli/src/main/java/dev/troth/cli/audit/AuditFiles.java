@@ -1,5 +1,9 @@
 package dev.troth.cli.audit;
 
+import dev.troth.node.deployment.ConfigFiles;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.attribute.PosixFilePermissions;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.ledger.archive.BlockArchive;
@@ -29,6 +33,25 @@ final class AuditFiles {
             return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file));
         } catch (IOException e) {
             throw InputErrors.createUnreadable(file, e);
+        }
+    }
+
+    /** A failure leaves the previous content of a regular file. A symbolic link is followed. */
+    static void writeFile(Path file, ByteString content) throws IOException {
+        try {
+            if (Files.isRegularFile(file)) {
+                ConfigFiles.replaceFile(file.toRealPath(), content, Files.getPosixFilePermissions(file));
+            } else if (Files.exists(file)) {
+                // A rename would replace the pipe or the device itself.
+                Files.write(file, content.toByteArray());
+            } else {
+                ConfigFiles.replaceFile(file, content, PosixFilePermissions.fromString("rw-rw-rw-"));
+            }
+        } catch (NoSuchFileException _) {
+            // The original exceptions name the temporary file.
+            throw new NoSuchFileException(file.toString());
+        } catch (AccessDeniedException _) {
+            throw new AccessDeniedException(file.toString());
         }
     }
 

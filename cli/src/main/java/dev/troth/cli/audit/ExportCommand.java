@@ -16,8 +16,6 @@ import dev.troth.proto.ExportRoundRequest;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,9 +58,7 @@ final class ExportCommand extends VerifyingCommand {
         if (!verified.roundId().equals(roundId)) {
             throw new VerificationException("the bundle is of round " + verified.roundId() + ", not of " + roundId);
         }
-        try (OutputStream output = Files.newOutputStream(outputFile)) {
-            bundle.writeTo(output);
-        }
+        AuditFiles.writeFile(outputFile, bundle);
         getOut().println("wrote " + outputFile + " (" + bundle.size() + " bytes): " + BundleText.summarize(verified));
         if (!verified.isSettled()) {
             getErr().println(

@@ -42,6 +42,38 @@ class AuditCommandTest {
     }
 
     @Test
+    void keepsTheExistingBundleIfAWriteFails() throws Exception {
+        Path output = Files.copy(BUNDLE, directory.resolve("round.bundle"));
+        // The first two options keep the JVM from writing files of its own.
+        ProcessBuilder builder = createProcess(
+                List.of("-XX:-UsePerfData", "-Dcom.amazon.corretto.crypto.provider.useExternalLib=true"),
+                "export", "a:evening-peak", "--archive", getArchive("a"), "--output", output);
+        builder.command().addAll(0, List.of("bash", "-c", "ulimit -f 4; LC_ALL=C exec \"$@\"", "bash"));
+        Process process = builder.start();
+
+        assertThat(process.getErrorStream()).asString(StandardCharsets.UTF_8).contains("File too large");
+        assertThat(process.waitFor()).isEqualTo(1);
+        assertThat(output).hasSameBinaryContentAs(BUNDLE);
+        assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
+    }
+
+    @Test
+    void exportsThroughASymbolicLink() throws IOException {
+        Path target = Files.createFile(directory.resolve("target"));
+        Path link = Files.createSymbolicLink(directory.resolve("link"), target);
+        run("export", "a:evening-peak", "--archive", getArchive("a"), "--output", link);
+        assertThat(link).isSymbolicLink();
+        assertThat(target).hasSameBinaryContentAs(BUNDLE);
+    }
+
+    @Test
+    void claimsCompletenessOnlyBeforeTheLastBlock() {
+        byte[] json = run("explain", BUNDLE, "--format", "json").out().getBytes(StandardCharsets.UTF_8);
+        long lastHeight = Json.parse(json, RoundExplanation.newBuilder()).getTimelineList().getLast().getHeight();
+        assertThat(run("verify", BUNDLE).out()).contains("every event before height " + lastHeight + " ");
+    }
+
+    @Test
     void acceptsAnUnsettledRoundOnlyOnRequest() {
         Path output = directory.resolve("open.bundle");
         assertThat(run("export", "a:tomorrow", "--archive", getArchive("a"), "--output", output)

@@ -1,5 +1,9 @@
 package dev.troth.node.deployment;
 
+import com.google.protobuf.ByteString;
+import java.io.OutputStream;
+import java.util.Set;
+import java.nio.file.attribute.PosixFilePermission;
 import com.google.protobuf.MessageOrBuilder;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
@@ -83,23 +87,26 @@ public final class ConfigFiles {
         }
     }
 
-    private static void write(Path file, String text, String mode) {
+    /** Replaces {@code file} atomically and durably. A failure leaves its previous content. */
+    public static void replaceFile(Path file, ByteString content, Set<PosixFilePermission> permissions) throws IOException {
         Path directory = getParent(file);
+        Path temporary = Files.createTempFile(directory, ".", ".tmp", PosixFilePermissions.asFileAttribute(permissions));
         try {
-            createDirectories(directory);
-            Path temporary = Files.createTempFile(
-                    directory,
-                    ".",
-                    ".tmp",
-                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
-            try {
-                Files.writeString(temporary, text);
-                sync(temporary);
-                Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-            } finally {
-                Files.deleteIfExists(temporary);
+            try (OutputStream output = Files.newOutputStream(temporary)) {
+                content.writeTo(output);
             }
-            sync(directory);
+            sync(temporary);
+            Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporary);
+        }
+        sync(directory);
+    }
+
+    private static void write(Path file, String text, String mode) {
+        try {
+            createDirectories(getParent(file));
+            replaceFile(file, ByteString.copyFromUtf8(text), PosixFilePermissions.fromString(mode));
         } catch (IOException e) {
             throw new DeploymentException("cannot write " + file, e);
         }
