@@ -1,9 +1,5 @@
 package dev.troth.cli.audit;
 
-import dev.troth.node.deployment.ConfigFiles;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.attribute.PosixFilePermissions;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.ledger.archive.BlockArchive;
@@ -11,10 +7,14 @@ import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.node.deployment.ArchiveBackup;
 import dev.troth.node.deployment.ClusterOrganization;
+import dev.troth.node.deployment.ConfigFiles;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.Optional;
 

@@ -26,8 +26,10 @@ final class BundleText {
         return "round " + round.roundId() + " "
                 + (decision == null ? "is undecided" : EventDescriptions.describeOutcome(decision.getSummary()))
                 + (round.isSettled() ? " and is settled; " : " and is NOT settled; ")
-                + round.events().size() + " events and " + round.certificateCount() + " certificates, with every event before height "
-                + last.getHeight() + " (" + Times.formatTime(last.getTimeMillis()) + "); later declines and notices may be missing";
+                + round.events().size() + " events and " + round.certificateCount()
+                + " certificates, with every event before height "
+                + last.getHeight() + " (" + Times.formatTime(last.getTimeMillis())
+                + "); later declines and notices may be missing";
     }
 
     static void printExplanation(VerifiedRound round, RoundExplanation explanation, PrintWriter out) {

@@ -47,7 +47,12 @@ class AuditCommandTest {
         // The first two options keep the JVM from writing files of its own.
         ProcessBuilder builder = createProcess(
                 List.of("-XX:-UsePerfData", "-Dcom.amazon.corretto.crypto.provider.useExternalLib=true"),
-                "export", "a:evening-peak", "--archive", getArchive("a"), "--output", output);
+                "export",
+                "a:evening-peak",
+                "--archive",
+                getArchive("a"),
+                "--output",
+                output);
         builder.command().addAll(0, List.of("bash", "-c", "ulimit -f 4; LC_ALL=C exec \"$@\"", "bash"));
         Process process = builder.start();
 
@@ -69,7 +74,10 @@ class AuditCommandTest {
     @Test
     void claimsCompletenessOnlyBeforeTheLastBlock() {
         byte[] json = run("explain", BUNDLE, "--format", "json").out().getBytes(StandardCharsets.UTF_8);
-        long lastHeight = Json.parse(json, RoundExplanation.newBuilder()).getTimelineList().getLast().getHeight();
+        long lastHeight = Json.parse(json, RoundExplanation.newBuilder())
+                .getTimelineList()
+                .getLast()
+                .getHeight();
         assertThat(run("verify", BUNDLE).out()).contains("every event before height " + lastHeight + " ");
     }
 

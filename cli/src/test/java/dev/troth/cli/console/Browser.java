@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.openqa.selenium.By;
 import org.openqa.selenium.ElementNotInteractableException;
@@ -79,6 +80,37 @@ final class Browser implements AutoCloseable {
     void clickControl(String text) {
         By control = By.xpath("(//a | //button)[normalize-space() = '" + text + "']");
         retryUntilPassing(() -> driver.findElement(control).click());
+    }
+
+    /** Double-clicks at the element's position, and runs {@code betweenClicks} after the first click. */
+    void doubleClickElement(String selector, Runnable betweenClicks) {
+        waitForElementCount(selector, 1);
+        List<?> point = (List<?>) runScript("""
+                const element = document.querySelector(args[0]);
+                element.scrollIntoView({ block: 'nearest' });
+                const { x, y, width, height } = element.getBoundingClientRect();
+                return [x + width / 2, y + height / 2];""", selector);
+        dispatchClick(point, 1);
+        betweenClicks.run();
+        dispatchClick(point, 2);
+    }
+
+    private void dispatchClick(List<?> point, int clickCount) {
+        for (String type : List.of("mousePressed", "mouseReleased")) {
+            driver.executeCdpCommand(
+                    "Input.dispatchMouseEvent",
+                    Map.of(
+                            "type",
+                            type,
+                            "x",
+                            point.get(0),
+                            "y",
+                            point.get(1),
+                            "button",
+                            "left",
+                            "clickCount",
+                            clickCount));
+        }
     }
 
     /** Types into the focused element. */

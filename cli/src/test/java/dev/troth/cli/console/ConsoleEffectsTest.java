@@ -49,7 +49,7 @@ class ConsoleEffectsTest extends ConsoleScenario {
         browser.waitForElementCount("[name=reason]:focus", 1);
         browser.pressKeys("breaker 7 tripped", Keys.ENTER);
         browser.waitForText("#committed", "Remaining 20 MW Of 85 MW committed; 40 MW below the target");
-        browser.waitForText("#pledges tbody", "Declined Committed, but will not be delivered");
+        browser.waitForText("#pledges tbody", "Declined Committed, but its owner reports no delivery");
         browser.waitForNoText("#pledges", "Decline…", "Decline the pledge");
         byte[] blocks = await(participant.listBlocks(ListBlocksRequest.newBuilder()
                         .setFirstHeight(1)
@@ -127,7 +127,7 @@ class ConsoleEffectsTest extends ConsoleScenario {
         browser.waitForText(
                 "#pledges",
                 "Expired Due after the window ended, and never issued Not told to act",
-                "Condition lost Something that it rests on will not be delivered Not told to act");
+                "Condition lost Something that it rests on was declined or has expired Not told to act");
         browser.waitForText("main", "Finalized, with losses", "Remaining 70 MW Of 85 MW committed; meets the target");
     }
 

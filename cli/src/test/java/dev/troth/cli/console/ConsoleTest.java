@@ -255,12 +255,13 @@ class ConsoleTest extends ConsoleScenario {
         respondToEffect(participant, "org-02:factory", EffectResponse.EFFECT_RESPONSE_DECLINED);
         browser.waitForText(
                 "main",
-                "pledge org-02:factory Condition lost Something that it rests on will not be delivered Acknowledged",
-                "resource org-01:battery Declined Committed, but will not be delivered",
+                "pledge org-02:factory Condition lost Something that it rests on was declined or has expired Acknowledged",
+                "resource org-01:battery Declined Committed, but its owner reports no delivery",
                 "Declined: 25 MW in 1 pledge. Condition lost: 40 MW in 1 pledge.");
         browser.clickControl("Not counted 1");
         browser.waitForElementCount("#pledges tbody tr", 1);
-        browser.waitForText("#pledges tbody", "org-01:cement", "Condition unmet Total: 75 MW of the required 90 MW");
+        browser.waitForText(
+                "#pledges tbody", "org-01:cement", "Condition unmet The total would be 75 MW of the required 90 MW");
     }
 
     @Test
@@ -273,7 +274,7 @@ class ConsoleTest extends ConsoleScenario {
         });
         browser.setFragment("#/rounds/" + roundId);
 
-        browser.waitForText("main", "Aborted: target not met", "45 MW held, 15 MW short of the target");
+        browser.waitForText("main", "Aborted: target not met", "Conditions held for 45 MW, 15 MW short of the target");
         browser.clickControl("Not counted 1");
         browser.waitForElementCount("#pledges tbody tr", 1);
         browser.waitForText("#pledges tbody", "org-01:kiln", "Condition unmet No pledge on org-02:line holds");

@@ -3,6 +3,7 @@ package dev.troth.cli.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.cli.BlockTimeFreeze;
+import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.proto.Role;
 import java.time.Duration;
@@ -15,14 +16,14 @@ class ConsoleVisibilityTest extends ConsoleScenario {
     @Test
     void showsLinksAsUnknownAndReplicasAsSilentWithoutAMajority() {
         browser.clickControl("Federation");
-        browser.waitForText("#peers", "org-02 Direct 2");
+        browser.waitForText("#peers", "org-02 Direct " + Rules.NEWEST.getVersion());
         browser.waitForText("#replicas", "replica-1 This replica", "replica-2 Reporting", "replica-3 Reporting");
         Object release = browser.runScript("return document.querySelector('#replicas td:nth-child(3)').textContent");
         assertThat(release).asString().isNotIn("", "Unknown", "0.1.0");
 
         List<ClusterReplica> others = cluster.getReplicas().stream().skip(1).toList();
         runWhilePaused(others, () -> {
-            browser.waitForText("#peers", "org-02 Unknown 2", "Unknown Unknown");
+            browser.waitForText("#peers", "org-02 Unknown " + Rules.NEWEST.getVersion(), "Unknown Unknown");
             browser.waitForText("#reachable", "Unknown", "No recent report on 1 link");
             browser.waitForText("#skew", "Unknown");
             browser.waitForText("#replicas", "replica-2 Silent " + release, "replica-3 Silent " + release);
@@ -134,7 +135,7 @@ class ConsoleVisibilityTest extends ConsoleScenario {
         browser.waitForText(
                 "#graph footer",
                 "org-01:strict requires 40 MW at org-01:smaller.",
-                "org-01:large requires 30 MW at org-01:smaller.");
+                "org-01:large requires 30 MW on resource org-01:base (10 MW missing).");
         browser.waitForElementCount("#graph .edge", 3);
         browser.waitForElementCount("#graph .edge.insufficient", 2);
     }

@@ -86,14 +86,12 @@ final class ResourceSnapshot implements ResourceView {
         claims.forEach(claimed -> capacity.add(claimed.window, 0, 0, claimed.lockedKw));
         return summary.toBuilder()
                 .addAllEscrow(listIntervals(capacity))
-                .addAllHolders(holders.stream()
-                        .map(holder -> markExcess(holder, capacity))
-                        .toList())
+                .addAllHolders(markExcess(capacity))
                 .addAllEnergyBalances(capacity.listEnergyBalances(nowMillis))
                 .build();
     }
 
-    /** Returns consecutive intervals, from the first to the last step or holding, without those that have ended. */
+    /** Returns consecutive intervals, from the first to the last step or holding, without the time that has passed. */
     private List<EscrowInterval> listIntervals(Capacity capacity) {
         int maxIntervalCount = Math.clamp(MAX_VISIT_COUNT / Math.max(1, claims.size()), 1, MAX_ENTRY_COUNT);
         NavigableMap<Long, Amounts> increments = collectIncrements();
@@ -108,8 +106,8 @@ final class ResourceSnapshot implements ResourceView {
                 break;
             }
             if (endMillis > nowMillis) {
-                intervals.add(
-                        describeInterval(capacity, fittingClaims, Windows.create(step.getKey(), endMillis), amounts));
+                Window window = Windows.create(Math.max(step.getKey(), nowMillis), endMillis);
+                intervals.add(describeInterval(capacity, fittingClaims, window, amounts));
             }
         }
         return intervals;
@@ -207,11 +205,26 @@ final class ResourceSnapshot implements ResourceView {
                 .build();
     }
 
-    private static EscrowHolder markExcess(EscrowHolder holder, Capacity capacity) {
-        boolean exceedsCapacity = holder.getEscrow() == Escrow.ESCROW_SHARED
-                && !holder.getLocked()
-                && holder.getKw() > capacity.getUnreservedKw(holder.getWindow());
-        return exceedsCapacity ? holder.toBuilder().setExceedsCapacity(true).build() : holder;
+    /** The shared pledges of one round add up: first the locked ones, then the others in order. */
+    private List<EscrowHolder> markExcess(Capacity capacity) {
+        Map<String, Long> claimedKwByRound = new TreeMap<>();
+        holders.stream()
+                .filter(EscrowHolder::getLocked)
+                .forEach(holder -> claimedKwByRound.merge(holder.getRoundId(), holder.getKw(), Long::sum));
+        List<EscrowHolder> marked = new ArrayList<>(holders);
+        for (int index = 0; index < marked.size(); index++) {
+            EscrowHolder holder = marked.get(index);
+            if (holder.getEscrow() == Escrow.ESCROW_SHARED && !holder.getLocked()) {
+                long claimedKw = claimedKwByRound.getOrDefault(holder.getRoundId(), 0L) + holder.getKw();
+                if (claimedKw <= capacity.getUnreservedKw(holder.getWindow())) {
+                    claimedKwByRound.put(holder.getRoundId(), claimedKw);
+                } else {
+                    marked.set(
+                            index, holder.toBuilder().setExceedsCapacity(true).build());
+                }
+            }
+        }
+        return marked;
     }
 
     /** Returns one holder per named round, and one without a round id for all the others. */

@@ -30,6 +30,7 @@ import dev.troth.proto.CapacityStep;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.EscrowInterval;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,6 +136,30 @@ class CapacityTest extends Scenario {
         federation.runUntil(DEADLINE + 10_200);
         assertThat(getPledge("east:displaced").getTakenByList()).contains("home:a");
         assertThat(getPledge("east:rest").getCommittedKw()).isEqualTo(10);
+    }
+
+    @Test
+    void marksTheSharedPledgeThatDoesNotFitBesideItsOwnRound() {
+        openRound("home:later", createRoundTerms(10).setDeadlineMillis(DEADLINE + 10_000));
+        submitAccepted("home:a", "a", createShared(PLANT, 20));
+        submitAccepted("home:later", "first", createShared(PLANT, 15));
+        submitAccepted("home:later", "second", createShared(PLANT, 12));
+        federation.runUntil(DEADLINE + 200);
+
+        assertThat(getResource(PLANT).getHoldersList())
+                .filteredOn(EscrowHolder::getExceedsCapacity)
+                .extracting(EscrowHolder::getPledgeId)
+                .containsExactly("east:second");
+    }
+
+    @Test
+    void startsARunningIntervalAtTheBlockTime() {
+        submitAccepted("home:a", "a", createFirm(PLANT, 10));
+        long middleMillis = createWindow(2, 3).getStartMillis();
+        federation.runUntil(middleMillis);
+        putResources(1, "east:other");
+
+        assertThat(getResource(PLANT).getEscrow(0).getWindow().getStartMillis()).isGreaterThanOrEqualTo(middleMillis);
     }
 
     @Test

@@ -1,21 +1,21 @@
 package dev.troth.node.deployment;
 
 import com.google.protobuf.ByteString;
-import java.io.OutputStream;
-import java.util.Set;
-import java.nio.file.attribute.PosixFilePermission;
 import com.google.protobuf.MessageOrBuilder;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -88,9 +88,11 @@ public final class ConfigFiles {
     }
 
     /** Replaces {@code file} atomically and durably. A failure leaves its previous content. */
-    public static void replaceFile(Path file, ByteString content, Set<PosixFilePermission> permissions) throws IOException {
+    public static void replaceFile(Path file, ByteString content, Set<PosixFilePermission> permissions)
+            throws IOException {
         Path directory = getParent(file);
-        Path temporary = Files.createTempFile(directory, ".", ".tmp", PosixFilePermissions.asFileAttribute(permissions));
+        Path temporary =
+                Files.createTempFile(directory, ".", ".tmp", PosixFilePermissions.asFileAttribute(permissions));
         try {
             try (OutputStream output = Files.newOutputStream(temporary)) {
                 content.writeTo(output);

@@ -9,6 +9,7 @@ const TIMEOUT_MILLIS = 600_000;
 export class BundleDownload {
   #session;
   #isLoading = false;
+  #isUnsettled = false;
   #error;
 
   constructor(session) {
@@ -21,7 +22,18 @@ export class BundleDownload {
   }
 
   render() {
-    return this.#error && renderNotice('warning', 'The download failed:', this.#error.message);
+    if (this.#error) {
+      return renderNotice('warning', 'The download failed:', this.#error.message);
+    }
+    return (
+      this.#isUnsettled &&
+      renderNotice(
+        'warning',
+        'The bundle was requested before the round was settled.',
+        '"troth audit verify" needs --allow-unsettled for such a bundle. ',
+        'Download it again once every organization has confirmed the outcome.',
+      )
+    );
   }
 
   async #saveBundle(round) {
@@ -31,6 +43,7 @@ export class BundleDownload {
     try {
       const content = await this.#session.sendRequest(encodeUrl`/v1/rounds/${round.id}/bundle`, options);
       saveFile(`${getName(round.id)}.bundle`, content);
+      this.#isUnsettled = !round.settled;
     } catch (error) {
       this.#error = error;
     }

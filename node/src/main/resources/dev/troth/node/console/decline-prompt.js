@@ -75,7 +75,7 @@ export class DeclinePrompt {
             autocomplete: 'off',
             'data-focus': true,
           }),
-          renderButton('Close', closePrompt),
+          renderButton('Close', closePrompt, { disabled: this.#isSending }),
           html.button({ class: 'destructive', disabled: this.#isSending }, 'Decline the pledge'),
         ),
       ),
@@ -83,7 +83,11 @@ export class DeclinePrompt {
     );
   }
 
+  /** The prompt stays open during a request, because it reports the result. */
   #selectPledge(pledgeId) {
+    if (this.#isSending) {
+      return;
+    }
     this.#pledgeId = pledgeId;
     this.#error = undefined;
   }

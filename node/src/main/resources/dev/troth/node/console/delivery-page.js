@@ -41,7 +41,7 @@ export class DeliveryPage {
     this.#session = session;
     this.#feed = new EffectFeed(session);
     this.#poller = session.startPoller(
-      () => this.#readPage(),
+      () => this.#readPermittedPage(),
       () => INTERVAL_MILLIS,
     );
   }
@@ -79,6 +79,19 @@ export class DeliveryPage {
     this.#poller.refresh();
   }
 
+  /** The feed keeps the effects of a resource that no longer lists the agent, until it is read again from its start. */
+  async #readPermittedPage() {
+    try {
+      return await this.#readPage();
+    } catch (error) {
+      if (error.code !== 'PERMISSION_DENIED') {
+        throw error;
+      }
+      this.#feed = new EffectFeed(this.#session);
+      return this.#readPage();
+    }
+  }
+
   /** The feed has no acknowledgements, so the pledge of each visible row is read too. */
   async #readPage() {
     await this.#feed.readNewEntries();
@@ -88,6 +101,7 @@ export class DeliveryPage {
       const pledge = await this.#session.sendRequest(
         encodeUrl`/v1/rounds/${effect.roundId}/pledges/${getName(effect.id)}`,
       );
+      this.#feed.applyResponse(effect, pledge);
       return { ...effect, state: this.#feed.describeEffect(effect), response: describeResponse(pledge, true) };
     };
     const rows = await Promise.all(effects.slice(firstIndex, firstIndex + PAGE_SIZE).map(readRow));

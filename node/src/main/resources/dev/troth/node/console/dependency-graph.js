@@ -141,8 +141,9 @@ function appendValue(listsByKey, key, value) {
 }
 
 /**
- * Returns `{source, target, isAlternative, missedKw}`, where the condition of `source` names `target`. `missedKw` is set if
- * the amount there is below what each of these references requires, and is the least of those requirements.
+ * Returns `{source, target, isAlternative, missed}`, where the condition of `source` names `target`. `missed` is set if
+ * the amount there is below what each of these references requires, unless `source` may hold through an alternative. It
+ * is the reference that requires the least, with the `offeredKw` of its pledge or whole resource.
  */
 function listEdges(nodes, offeredKwByKey) {
   return nodes.flatMap((source) =>
@@ -151,9 +152,13 @@ function listEdges(nodes, offeredKwByKey) {
       if (references.length === 0) {
         return [];
       }
-      const isMissed = references.every(({ key, minKw }) => offeredKwByKey.get(key) < minKw);
-      const missedKw = isMissed ? Math.min(...references.map((each) => each.minKw)) : undefined;
-      return [{ source, target, isAlternative: references.every((each) => each.isAlternative), missedKw }];
+      const isAlternative = references.every((each) => each.isAlternative);
+      const isMissed =
+        references.every(({ key, minKw }) => offeredKwByKey.get(key) < minKw) &&
+        (!isAlternative || hasFailed(source.pledge));
+      const [least] = references.toSorted((left, right) => left.minKw - right.minKw);
+      const missed = isMissed ? { ...least, offeredKw: offeredKwByKey.get(least.key) } : undefined;
+      return [{ source, target, isAlternative, missed }];
     }),
   );
 }

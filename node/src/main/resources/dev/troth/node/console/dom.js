@@ -60,13 +60,20 @@ function toNodes(children) {
     .map((child) => (child instanceof Node ? child : document.createTextNode(isPresent(child) ? child : '')));
 }
 
-/** Makes the children of `parent` equal to `children`, keeping the nodes, and with them focus, input and scrolling. */
+/**
+ * Makes the children of `parent` equal to `children`, keeping the nodes, and with them focus, input and scrolling. An
+ * element with a `data-key` is reused only for that key, so that focus never passes to another item of a list.
+ */
 export function patchChildren(parent, ...children) {
   const nodes = toNodes(children);
+  const nextKeys = new Set(nodes.map(getKey));
+  [...parent.children].filter((child) => getKey(child) && !nextKeys.has(getKey(child))).forEach((child) => child.remove());
   nodes.forEach((node, index) => {
     const current = parent.childNodes[index];
     if (current === undefined) {
       parent.append(node);
+    } else if (getKey(current) !== getKey(node)) {
+      current.before(node);
     } else if (current.nodeName !== node.nodeName || current.id !== node.id) {
       current.replaceWith(node);
     } else if (node instanceof Element) {
@@ -78,6 +85,10 @@ export function patchChildren(parent, ...children) {
   while (parent.childNodes.length > nodes.length) {
     parent.lastChild.remove();
   }
+}
+
+function getKey(node) {
+  return node.dataset?.key;
 }
 
 function patchElement(current, next) {

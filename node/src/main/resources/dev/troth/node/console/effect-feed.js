@@ -1,5 +1,7 @@
 // The effects whose window has not ended, and what became of them, according to the effect feed.
 
+import { encodeUrl, getName } from './api.js';
+import { isDeclined } from './pledge-state.js';
 import { announcesDeclines } from './rules.js';
 
 const PAGE_SIZE = 10_000;
@@ -19,6 +21,7 @@ export class EffectFeed {
   #cursor = '';
   /** By round id, a map from effect id to `{id, roundId, resource, kw, window, isLate, reasons}`. */
   #effectsByRoundId = new Map();
+  #checkedRoundIds = new Set();
 
   /** Without `resourceId`, it covers every resource that the user may see. */
   constructor(session, resourceId = '') {
@@ -45,6 +48,30 @@ export class EffectFeed {
     } while (page.has_more);
   }
 
+  /** A decline under rules version 1 has no notice in the feed, so only its pledge shows it. */
+  applyResponse(effect, pledge) {
+    if (isDeclined(pledge)) {
+      effect.reasons.add('DECLINED');
+    }
+  }
+
+  /** Reads the pledges of version 1 rounds, once each. Every decline after the upgrade has a notice. */
+  async readUnannouncedDeclines() {
+    if (!announcesDeclines(this.#session.status.rules_version)) {
+      return;
+    }
+    for (const [roundId, effects] of this.#effectsByRoundId) {
+      if (!this.#checkedRoundIds.has(roundId)) {
+        const round = await this.#session.sendRequest(encodeUrl`/v1/rounds/${roundId}?limit=1`);
+        for (const effect of announcesDeclines(round.rules_version) ? [] : effects.values()) {
+          const path = encodeUrl`/v1/rounds/${roundId}/pledges/${getName(effect.id)}`;
+          this.applyResponse(effect, await this.#session.sendRequest(path));
+        }
+        this.#checkedRoundIds.add(roundId);
+      }
+    }
+  }
+
   /** Returns the effects whose window has not ended by the organization's clock, earliest start first. */
   listComingEffects() {
     const nowMillis = this.#session.getClockMillis();
@@ -68,16 +95,29 @@ export class EffectFeed {
       : { tone: 'neutral', label: `${label}; may be declined` };
   }
 
-  /** Returns `{tone, label, kw}` for each state among the effects of a committed holder that names its round. */
-  describeCommitment(holder) {
-    const effects = [...(this.#effectsByRoundId.get(holder.round_id)?.values() ?? [])];
+  /** Returns `{tone, label, kw}` for each state among the effects of `holder`, a committed one of `holders`. */
+  describeCommitment(holder, holders) {
+    const effects = holder.round_id ? this.#listEffects(holder.round_id) : this.#listUnnamedEffects(holder, holders);
     const parts = effects.map((effect) => ({ ...this.describeEffect(effect), kw: effect.kw }));
     // The effect is deferred, or the pledge was declined before the outcome and not committed.
     const unissuedKw = holder.kw - sumKw(effects);
     if (unissuedKw > 0) {
-      parts.push({ tone: 'warning', label: 'Not issued', kw: unissuedKw });
+      parts.push({ tone: 'warning', label: 'Not issued: deferred, or declined before the outcome', kw: unissuedKw });
     }
     return [...Map.groupBy(parts, (part) => part.label).values()].map((group) => ({ ...group[0], kw: sumKw(group) }));
+  }
+
+  #listEffects(roundId) {
+    return [...(this.#effectsByRoundId.get(roundId)?.values() ?? [])];
+  }
+
+  /** A holder without a round id stands for the rounds of its window that no committed holder names. */
+  #listUnnamedEffects({ window }, holders) {
+    const namedIds = new Set(holders.filter((holder) => holder.committed).map((holder) => holder.round_id));
+    return [...this.#effectsByRoundId.keys()]
+      .filter((roundId) => !namedIds.has(roundId))
+      .flatMap((roundId) => this.#listEffects(roundId))
+      .filter((effect) => effect.window.start === window.start && effect.window.end === window.end);
   }
 
   #getEffect(id, { round_id: roundId, resource, kw, window }) {

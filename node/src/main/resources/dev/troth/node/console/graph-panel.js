@@ -40,11 +40,17 @@ export function renderGraphPanel(index, selection) {
 }
 
 function listMissedAmounts(edges) {
-  const missed = edges.filter((edge) => edge.missedKw);
+  const missed = edges.filter((edge) => edge.missed);
   return [...Map.groupBy(missed, (edge) => edge.source)].map(([source, group]) => {
-    const requirements = group.map(({ target, missedKw }) => `${formatPower(missedKw)} at ${target.pledge.id}`);
-    return `${source.pledge.id} requires ${requirements.join(', ')}.`;
+    const requirements = new Set(group.map(formatRequirement));
+    return `${source.pledge.id} requires ${[...requirements].join(', ')}.`;
   });
+}
+
+function formatRequirement({ target, missed: { kind, id, minKw, offeredKw } }) {
+  return kind === 'resource'
+    ? `${formatPower(minKw)} on resource ${id} (${formatPower(minKw - offeredKw)} missing)`
+    : `${formatPower(minKw)} at ${target.pledge.id}`;
 }
 
 function renderPledgeDetails(pledge) {
@@ -84,9 +90,9 @@ function renderGraph({ nodes, edges }, isComplete, selected, selectPledge) {
       },
       svg.path({ d: 'M0 0L7 3.5L0 7Z' }),
     ),
-    edges.map(({ source, target, isAlternative, missedKw }) =>
+    edges.map(({ source, target, isAlternative, missed }) =>
       svg.path({
-        class: ['edge', isAlternative && 'alternative', missedKw && 'insufficient'].filter(Boolean).join(' '),
+        class: ['edge', isAlternative && 'alternative', missed && 'insufficient'].filter(Boolean).join(' '),
         d: formatEdgePath(getOrigin(source), getOrigin(target)),
         'marker-end': 'url(#arrowhead)',
       }),

@@ -17,6 +17,7 @@ let session;
 let page;
 let animationFrame;
 let focusTarget;
+let firstClick;
 
 function requestRender() {
   animationFrame ??= requestAnimationFrame(() => {
@@ -44,6 +45,17 @@ function updateFocus() {
   if (target !== focusTarget) {
     focusTarget = target;
     target?.focus({ preventScroll: target.tabIndex < 0 });
+  }
+}
+
+/** Cancels the later clicks of a sequence that began on a control, unless they hit the same control again. */
+function ignoreRepeatedClick(event) {
+  const control = event.target.closest('a, button');
+  if (event.detail <= 1) {
+    firstClick = control && { control, text: control.textContent };
+  } else if (firstClick && (control !== firstClick.control || control.textContent !== firstClick.text)) {
+    event.preventDefault();
+    event.stopPropagation();
   }
 }
 
@@ -83,6 +95,10 @@ initializeTimeZones();
 // Event handlers only change state; the render that follows each event shows it.
 for (const eventType of ['click', 'keydown', 'input', 'change', 'submit']) {
   addEventListener(eventType, requestRender);
+}
+// A click can move the page's content, so the rest of a double-click could land on another control.
+for (const eventType of ['mousedown', 'click']) {
+  addEventListener(eventType, ignoreRepeatedClick, { capture: true });
 }
 addEventListener('submit', (event) => event.preventDefault());
 addEventListener('hashchange', () => session && setPage(undefined));

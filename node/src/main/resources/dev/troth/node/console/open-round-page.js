@@ -2,6 +2,8 @@ import { encodeUrl } from './api.js';
 import { html } from './dom.js';
 import { formatInteger, formatPower } from './quantities.js';
 import { createDraft, editDraft, parseDraft } from './round-draft.js';
+import { isDecided } from './round-state.js';
+import { expiresWithWindow } from './rules.js';
 import { formatCountdown, formatTime, getDisplayTimeZone } from './time.js';
 import { renderButton, renderNotice, renderPageHeader, renderPanel, renderProperties } from './widgets.js';
 
@@ -107,6 +109,13 @@ export class OpenRoundPage {
       ]),
       terms.window.start < terms.deadline &&
         renderNotice('warning', 'Delivery starts before the deadline.', 'Every effect will be late.'),
+      terms.decide_by > terms.window.end &&
+        expiresWithWindow(this.#session.status.rules_version) &&
+        renderNotice(
+          'warning',
+          'An undecided round aborts earlier, when delivery ends.',
+          'The later time applies only if an organization of the round still has rules version 1.',
+        ),
       terms.product &&
         terms.product !== 'shed' &&
         renderNotice(
@@ -134,7 +143,11 @@ export class OpenRoundPage {
     this.#isSending = true;
     try {
       const round = await this.#session.sendRequest(encodeUrl`/v1/rounds/${name}`, { method: 'PUT', body: terms });
-      if (location.hash === initialHash) {
+      if (isDecided(round)) {
+        this.#sendError = new Error(
+          `${round.id} exists and has ${round.status.toLowerCase()}, so nothing was opened. Choose another name.`,
+        );
+      } else if (location.hash === initialHash) {
         location.hash = encodeUrl`#/rounds/${round.id}`;
       }
     } catch (error) {

@@ -1,7 +1,7 @@
 import { html } from './dom.js';
 import { renderLinkState } from './links.js';
 import { formatInteger, formatPower } from './quantities.js';
-import { isDecided } from './round-state.js';
+import { findRemainingKw, isDecided } from './round-state.js';
 import { renderBadge, renderPanel, renderTable } from './widgets.js';
 
 /** Renders, at a round's home, each pledging organization's progress and its agents' responses. */
@@ -26,7 +26,9 @@ export function renderParticipantPanel(session, round, index) {
         title: 'Remaining',
         isNumeric: true,
         render: ({ committedKw, remainingKw }) =>
-          html.span({ class: remainingKw < committedKw && 'critical' }, formatPower(remainingKw)),
+          findRemainingKw(round) === undefined && index.hasLostPledge
+            ? 'Unknown'
+            : html.span({ class: remainingKw < committedKw && 'critical' }, formatPower(remainingKw)),
       },
       createCountColumn('Acknowledged'),
       createCountColumn('No response', 'warning'),

@@ -6,20 +6,20 @@ const DESCRIPTION_BY_DISPOSITION = {
   CONDITION_UNMET: { tone: 'warning', label: 'Condition unmet', reason: 'Its condition was false' },
   CAPACITY_TAKEN: { tone: 'warning', label: 'Capacity taken', reason: 'The capacity went to another round' },
   UNCONFIRMED: { tone: 'warning', label: 'Unconfirmed', reason: 'Its organization did not confirm it in time' },
-  SURPLUS: { tone: 'neutral', label: 'Surplus', reason: 'Not needed under the cap' },
+  SURPLUS: { tone: 'neutral', label: 'Surplus' },
   ROUND_ABORTED: { tone: 'neutral', label: 'Round aborted', reason: 'Released with the round' },
   DECLINED: { tone: 'critical', label: 'Declined', reason: 'Declined before the decision, and left out' },
 };
 
 /** The first state that matches describes a committed pledge. Each is also a filter of the pledge table. */
 export const EFFECT_STATES = [
-  { label: 'Declined', tone: 'critical', matches: isDeclined, reason: 'Committed, but will not be delivered' },
+  { label: 'Declined', tone: 'critical', matches: isDeclined, reason: 'Committed, but its owner reports no delivery' },
   { label: 'Expired', tone: 'critical', matches: isExpired, reason: 'Due after the window ended, and never issued' },
   {
     label: 'Condition lost',
     tone: 'critical',
     matches: (pledge) => pledge.condition_lost,
-    reason: 'Something that it rests on will not be delivered',
+    reason: 'Something that it rests on was declined or has expired',
   },
   {
     label: 'Deferred',
@@ -38,12 +38,12 @@ export const EFFECT_STATES = [
 
 /** The formats of a logged reason are part of the rules. An unknown one is displayed as it is. */
 const REASON_FORMATS = [
-  [/^total_at_least_kw: (\d+) of (\d+) kW$/, (_, kw, requiredKw) => `Total: ${formatShare(kw, requiredKw)}`],
+  [/^total_at_least_kw: (\d+) of (\d+) kW$/, (_, kw, requiredKw) => `The total would be ${formatShare(kw, requiredKw)}`],
   [
     /^zone_total_at_least: (\d+) of (\d+) kW in (.+)$/,
-    (_, kw, requiredKw, zone) => `Zone ${zone}: ${formatShare(kw, requiredKw)}`,
+    (_, kw, requiredKw, zone) => `Zone ${zone} would have ${formatShare(kw, requiredKw)}`,
   ],
-  [/^participants_at_least: (\d+) of (\d+) resources$/, 'Resources: $1 of the required $2'],
+  [/^participants_at_least: (\d+) of (\d+) resources$/, 'There would be $1 of the required $2 resources'],
   [
     /^requires_pledge: (\S+) does not hold with (\d+) kW$/,
     (_, id, kw) => `Pledge ${id} does not hold with ${formatPower(Number(kw))}`,
@@ -121,7 +121,7 @@ export function describePledge(pledge) {
     return findEffectState(pledge) ?? { tone: 'good', label: 'Committed', reason: explainCommitment(pledge) };
   }
   if (isDeclined(pledge)) {
-    return pledge.disposition ? DESCRIPTION_BY_DISPOSITION.DECLINED : { tone: 'critical', label: 'Declined' };
+    return describeUncommittedDecline(pledge);
   }
   const description = DESCRIPTION_BY_DISPOSITION[getDisposition(pledge)];
   if (description) {
@@ -130,14 +130,31 @@ export function describePledge(pledge) {
   return pledge.change_pending ? { tone: 'warning', label: 'Change pending' } : { tone: 'active', label: 'Accepted' };
 }
 
+/** Any disposition but DECLINED means that the home decided without knowing of the decline. */
+function describeUncommittedDecline(pledge) {
+  if (pledge.disposition === 'DECLINED') {
+    return DESCRIPTION_BY_DISPOSITION.DECLINED;
+  }
+  if (!pledge.disposition) {
+    return { tone: 'critical', label: 'Declined' };
+  }
+  const description = describePledge({ ...pledge, effect_response: undefined });
+  return { ...description, reason: `${description.reason}. Its decline had no part in the decision` };
+}
+
 function explainCommitment(pledge) {
   if (pledge.committed_kw < pledge.kw) {
     return `Reduced to ${formatPower(pledge.committed_kw)} under the cap`;
   }
-  return pledge.condition ? 'Its condition held' : 'Unconditional';
+  return pledge.condition ? 'Its condition held at the decision' : 'Unconditional';
 }
 
 function explainExclusion(pledge) {
+  if (pledge.disposition === 'SURPLUS') {
+    // The API does not say which of these causes applies.
+    const dependency = pledge.condition ? ', or its condition rests on released power' : '';
+    return `Released under the cap: not needed, or not confirmed in time${dependency}`;
+  }
   if (pledge.reason) {
     return REASON_FORMATS.reduce((text, [pattern, replacement]) => text.replace(pattern, replacement), pledge.reason);
   }

@@ -62,6 +62,7 @@ export class ResourcePage {
     const resource = await this.#session.sendRequest(encodeUrl`/v1/resources/${name}`);
     if (resource.holders?.some((holder) => holder.committed)) {
       await this.#feed.readNewEntries();
+      await this.#feed.readUnannouncedDeclines();
     }
     return resource;
   }
@@ -71,8 +72,12 @@ export class ResourcePage {
   }
 
   #renderResource(resource) {
-    const { escrow: intervals = [], holders = [], ceiling } = resource;
-    const budgets = listBudgets(resource);
+    const { ceiling } = resource;
+    // The API omits what has ended by block time, which does not advance while the organization is idle.
+    const hasEnded = (window) => Date.parse(window.end) <= this.#session.getClockMillis();
+    const intervals = (resource.escrow ?? []).filter((interval) => !hasEnded(interval.window));
+    const holders = (resource.holders ?? []).filter((holder) => !holder.committed || !hasEnded(holder.window));
+    const budgets = listBudgets(resource).filter((budget) => !hasEnded(budget.period));
     const chartEndMillis = Date.parse(intervals.at(-1)?.window.end);
     const isPartial =
       Math.max(intervals.length, holders.length) >= MAX_ENTRY_COUNT ||
@@ -101,16 +106,18 @@ export class ResourcePage {
           : [
               renderEscrowChart(intervals, this.#session.getClockMillis()),
               this.#intervalTable.render(INTERVAL_COLUMNS, intervals),
-              budgets &&
+              budgets.length > 0 &&
                 html.footer('The budgets limit the free power over a whole interval. A shorter window may admit more.'),
             ],
       ),
       holders.length > 0 &&
         renderPanel(
           { id: 'holders', title: 'Holders' },
-          this.#holderTable.render(listHolderColumns(this.#feed), holders),
+          this.#holderTable.render(listHolderColumns(this.#feed, holders), holders),
+          holders.some((holder) => holder.pending) &&
+            html.footer('A pending replacement holds only what it adds to the pledge that it replaces.'),
         ),
-      budgets &&
+      budgets.length > 0 &&
         renderPanel({ id: 'budgets', title: 'Energy budgets' }, this.#budgetTable.render(BUDGET_COLUMNS, budgets)),
     ];
   }
@@ -121,25 +128,25 @@ function formatCeiling(ceiling) {
 }
 
 /** The API lists the balances of the terms' budgets, then those of the ceiling's, which may have the same periods. */
-function listBudgets({ energy_budgets: ownBudgets = [], energy_balances: balances }) {
+function listBudgets({ energy_budgets: ownBudgets = [], energy_balances: balances = [] }) {
   const getKey = ({ period, energy_kwh: kwh }) => `${period.start} ${period.end} ${kwh}`;
   const unmatchedKeys = new Set(ownBudgets.map(getKey));
-  return balances?.map((balance) => ({ ...balance, isOfCeiling: !unmatchedKeys.delete(getKey(balance)) }));
+  return balances.map((balance) => ({ ...balance, isOfCeiling: !unmatchedKeys.delete(getKey(balance)) }));
 }
 
-function listHolderColumns(feed) {
+function listHolderColumns(feed, holders) {
   const renderEffects = (holder) =>
     feed
-      .describeCommitment(holder)
+      .describeCommitment(holder, holders)
       .map(({ tone, label, kw }) =>
         html.div(renderBadge(tone, kw === holder.kw ? label : `${label}: ${formatPower(kw)}`)),
       );
   return [
     { title: 'Round', render: (holder) => (holder.round_id ? renderRoundLink(holder.round_id) : 'Other rounds') },
     { title: 'Pledge', render: (holder) => holder.pledge_id ?? '–' },
-    { title: 'Power', isNumeric: true, render: (holder) => formatPower(holder.kw) },
+    { title: 'Power held', isNumeric: true, render: (holder) => formatPower(holder.kw) },
     { title: 'State', render: renderHoldState },
-    { title: 'Effect', render: (holder) => (holder.committed && holder.round_id ? renderEffects(holder) : '–') },
+    { title: 'Effect', render: (holder) => (holder.committed ? renderEffects(holder) : '–') },
     { title: 'Delivery', render: (holder) => formatWindow(holder.window) },
   ];
 }

@@ -37,14 +37,15 @@ function renderWaitNotice(session, round) {
   return renderNotice('warning', `Waiting for ${formatIds(awaited, 10)}.`, explanation);
 }
 
-function renderEffectNotice({ effectTotals, isComplete }) {
+function renderEffectNotice({ effectTotals, isComplete, otherProductKw }) {
   const formatTotal = ({ label, kw, count }) => `${label}: ${formatPower(kw)} in ${formatCount(count, 'pledge')}.`;
   return (
     effectTotals.length > 0 &&
     renderNotice(
       effectTotals[0].tone,
       effectTotals.map(formatTotal).join(' '),
-      !isComplete && 'Among the pledges below only.',
+      !isComplete && 'Among the pledges below only. ',
+      (!isComplete || otherProductKw > 0) && "These amounts cover every product, and the round's totals only its own.",
     )
   );
 }

@@ -15,8 +15,7 @@ export function renderRoundSummary(session, round, index) {
   const pledgedLabel = isHome(session, round) ? 'Pledged' : `Pledged by ${session.status.organization_id}`;
   const pledgedNote = `${formatCount(round.pledge_count, 'pledge')} accepted; withdrawn ones add nothing`;
   const expiryMillis = getExpiryMillis(round);
-  // The home has not received the decline yet, or the round's rules do not make it report one.
-  const hasUnreportedLoss = index?.hasLostPledge && round.remaining_kw === undefined;
+  const hasUnreportedLoss = index !== undefined && mayOmitLoss(session, round, index);
   return section(
     { class: 'panel' },
     div(
@@ -45,6 +44,11 @@ export function renderRoundSummary(session, round, index) {
   );
 }
 
+/** Returns whether the home may not have received a listed loss, or the round's rules do not make it report one. */
+function mayOmitLoss(session, round, index) {
+  return index.hasLostPledge && (round.remaining_kw === undefined || !isCurrent(session, round));
+}
+
 /** Returns Infinity if the round waits as long as necessary. */
 function getExpiryMillis(round) {
   const limits = [round.decide_by, expiresWithWindow(round.rules_version) && round.window.end];
@@ -67,16 +71,22 @@ function renderHoldingTile(round, index) {
 function renderAbortedTile(round) {
   const heldKw = round.target_kw - round.shortfall_kw;
   const note = round.shortfall_kw
-    ? span({ class: 'critical' }, `${formatPower(heldKw)} held, ${formatPower(round.shortfall_kw)} short of the target`)
+    ? span(
+        { class: 'critical' },
+        `Conditions held for ${formatPower(heldKw)}, ${formatPower(round.shortfall_kw)} short of the target`,
+      )
     : 'No pledge takes effect';
   return renderTile('committed', 'Committed', formatPower(round.committed_kw), note);
 }
 
 function renderFinalizedTile(session, round, hasUnreportedLoss) {
   const committed = formatPower(round.committed_kw);
+  const capWarning =
+    round.committed_kw > round.cap_kw &&
+    span({ class: 'warning' }, `Committed ${formatPower(round.committed_kw - round.cap_kw)} above the cap. `);
   if (hasUnreportedLoss) {
     const note = span({ class: 'critical' }, `Of ${committed} committed, before the losses above`);
-    return renderTile('committed', 'Remaining', 'Unknown', note);
+    return renderTile('committed', 'Remaining', 'Unknown', [capWarning, note]);
   }
   if (round.remaining_kw !== undefined) {
     const missingKw = round.target_kw - round.remaining_kw;
@@ -85,16 +95,14 @@ function renderFinalizedTile(session, round, hasUnreportedLoss) {
       isCurrent(session, round) ? 'Remaining' : 'Remaining when last heard',
       span({ class: missingKw > 0 && 'critical' }, formatPower(round.remaining_kw)),
       [
+        capWarning,
         `Of ${committed} committed; `,
         missingKw > 0 ? `${formatPower(missingKw)} below the target` : 'meets the target',
       ],
     );
   }
-  let note = findRemainingKw(round) === undefined ? 'At the decision; declines are not subtracted' : 'No loss reported';
-  if (round.committed_kw > round.cap_kw) {
-    note = [span({ class: 'warning' }, `${formatPower(round.committed_kw - round.cap_kw)} above the cap. `), note];
-  }
-  return renderTile('committed', 'Committed', committed, note);
+  const note = findRemainingKw(round) === undefined ? 'At the decision; declines are not subtracted' : 'No loss reported';
+  return renderTile('committed', 'Committed', committed, [capWarning, note]);
 }
 
 function renderClockTile(session, round) {

@@ -59,14 +59,15 @@ export function renderButton(text, onclick, attributes = {}) {
   return button({ type: 'button', onclick, ...attributes }, text);
 }
 
-/** Each column is `{title, render(item), isNumeric}`. */
+/** Each column is `{title, render(item), isNumeric}`. An item's `id`, if it has one, is the key of its row. */
 export function renderTable(columns, items) {
   const getAttributes = (column) => ({ class: column.isNumeric && 'numeric' });
+  const renderCells = (item) => columns.map((column) => td(getAttributes(column), column.render(item)));
   return div(
     { class: 'scroller' },
     table(
       thead(tr(columns.map((column) => th({ scope: 'col', ...getAttributes(column) }, column.title)))),
-      tbody(items.map((item) => tr(columns.map((column) => td(getAttributes(column), column.render(item)))))),
+      tbody(items.map((item) => tr({ 'data-key': item.id }, renderCells(item)))),
     ),
   );
 }
