@@ -4,7 +4,7 @@ import { getOrganizationId } from './api.js';
 import { html, svg } from './dom.js';
 import { formatCount, formatIds, formatPower } from './quantities.js';
 import { findRemainingKw, getRemainingMillis, isCurrent, isDecided, isHome } from './round-state.js';
-import { expiresWithWindow } from './rules.js';
+import { expiresWithWindow, getDeliveryMarginMillis } from './rules.js';
 import { formatCountdown, formatTime, formatWindow, toLocalTime } from './time.js';
 import { renderProperties, renderTile } from './widgets.js';
 
@@ -51,8 +51,10 @@ function mayOmitLoss(session, round, index) {
 
 /** Returns Infinity if the round waits as long as necessary. */
 function getExpiryMillis(round) {
-  const limits = [round.decide_by, expiresWithWindow(round.rules_version) && round.window.end];
-  return Math.min(...limits.filter(Boolean).map((time) => Date.parse(time)));
+  return Math.min(
+    round.decide_by ? Date.parse(round.decide_by) : Infinity,
+    expiresWithWindow(round.rules_version) ? Date.parse(round.window.end) - getDeliveryMarginMillis(round) : Infinity,
+  );
 }
 
 function renderHoldingTile(round, index) {
