@@ -1,4 +1,4 @@
-/* A firm pledge must fit beside two rounds' locks. If it comes first, a pledge can be TAKEN and then replaced. */
+/* A firm pledge must fit beside two rounds' locks. If it comes first, a pledge that no longer fits can be replaced. */
 #define ROUND_COUNT 2
 #define ORGANIZATION_COUNT 1
 #define PLEDGE_COUNT 4
