@@ -21,6 +21,9 @@ abstract class KeySetChange extends ClientCommand {
     /** Returns the members of the next epoch. Returning the current ones makes a repeated command succeed. */
     abstract List<Member> computeMembers(ReplicaGroup.View current);
 
+    /** Runs once the organization has logged {@code next}. */
+    void onLogged(KeySet next) {}
+
     @Override
     protected final int execute(TrothClient client) throws VerificationException {
         try (var group = new ReplicaGroup(connection, getOrganizationId())) {
@@ -34,6 +37,7 @@ abstract class KeySetChange extends ClientCommand {
                         .build();
                 KeySets.validate(next);
                 await(client.changeKeySet(next));
+                onLogged(next);
                 epoch = next.getEpoch();
             }
             view = waitUntilInForce(group, epoch);

@@ -10,10 +10,12 @@ import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.ConfigFiles;
+import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.OrganizationDirectory;
 import dev.troth.node.deployment.ReplicaAddress;
 import dev.troth.node.deployment.ReplicaDirectory;
 import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.NodeConfig;
 import dev.troth.proto.ReplicaStatus;
@@ -132,9 +134,28 @@ public final class ReplicaCommand {
             resolveOwnName(getSubject());
             Member added = getDirectory().readMember();
             List<Member> members = new ArrayList<>(current.keySet().getMembersList());
-            if (!members.contains(added)) {
-                if (replaced != null) {
-                    members.remove(current.getMember(resolveOwnName(replaced)));
+            // A member may have rotated its key since it was added.
+            boolean isMember = members.stream()
+                    .anyMatch(member -> member.toBuilder()
+                            .setPublicKey(added.getPublicKey())
+                            .build()
+                            .equals(added));
+            if (replaced != null) {
+                String replacedId = resolveOwnName(replaced);
+                if (replacedId.equals(added.getId())) {
+                    throw InputErrors.create(
+                            "--replaces=" + replacedId + " is the replica to add; a replacement needs a new id");
+                }
+                if (!isMember || current.statuses().containsKey(replacedId)) {
+                    members.remove(current.getMember(replacedId));
+                }
+            }
+            if (!isMember) {
+                getDirectory().requireMemberKey();
+                for (Member member : members) {
+                    if (member.getUrl().equals(added.getUrl())) {
+                        throw InputErrors.create("replica=" + member.getId() + " already has url=" + added.getUrl());
+                    }
                 }
                 members.add(added);
             }
@@ -155,7 +176,13 @@ public final class ReplicaCommand {
         @Override
         List<Member> computeMembers(ReplicaGroup.View current) {
             List<Member> members = new ArrayList<>(current.keySet().getMembersList());
-            members.remove(current.getMember(resolveOwnName(replica)));
+            String replicaId = resolveOwnName(replica);
+            boolean isVoter = current.statuses().values().stream()
+                    .anyMatch(status -> status.getVoterIdsList().contains(replicaId));
+            if (!members.removeIf(member -> member.getId().equals(replicaId)) && !isVoter) {
+                throw InputErrors.create("replica=" + replicaId + " is not one of "
+                        + current.statuses().keySet() + " and does not vote; if it was removed, that is complete");
+            }
             return members;
         }
     }
@@ -174,6 +201,17 @@ public final class ReplicaCommand {
                             .setPublicKey(getDirectory().addSigningKey().getPublicKey())
                             .build());
             return members;
+        }
+
+        @Override
+        void onLogged(KeySet next) {
+            try {
+                next.getMembersList().stream()
+                        .filter(member -> member.getId().equals(resolveOwnName(getSubject())))
+                        .forEach(member -> getDirectory().writeMemberKey(member.getPublicKey()));
+            } catch (DeploymentException e) {
+                getErr().println("troth: the key is rotated, but member.json keeps the former one: " + e.getMessage());
+            }
         }
     }
 

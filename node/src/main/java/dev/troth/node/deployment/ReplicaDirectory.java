@@ -1,14 +1,17 @@
 package dev.troth.node.deployment;
 
+import com.google.protobuf.ByteString;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.proto.Member;
 import dev.troth.proto.NodeConfig;
 import dev.troth.protocol.json.Json;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 
 /** Everything that one replica's host needs, apart from the federation file. It holds no other replica's secret. */
 public record ReplicaDirectory(Path path) {
@@ -67,10 +70,31 @@ public record ReplicaDirectory(Path path) {
 
     /** Returns one of the replica's signing keys. */
     public SigningKey readSigningKey() {
-        Path keyDirectory = path.resolve(readConfig().getSigningKeyDirectory());
-        return ReplicaFiles.readSigningKeys(keyDirectory).stream()
-                .findFirst()
-                .orElseThrow(() -> new DeploymentException("signing_key_directory=" + keyDirectory + " holds no key"));
+        return new SigningKeyDirectory(getSigningKeyPath()).requireKey();
+    }
+
+    /** Throws if this directory has private keys, and none is that of member.json. A copy for the admin may have none. */
+    public void requireMemberKey() {
+        List<SigningKey> keys = Files.isReadable(getSigningKeyPath())
+                ? new SigningKeyDirectory(getSigningKeyPath()).readKeys()
+                : List.of();
+        if (!keys.isEmpty()
+                && keys.stream()
+                        .map(SigningKey::getPublicKey)
+                        .noneMatch(readMember().getPublicKey()::equals)) {
+            throw new DeploymentException(
+                    "the public_key in " + getMemberFile() + " is not that of a key in " + getSigningKeyPath()
+                            + ", so this replica could not sign; create a new one with `troth replica create`");
+        }
+    }
+
+    /** Records the key with which this replica joins if it is ever added again. */
+    public void writeMemberKey(ByteString publicKey) {
+        ConfigFiles.writePublic(getMemberFile(), readMember().toBuilder().setPublicKey(publicKey));
+    }
+
+    private Path getSigningKeyPath() {
+        return path.resolve(readConfig().getSigningKeyDirectory());
     }
 
     /** Stores a new signing key beside the existing ones. The replica uses it once a key set names it. */

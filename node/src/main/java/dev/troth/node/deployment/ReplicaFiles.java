@@ -1,5 +1,6 @@
 package dev.troth.node.deployment;
 
+import com.google.common.base.Suppliers;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Validation;
 import dev.troth.ledger.disk.LocalDisk;
@@ -27,7 +28,6 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Reads the files that a {@code node.json} names, and refuses those that do not belong together. */
 public final class ReplicaFiles {
@@ -38,6 +38,7 @@ public final class ReplicaFiles {
 
     private final Path configFile;
     private final NodeConfig config;
+    private final Supplier<SigningKeyDirectory> signingKeys = Suppliers.memoize(this::openSigningKeyDirectory);
     private final Path federationFile;
     private final Federation federation;
     private final KeySet initialKeySet;
@@ -123,24 +124,15 @@ public final class ReplicaFiles {
     }
 
     public List<SigningKey> readSigningKeys() {
-        return readSigningKeys(resolvePath("signing_key_directory", config.getSigningKeyDirectory()));
-    }
-
-    static List<SigningKey> readSigningKeys(Path directory) {
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.filter(file -> file.toString().endsWith(".pem"))
-                    .map(file -> parseFile(file, () -> SigningKey.fromPem(ConfigFiles.read(file))))
-                    .toList();
-        } catch (IOException e) {
-            throw new DeploymentException("cannot list signing_key_directory=" + directory, e);
-        }
+        return signingKeys.get().readKeys();
     }
 
     public void requireSigningKey() {
-        if (readSigningKeys().isEmpty()) {
-            throw new DeploymentException(
-                    configFile + ": signing_key_directory=" + config.getSigningKeyDirectory() + " has no .pem file");
-        }
+        var _ = signingKeys.get().requireKey();
+    }
+
+    private SigningKeyDirectory openSigningKeyDirectory() {
+        return new SigningKeyDirectory(resolvePath("signing_key_directory", config.getSigningKeyDirectory()));
     }
 
     /**
@@ -194,7 +186,7 @@ public final class ReplicaFiles {
                 + owner.getId();
     }
 
-    private static <T> T parseFile(Path file, Supplier<T> parser) {
+    static <T> T parseFile(Path file, Supplier<T> parser) {
         try {
             return parser.get();
         } catch (IllegalArgumentException e) {

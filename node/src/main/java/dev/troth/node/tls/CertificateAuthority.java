@@ -1,5 +1,6 @@
 package dev.troth.node.tls;
 
+import dev.troth.ledger.key.TlsKeys;
 import dev.troth.protocol.Identifiers;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -62,7 +64,12 @@ public final class CertificateAuthority {
         try {
             KeyPair keys = generateKeyPair();
             X500Name subject = ReplicaName.createSubject(organizationId, "Troth certificate authority");
-            var builder = createBuilder(subject, keys.getPublic(), subject, keys.getPublic(), AUTHORITY_VALIDITY)
+            var builder = createBuilder(
+                            subject,
+                            keys.getPublic(),
+                            subject,
+                            keys.getPublic(),
+                            Instant.now().plus(AUTHORITY_VALIDITY))
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
             return new CertificateAuthority(signCertificate(builder, keys.getPrivate()), keys.getPrivate());
@@ -89,6 +96,15 @@ public final class CertificateAuthority {
         if (hosts.isEmpty()) {
             throw new IllegalArgumentException("hosts is empty for replicaId=" + replicaId);
         }
+        if (!TlsKeys.isKeyOf(certificate, privateKey)) {
+            throw new IllegalArgumentException(
+                    "the CA's private key is not the key of the latest CA certificate of " + organizationId);
+        }
+        Instant authorityEnd = certificate.getNotAfter().toInstant();
+        if (authorityEnd.isBefore(Instant.now())) {
+            throw new IllegalArgumentException(
+                    "the CA of " + organizationId + " expired at " + authorityEnd + "; replace it first");
+        }
         var hostNames = new GeneralNames(hosts.stream()
                 .distinct()
                 .map(CertificateAuthority::toGeneralName)
@@ -102,7 +118,7 @@ public final class CertificateAuthority {
                             certificate.getPublicKey(),
                             ReplicaName.createSubject(organizationId, replicaId),
                             keys.getPublic(),
-                            REPLICA_VALIDITY)
+                            Collections.min(List.of(Instant.now().plus(REPLICA_VALIDITY), authorityEnd)))
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, purposes)
@@ -115,7 +131,7 @@ public final class CertificateAuthority {
 
     /** Adds both key identifiers, which strict verifiers such as Python 3.13's require. */
     private static X509v3CertificateBuilder createBuilder(
-            X500Name issuer, PublicKey issuerKey, X500Name subject, PublicKey subjectKey, Duration validity)
+            X500Name issuer, PublicKey issuerKey, X500Name subject, PublicKey subjectKey, Instant notAfter)
             throws GeneralSecurityException, IOException {
         Instant now = Instant.now();
         var extensions = new JcaX509ExtensionUtils();
@@ -123,7 +139,7 @@ public final class CertificateAuthority {
                         issuer,
                         new BigInteger(127, RANDOM).add(BigInteger.ONE),
                         Date.from(now.minus(BACKDATING)),
-                        Date.from(now.plus(validity)),
+                        Date.from(notAfter),
                         subject,
                         subjectKey)
                 .addExtension(Extension.subjectKeyIdentifier, false, extensions.createSubjectKeyIdentifier(subjectKey))

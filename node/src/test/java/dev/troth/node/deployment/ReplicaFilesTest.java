@@ -170,6 +170,29 @@ class ReplicaFilesTest {
     }
 
     @Test
+    void keepsItsSigningKeysBesideAStrayFileAndWithoutTheDirectory() throws IOException {
+        Path keyDirectory = directory.resolve("north/replica-1/signing-keys");
+        ReplicaFiles files = openReplica("north");
+        Files.copy(directory.resolve("north/ca.pem"), keyDirectory.resolve("public.pem"));
+
+        assertThat(files.readSigningKeys()).hasSize(1);
+        Files.move(keyDirectory, directory.resolve("moved"));
+        assertThat(files.readSigningKeys()).hasSize(1);
+    }
+
+    @Test
+    void keepsTheTlsIdentityIfTheCaKeyIsAnothers() throws IOException {
+        createOrganization("south", "south");
+        Files.writeString(
+                directory.resolve("north/ca-key.pem"), Files.readString(directory.resolve("south/ca-key.pem")));
+
+        assertThatThrownBy(() -> new OrganizationDirectory(directory.resolve("north"))
+                        .renewTlsIdentity(new ReplicaDirectory(directory.resolve("north/replica-1"))))
+                .hasMessageContaining("is not the key of");
+        assertThat(openReplica("north").readTlsIdentity()).isNotNull();
+    }
+
+    @Test
     void refusesTheTemplateAsAConfiguration() {
         assertThatThrownBy(() -> new ReplicaFiles(directory.resolve("north/node-template.json")))
                 .hasMessageContaining("has no replica_id");

@@ -329,6 +329,7 @@ class VenSessionTest {
         Files.delete(stateDirectory.resolve("pump.json"));
         log.declineEffect("a");
         VenSession restarted = createSession();
+        restarted.completePendingWork();
 
         recordOpt(restarted, "a", 0, true);
 
