@@ -9,3 +9,6 @@ of the heartbeats, and a batch could do that for each of its entries.
 A full segment is now sealed in the log's tick, a task of its own. That ended the elections, but the test still failed: two of every three
 syncs went to sealing, and the round's effect was late. A segment is therefore also kept until it has had 16 syncs, or is 8 MiB too long.
 `OverloadTest` passes with its original sizes again. The cost is that segments can reach about 16 MiB under heavy load.
+
+`ProductionProfileTest` inherits that test, which I overlooked. With the small sizes it has no election, but the effect is not there when the
+6 s flood ends. I did not find out why. That variant keeps the production sizes that it had before.

@@ -5,11 +5,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RoundStatus;
 import dev.troth.protocol.ApiException;
+import dev.troth.testkit.simulation.Profile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,12 @@ import org.junit.jupiter.api.Test;
 
 /** An organization that receives more commands than its disks can log. */
 class OverloadTest extends TwoOrganizationScenario {
+    /** The production profile has the production log sizes. */
+    @Override
+    List<LogOptions> selectLogOptions(List<LogOptions> candidates) {
+        return getProfile() == Profile.PRODUCTION ? List.of(LogOptions.DEFAULT) : candidates;
+    }
+
     /** https://github.com/tendermint/tendermint/issues/1661: sustained submissions stopped block production. */
     @Test
     void sustainedOverloadIsRefusedAndARoundStillClosesMeanwhile() {

@@ -48,8 +48,9 @@ abstract class TwoOrganizationScenario {
     }
 
     TwoOrganizationScenario(List<LogOptions> logOptionCandidates) {
-        home = new SimulatedOrganization(context, "org-1", getHomeReplicaCount(), monitor, logOptionCandidates);
-        participant = new SimulatedOrganization(context, "org-2", 3, monitor, logOptionCandidates);
+        home = new SimulatedOrganization(
+                context, "org-1", getHomeReplicaCount(), monitor, selectLogOptions(logOptionCandidates));
+        participant = new SimulatedOrganization(context, "org-2", 3, monitor, selectLogOptions(logOptionCandidates));
     }
 
     /** The constructor calls this method. */
@@ -65,6 +66,11 @@ abstract class TwoOrganizationScenario {
     /** The constructor calls this method. */
     int getHomeReplicaCount() {
         return 3;
+    }
+
+    /** The constructor calls this method. */
+    List<LogOptions> selectLogOptions(List<LogOptions> candidates) {
+        return candidates;
     }
 
     @BeforeEach
