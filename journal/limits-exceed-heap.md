@@ -15,6 +15,7 @@ Each block reports the sum of the state's charges. `HeapBudget` compares it with
 add a pledge or a round, or add or enlarge a resource. Nothing reaches the log, so it works under every rules version. Repeats, withdrawals, responses and
 puts that take no more memory pass.
 
+The first threshold, 65% of the heap beyond 128 MiB, admitted fewer than 50,000 pledges after those resources. It is now 90%, which admits over 240,000.
 Refusing to start below 8 GiB was the other option. It would rule out a federation on one machine.
 
 ## Test

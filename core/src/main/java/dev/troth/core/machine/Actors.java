@@ -55,7 +55,7 @@ final class Actors {
     }
 
     long getChargedBytes() {
-        return participations.getChargedBytes() + escrow.getChargedBytes();
+        return rounds.getChargedBytes() + participations.getChargedBytes() + escrow.getChargedBytes();
     }
 
     long getNextTimerMillis() {

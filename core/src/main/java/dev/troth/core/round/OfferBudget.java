@@ -58,6 +58,10 @@ final class OfferBudget {
                                 + ORDINARY_PLEDGE_BYTES * round.getPledges().size();
     }
 
+    long getUsedBytes() {
+        return usedBytes;
+    }
+
     void charge(RoundActor round, String ownerId, int charge) {
         round.getCharges().add(round.getAudience().findIndex(ownerId), charge);
         add(ownerId, charge);

@@ -11,8 +11,8 @@ import dev.troth.protocol.ApiErrors;
 final class HeapBudget {
     /** The heap of an idle replica, with its young generation. */
     private static final long BASE_BYTES = 128 << 20;
-    /** Of the rest. Requests, blocks in progress and garbage collection need the remainder. */
-    private static final int STATE_PERCENT = 65;
+    /** Of the rest. The charges exceed the live data, which leaves memory for requests and blocks in progress. */
+    private static final int STATE_PERCENT = 90;
 
     private final long heapBytes;
     private final long maxChargedBytes;

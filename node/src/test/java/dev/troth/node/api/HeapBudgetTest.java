@@ -33,7 +33,7 @@ class HeapBudgetTest {
 
     @Test
     void refusesNewPledgesAndRoundsUntilTheStateShrinks() {
-        heap.setChargedBytes(600L << 20);
+        heap.setChargedBytes(800L << 20);
 
         assertThat(List.of(dispatchPledge(createSubmit("new")), runCommand(createOpen("new"))))
                 .extracting(result -> Futures.toApiError(result.exceptionNow()))
@@ -49,7 +49,7 @@ class HeapBudgetTest {
 
     @Test
     void submitsRepeatsAndWithdrawalsWhileExhausted() {
-        heap.setChargedBytes(600L << 20);
+        heap.setChargedBytes(800L << 20);
         Command withdrawal = Command.newBuilder()
                 .setWithdrawPledge(WithdrawPledgeRequest.newBuilder()
                         .setRoundId("north:peak")
