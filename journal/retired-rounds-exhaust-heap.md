@@ -22,6 +22,11 @@ A refusal cannot help a log that is already committed, or a home that gets its p
 That changes no result of the fold and no format. Storing conditions in rows of their own was considered and not built. It needs a migration, version 1's digest
 covers the rows' bytes, and version 2's would still hash the conditions at each change.
 
+**Bounded memory was not bounded time.** The full case still hashed and wrote gigabytes in each checkpoint. After 180 s, 24,857 of 33,600 acknowledgements
+had no answer, and ten other writes a second apart took about 46 s. Rules version 3 therefore adds `RetiredRowBudget`: commands may name 64 MiB of large pages between two
+checkpoints, and get 429 beyond a token's share. With it 2,923 were left, and those writes took about 10 s (one run each). The fold decides, and not the API, because
+only a read of the row tells its size.
+
 ## Test
 
 `LargeRowTest` measures the bytes that the machine, a block's output and a checkpoint retain. `LargeWriteTest` covers the table file. Both fail with the fix
@@ -30,5 +35,4 @@ disabled. With real processes no replica exits. A directory of 24 such rounds th
 
 ## Cost
 
-A response with a retired pledge's terms reads its page again, on the bulk executor. Bounded memory is not bounded time: the full case still hashes and
-writes gigabytes in a checkpoint. After 180 s, 24,857 of 33,600 acknowledgements had no answer, and the group had reached term 9.
+A response with a retired pledge's terms reads its page again, on the bulk executor. Declines and blocks of versions 1 and 2 have no budget, so they can still delay an organization, but not exhaust its heap.

@@ -55,6 +55,12 @@ public final class ActorTable<T extends Actor> {
         return resident.containsKey(id);
     }
 
+    /** Returns whether the actor exists and has not retired. Never reads the store. */
+    public boolean isLive(String id) {
+        T actor = findResident(id);
+        return actor != null && !actor.isRetired();
+    }
+
     /**
      * Prefetches the actors that have {@code ids}, and what finding them reads. Each loop follows one level of references,
      * so that the processor overlaps its cache misses.

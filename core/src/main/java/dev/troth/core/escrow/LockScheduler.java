@@ -24,11 +24,20 @@ final class LockScheduler {
 
     private static final long TAKER_VISITS_PER_WORK = 50;
 
+    /**
+     * A block starts no further pass once its TAKEN votes have this size. A batch above 120 MiB would block its stream,
+     * and the same batch may have the largest outcome, of about 100 MB.
+     */
+    private static final long MAX_TAKEN_BYTES = 4 << 20;
+    /** Bounds the votes by which the last pass exceeds {@link #MAX_TAKEN_BYTES}. */
+    private static final long MAX_CHANGES_PER_PASS = 20_000;
+
     private final Resources resources;
     private final BiConsumer<OwnPledge, LockChanged> recorder;
     private final TimerQueue<ResourceActor> timers = new TimerQueue<>();
     private long remainingWork = BASE_WORK;
     private int holderListCount;
+    private long takenBytes;
 
     /** @param recorder logs and applies a change, and then calls {@link #requestPass} */
     LockScheduler(Resources resources, BiConsumer<OwnPledge, LockChanged> recorder) {
@@ -66,12 +75,15 @@ final class LockScheduler {
     void runDuePasses(BlockContext block) {
         long nowMillis = block.timeMillis();
         boolean countsTakerVisits = block.rules().has(Feature.ESCROW_LIMITS);
+        boolean boundsVotes = block.rules().has(Feature.BOUNDED_VOTE_BYTES);
         ResourceActor resource;
-        while (remainingWork > 0 && (resource = timers.pollDue(nowMillis)) != null) {
+        while (remainingWork > 0
+                && !(boundsVotes && takenBytes >= MAX_TAKEN_BYTES)
+                && (resource = timers.pollDue(nowMillis)) != null) {
             LockPass pass = new LockPass(
                     resource,
                     block.rules(),
-                    remainingWork,
+                    boundsVotes ? Math.min(remainingWork, MAX_CHANGES_PER_PASS) : remainingWork,
                     countsTakerVisits ? remainingWork * TAKER_VISITS_PER_WORK : Long.MAX_VALUE,
                     this::recordChange);
             boolean complete = pass.run(nowMillis);
@@ -92,16 +104,16 @@ final class LockScheduler {
     void endBlock() {
         remainingWork = BASE_WORK;
         holderListCount = 0;
+        takenBytes = 0;
     }
 
     private void recordChange(OwnPledge pledge, LockChanged change) {
-        if (change.getTakenByCount() <= 1) {
-            recorder.accept(pledge, change);
-            return;
+        LockChanged limited = change;
+        if (change.getTakenByCount() > 1) {
+            List<String> roundIds = Holders.limitList(change.getTakenByList(), holderListCount++);
+            limited = change.toBuilder().clearTakenBy().addAllTakenBy(roundIds).build();
         }
-        List<String> roundIds = Holders.limitList(change.getTakenByList(), holderListCount++);
-        recorder.accept(
-                pledge,
-                change.toBuilder().clearTakenBy().addAllTakenBy(roundIds).build());
+        takenBytes += limited.getTakenByCount() == 0 ? 0 : limited.getSerializedSize();
+        recorder.accept(pledge, limited);
     }
 }

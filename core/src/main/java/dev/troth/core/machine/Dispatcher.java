@@ -147,12 +147,31 @@ final class Dispatcher {
                 && !command.hasRecordOperatorAction()) {
             return Refusals.refuse(ERROR_CODE_UNAUTHENTICATED, "token name=" + caller.getTokenName() + " is revoked");
         }
+        ApiError overload =
+                actors.escrow.chargeRetiredRows(caller, command, getNamedRoundId(command), input.storedNames);
+        if (overload != null) {
+            return new CommandResult.Refused(overload);
+        }
         CommandResult result = routeCommand(caller, command);
         if (result instanceof CommandResult.Refused(ApiError error) && belongsInOrganizationLog(error.getCode())) {
             actors.organization.recordRefusal(caller, command, error);
         }
         deliverLocalMessages();
         return result;
+    }
+
+    /** Returns the id of the round that {@code command} looks up, or an empty string. */
+    private String getNamedRoundId(Command command) {
+        if (!command.hasOpenRound()) {
+            return command.hasCancelRound()
+                    ? command.getCancelRound().getRoundId()
+                    : command.getSubmitPledge().getRoundId();
+        }
+        String roundId =
+                Identifiers.join(actors.organizationId, command.getOpenRound().getName());
+        return actors.participations.getTable().isResident(roundId) || input.retiredRoundIds.contains(roundId)
+                ? roundId
+                : "";
     }
 
     private CommandResult routeCommand(Caller caller, Command command) {

@@ -99,6 +99,12 @@ public enum Feature {
     /** An organization's resources and pledges are charged for their memory, and a block's commands for their work. */
     ESCROW_LIMITS(2),
 
+    /** The commands between two checkpoints are charged for the large rows of retired rounds that they name. */
+    RETIRED_ROW_BUDGET(3),
+
+    /** The TAKEN votes of one block have a bounded size. Further ones follow in later blocks. */
+    BOUNDED_VOTE_BYTES(3),
+
     /** The terms that an admin sets bound those that an agent sets. */
     RESOURCE_CEILING(2);
 

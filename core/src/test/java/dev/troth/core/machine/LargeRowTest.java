@@ -1,5 +1,6 @@
 package dev.troth.core.machine;
 
+import static dev.troth.core.machine.Requests.ADMIN;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.OPERATOR;
@@ -23,10 +24,12 @@ import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.RoundView;
 import dev.troth.proto.Block;
+import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeTerms;
 import java.lang.reflect.Proxy;
@@ -83,6 +86,38 @@ class LargeRowTest extends Scenario {
 
         assertThat(home.isInMemory(ROUND)).isTrue();
         assertThat(initialBytes - measureBytes(home.getQueries())).isGreaterThan(2_000_000);
+    }
+
+    @Test
+    void refusesFurtherLargeRowsUntilTheNextCheckpointButNoDeclineAndNoOtherToken() {
+        putResources(10_000, PLANT);
+        for (int round = 0; round < 10; round++) {
+            String roundId = "home:r" + round;
+            openRound(roundId, createRoundTerms(1).addAudience("home"));
+            federation.executeCommands(
+                    "home",
+                    AGENT,
+                    IntStream.range(64 * round, 64 * round + 64)
+                            .mapToObj(index -> createSubmit(roundId, "p" + index, createTerms(1_024)))
+                            .toList());
+        }
+        federation.runUntil(DEADLINE);
+        federation.storeCheckpoints();
+        // A page has 4.7 MB, so the eighth takes a token above half of the budget.
+        List<Command> commands = new ArrayList<>(createAcknowledgements(0, 64, 128, 192, 256, 320, 384, 448, 512, 1));
+        commands.add(createResponse("home:p513", EFFECT_RESPONSE_DECLINED));
+
+        BlockOutput output =
+                executeCheckpoint(createBatch(AGENT, commands), createBatch(ADMIN, createAcknowledgements(576)));
+
+        List<ErrorCode> expected = new ArrayList<>(Collections.nCopies(12, ErrorCode.ERROR_CODE_UNSPECIFIED));
+        expected.set(8, ErrorCode.ERROR_CODE_OVERLOADED);
+        assertThat(output.results().stream()
+                        .flatMap(List::stream)
+                        .map(result -> getRefusal(result).getCode()))
+                .isEqualTo(expected);
+        acknowledgeInCheckpoint(512);
+        assertThat(getPledge("home:p512").getEffectResponse()).isEqualTo(EFFECT_RESPONSE_ACKNOWLEDGED);
     }
 
     @Test
@@ -190,14 +225,24 @@ class LargeRowTest extends Scenario {
     }
 
     private BlockOutput acknowledgeInCheckpoint(int... pledgeIndexes) {
-        List<Command> commands = IntStream.of(pledgeIndexes)
+        return executeCheckpoint(createBatch(AGENT, createAcknowledgements(pledgeIndexes)));
+    }
+
+    private BlockOutput executeCheckpoint(CommandBatch... batches) {
+        return home.executeBlock(federation.getTimeMillis(), List.of(), List.of(batches), /* checkpoint= */ true);
+    }
+
+    private static List<Command> createAcknowledgements(int... pledgeIndexes) {
+        return IntStream.of(pledgeIndexes)
                 .mapToObj(index -> createResponse("home:p" + index, EFFECT_RESPONSE_ACKNOWLEDGED))
                 .toList();
-        CommandBatch batch = CommandBatch.newBuilder()
-                .setCaller(AGENT)
+    }
+
+    private static CommandBatch createBatch(Caller caller, List<Command> commands) {
+        return CommandBatch.newBuilder()
+                .setCaller(caller)
                 .addAllCommands(commands)
                 .build();
-        return home.executeBlock(federation.getTimeMillis(), List.of(), List.of(batch), /* checkpoint= */ true);
     }
 
     private StateReader createCountingStore() {

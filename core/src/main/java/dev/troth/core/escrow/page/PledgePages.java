@@ -111,6 +111,18 @@ public abstract class PledgePages {
         }
     }
 
+    /** Returns the length of the names and options in the round's own row. */
+    public final int getLastPageLength() {
+        return lastPage == null ? 0 : lastPage.getRecordsLength();
+    }
+
+    /** Returns the length of the names and options in the row of a page, or 0 if the page has no row of its own. */
+    public final int getFullPageLength(int pageIndex) {
+        return pageIndex == getFullPageCount()
+                ? 0
+                : getPage(pageIndex * PledgePage.CAPACITY).getRecordsLength();
+    }
+
     /** Returns whether the result of {@link #captureLastPage} reads the store. */
     public final boolean isLastPageReleased() {
         return lastPage != null && lastPage.isReleased();

@@ -1,0 +1,139 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
+
+import dev.troth.core.actor.ActorTable;
+import dev.troth.core.clearing.ConditionReferences;
+import dev.troth.core.escrow.page.PledgePage;
+import dev.troth.core.state.StoredBytes;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.PledgeNameRow;
+import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the large rows of retired rounds that commands name between two checkpoints. A command of 100 bytes can make the
+ * fold read megabytes, which the checkpoint then hashes and writes. A row is charged whether or not it is in memory, and
+ * each checkpoint starts a new budget, so replicas agree whenever they restarted.
+ */
+final class RetiredRowBudget {
+    /** Of pages. A home also reads and writes about as many bytes of chunks. */
+    private static final long MAX_BYTES = 64 << 20;
+    /** The {@code pageIndex} of the round's own row. */
+    private static final int ROUND_ROW = -1;
+
+    private record Row(String roundId, int pageIndex) {}
+
+    private final ActorTable<Participation> rounds;
+    private final PledgeIndexes indexes;
+    private final Set<Row> chargedRows = new HashSet<>();
+    private final Map<String, Long> usedBytesByToken = new HashMap<>();
+    private long usedBytes;
+
+    RetiredRowBudget(ActorTable<Participation> rounds, PledgeIndexes indexes) {
+
+        this.rounds = rounds;
+        this.indexes = indexes;
+    }
+
+    /**
+     * Charges a command, or returns why it has to wait. A refusal reads no row. A token may use as much as is still free.
+     *
+     * @param roundId the round that the command reads apart from those of its pledges, or empty
+     */
+    @Nullable
+    ApiError chargeCommand(Caller caller, Command command, String roundId, Map<String, PledgeNameRow> storedNames) {
+        List<Row> rows = listRows(command, roundId, storedNames);
+        // A decline reports that a plant has tripped, so it never waits.
+        boolean mayWait = command.getRespondToEffect().getResponse() != EffectResponse.EFFECT_RESPONSE_DECLINED;
+        if (mayWait
+                && !chargedRows.containsAll(rows)
+                && usedBytesByToken.getOrDefault(caller.getTokenName(), 0L) >= MAX_BYTES - usedBytes) {
+            return ApiErrors.create(
+                    ERROR_CODE_OVERLOADED,
+                    "commands on decided rounds with large conditions have used the caller's share of " + MAX_BYTES
+                            + " bytes until the next checkpoint; retry after a backoff");
+        }
+        for (Row row : rows) {
+            chargeRow(caller, row);
+        }
+
+        return null;
+    }
+
+    /** Call it at each checkpoint. */
+    void clearCharges() {
+        chargedRows.clear();
+        usedBytesByToken.clear();
+        usedBytes = 0;
+    }
+
+    private List<Row> listRows(Command command, String roundId, Map<String, PledgeNameRow> storedNames) {
+        List<Row> rows = new ArrayList<>();
+        String name = getTargetName(command);
+        if (!name.isEmpty()) {
+            rows.addAll(listPledgeRows(name, storedNames));
+        }
+        if (roundId.isEmpty() || rounds.isLive(roundId)) {
+            return rows;
+        }
+        rows.add(new Row(roundId, ROUND_ROW));
+        if (command.hasSubmitPledge()) {
+            // A repeat reads the original, and a condition the pledges that it requires, but only in the same round.
+            SubmitPledgeRequest request = command.getSubmitPledge();
+            Stream.concat(
+                            Stream.of(request.getName()),
+                            ConditionReferences.listOwnPledgeNames(request.getTerms()).stream())
+                    .flatMap(required -> listPledgeRows(required, storedNames).stream())
+                    .filter(row -> row.roundId().equals(roundId))
+                    .forEach(rows::add);
+        }
+        return rows;
+    }
+
+    private List<Row> listPledgeRows(String name, Map<String, PledgeNameRow> storedNames) {
+        NameBinding binding = indexes.getNames().find(name, storedNames);
+        return binding == null || binding.refused() != null || rounds.isLive(binding.roundId())
+                ? List.of()
+                : List.of(
+                        new Row(binding.roundId(), ROUND_ROW),
+                        new Row(binding.roundId(), binding.index() / PledgePage.CAPACITY));
+    }
+
+    /** Returns the name of the pledge that {@code command} withdraws, replaces or responds to, or an empty string. */
+    private static String getTargetName(Command command) {
+        if (command.hasWithdrawPledge()) {
+            return command.getWithdrawPledge().getName();
+        }
+        String pledgeId = command.hasRespondToEffect()
+                ? command.getRespondToEffect().getEffectId()
+                : command.getSubmitPledge().getTerms().getReplaces();
+        return pledgeId.isEmpty() ? "" : Identifiers.getName(pledgeId);
+    }
+
+    private void chargeRow(Caller caller, Row row) {
+        Participation round = chargedRows.add(row) ? rounds.find(row.roundId()) : null;
+        if (round == null) {
+            return;
+        }
+        long length = row.pageIndex() == ROUND_ROW
+                ? round.getPledges().getLastPageLength()
+                : round.getPledges().getFullPageLength(row.pageIndex());
+        if (length >= StoredBytes.MIN_LENGTH) {
+            usedBytes += length;
+            usedBytesByToken.merge(caller.getTokenName(), length, Long::sum);
+        }
+    }
+}
