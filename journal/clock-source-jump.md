@@ -28,4 +28,4 @@ With 2 of 3 running, the group now waits after such a jump, until the third repl
 ## Cost
 
 The leader samples four times a second instead of once. The first block after a pause of over a second waits for one round trip. A jump
-below 1 s, or below 2 s if it falls inside a sample's round trip, can still reach a block.
+below 1 s, or below 2 s if it falls inside a sample's round trip, can still reach a block. [Clocks that freeze](frozen-leader-clocks.md) are not covered.

@@ -10,10 +10,12 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.RoundStatus;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +70,40 @@ class ClockFaultTest extends TwoOrganizationScenario {
         suspendMachines(home.getMachines(), ofSeconds(25));
 
         assertRefused(leader, submit(ROUND_ID, "late", "org-1:plant"), ErrorCode.ERROR_CODE_DEADLINE_PASSED);
+    }
+
+    /** Passes while the fault exists: the round should abort, since its only pledge is late. */
+    @Test
+    @Tag("known-issue")
+    void leaderWhoseClocksFrozeBesideADeadMemberAcceptsALatePledge() {
+        SimulatedReplica leader = stopOneFollower();
+        call(leader, putResource("plant"));
+        openRound(ofSeconds(5));
+        suspendMachines(List.of(leader.getMachine()), ofSeconds(25));
+        leader.getMachine().setClockOffset(ofSeconds(-25));
+
+        var _ = send(leader, submit(ROUND_ID, "late", "org-1:plant"));
+        simulation.runFor(ofSeconds(10));
+        leader.getMachine().setClockOffset(Duration.ZERO);
+        simulation.runFor(ofSeconds(10));
+
+        assertThat(readRound().getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_FINALIZED);
+    }
+
+    /** Passes while the fault exists: nothing tells this leader that time has passed, and nobody has replaced it. */
+    @Test
+    @Tag("known-issue")
+    void leaderWhoseClocksFrozeWhileItsGroupWasPausedAcceptsALatePledge() {
+        SimulatedReplica leader = home.findLeader();
+        call(leader, putResource("plant"));
+        openRound(ofSeconds(5));
+        simulation.runFor(ofSeconds(1));
+
+        suspendMachines(home.getMachines(), ofSeconds(25));
+        leader.getMachine().setClockOffset(ofSeconds(-25));
+
+        assertThat(call(leader, submit(ROUND_ID, "late", "org-1:plant")).getStatus())
+                .isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
     }
 
     @Test
