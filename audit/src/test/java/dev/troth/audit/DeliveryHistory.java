@@ -224,7 +224,7 @@ public final class DeliveryHistory extends ScriptedHistory {
         return createTerms(resourceId, kw).setCondition(Condition.newBuilder().setRequiresPledge(requiredId));
     }
 
-    private static Command.Builder createDecline(String pledgeId) {
+    static Command.Builder createDecline(String pledgeId) {
         return Command.newBuilder()
                 .setRespondToEffect(RespondToEffectRequest.newBuilder()
                         .setEffectId(pledgeId)

@@ -53,9 +53,9 @@ class FixturesTest {
     @Test
     void auditsTheArchivesWhichHoldEveryKindOfVersion1Event() throws VerificationException {
         assertThat(auditArchives(Fixtures.DIRECTORY))
-                .isEqualTo(new CrossLogAudit.Report(4, 5, 0, List.of(), List.of()));
+                .isEqualTo(new CrossLogAudit.Report(4, 5, 0, 0, List.of(), List.of()));
         assertThat(auditArchives(Fixtures.CLOSING_DIRECTORY))
-                .isEqualTo(new CrossLogAudit.Report(10, 9, 0, List.of(), List.of()));
+                .isEqualTo(new CrossLogAudit.Report(10, 9, 0, 0, List.of(), List.of()));
 
         assertThat(observed)
                 .containsAll(EnumSet.range(RoundEvent.KindCase.OPENED, RoundEvent.KindCase.PRECOMMITTED))
@@ -66,9 +66,9 @@ class FixturesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"rules-2, 12, 17, 5", "rules-2-closing, 10, 9, 2", "rules-1-to-2, 12, 20, 4"})
-    void auditsTheArchivesAndBundlesOfVersion2(String name, int roundCount, int effectCount, int bundleCount)
-            throws Exception {
+    @CsvSource({"rules-2, 12, 14, 3, 5", "rules-2-closing, 10, 9, 0, 2", "rules-1-to-2, 12, 17, 3, 4"})
+    void auditsTheArchivesAndBundlesOfVersion2(
+            String name, int roundCount, int effectCount, int unissuedCount, int bundleCount) throws Exception {
         Path directory = Fixtures.DIRECTORY.resolveSibling(name);
         List<Path> bundleFiles;
         try (Stream<Path> files = Files.list(directory)) {
@@ -83,7 +83,7 @@ class FixturesTest {
             assertThat(round.isSettled()).as("%s is settled", file).isTrue();
         }
         assertThat(auditArchives(directory))
-                .isEqualTo(new CrossLogAudit.Report(roundCount, effectCount, 0, List.of(), List.of()));
+                .isEqualTo(new CrossLogAudit.Report(roundCount, effectCount, unissuedCount, 0, List.of(), List.of()));
     }
 
     @Test
@@ -137,7 +137,7 @@ class FixturesTest {
             OrganizationLog log = new OrganizationLog();
             ArchiveReplay.Result result = ArchiveReplay.replay(
                     federation, archive::read, archive.getHeight(), new MemoryStateStore(), block -> {
-                        block.getOutput().events().list().forEach(log::addEvent);
+                        log.addBlock(block);
                         block.getOutput().events().list().forEach(this::observeEvent);
                     });
             audit.addLog(log, result.chainState(), archive::read);

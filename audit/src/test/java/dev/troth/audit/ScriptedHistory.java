@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleExporter;
+import dev.troth.audit.crosslog.CrossLogAudit;
+import dev.troth.audit.crosslog.OrganizationLog;
+import dev.troth.audit.replay.ArchiveReplay;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.CommandResult;
+import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.proto.Command;
 import dev.troth.proto.Federation;
@@ -82,6 +87,23 @@ public abstract class ScriptedHistory {
             throw new UncheckedIOException(e);
         }
         return output.toByteString();
+    }
+
+    static CrossLogAudit.Report auditLogs(List<ScriptedOrganization> organizations) throws VerificationException {
+        Federation federation =
+                organizations.getFirst().getChainState().getInboxState().getFederation();
+        CrossLogAudit audit = new CrossLogAudit();
+        for (ScriptedOrganization organization : organizations) {
+            OrganizationLog log = new OrganizationLog();
+            ArchiveReplay.Result result = ArchiveReplay.replay(
+                    federation,
+                    organization::readBlock,
+                    organization.getBlocks().size(),
+                    new MemoryStateStore(),
+                    log::addBlock);
+            audit.addLog(log, result.chainState(), organization::readBlock);
+        }
+        return audit.check(federation);
     }
 
     void execute(ScriptedOrganization organization, Command.Builder... commands) {

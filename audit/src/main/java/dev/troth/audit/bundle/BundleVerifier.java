@@ -87,13 +87,15 @@ public final class BundleVerifier {
         Iterator<BundleCause> remainingCauses = block.getCausesList().iterator();
         for (RunProof run : block.getRunsList()) {
             for (Event event : verifyRun(run, header)) {
-                appendEvent(event, header);
+                checkNextEvent(event);
                 if (!RoundReplay.isAllowedInBlock(event.getRound(), rules)) {
                     throw createFailure(event, "needs newer rules than those of its block");
                 }
-                if (event.getRound().hasCause()) {
-                    verifyCause(remainingCauses, event, certificates.batches());
-                }
+                BlockHeader causeHeader = event.getRound().hasCause()
+                        ? verifyCause(remainingCauses, event, certificates.batches())
+                                .header()
+                        : header;
+                events.add(new VerifiedRound.CertifiedEvent(event, header, causeHeader));
             }
         }
         long usedBatchCount = block.getCausesList().stream()
@@ -117,7 +119,7 @@ public final class BundleVerifier {
         return runEvents;
     }
 
-    private void appendEvent(Event event, BlockHeader header) throws VerificationException {
+    private void checkNextEvent(Event event) throws VerificationException {
         long expectedSequence = previousEvent.getSequence() + 1;
         if (!event.hasRound() || !event.getActorId().equals(roundId)) {
             throw createFailure(event, "is not an event of round " + roundId);
@@ -131,11 +133,10 @@ public final class BundleVerifier {
                     event,
                     "follows an event at height " + event.getPreviousHeight() + ", not " + previousEvent.getHeight());
         }
-        events.add(new VerifiedRound.CertifiedEvent(event, header));
         previousEvent = event;
     }
 
-    private void verifyCause(Iterator<BundleCause> remainingCauses, Event event, List<VerifiedBatch> batches)
+    private VerifiedMessage verifyCause(Iterator<BundleCause> remainingCauses, Event event, List<VerifiedBatch> batches)
             throws VerificationException {
         BundleCause entry = remainingCauses.hasNext() ? remainingCauses.next() : null;
         if (entry == null || entry.getBatchIndex() < 0 || entry.getBatchIndex() >= batches.size()) {
@@ -153,6 +154,7 @@ public final class BundleVerifier {
             throw createFailure(event, "takes a message from " + message.sender() + " twice or out of stream order");
         }
         causes.put(cause.toBuilder().setHeight(event.getHeight()).build(), message.message());
+        return message;
     }
 
     private static VerificationException createFailure(Event event, String reason) {

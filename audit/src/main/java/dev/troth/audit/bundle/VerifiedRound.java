@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param certificateCount the certificates of the home's blocks and of the participants' batches
  */
 public record VerifiedRound(String roundId, List<CertifiedEvent> events, int certificateCount) {
-    public record CertifiedEvent(Event event, BlockHeader header) {}
+    /**
+     * @param causeHeader the sender's header that certifies the message that caused the event, or else {@code header}. It
+     *     is of the block that sent the message, or of a later one.
+     */
+    public record CertifiedEvent(Event event, BlockHeader header, BlockHeader causeHeader) {}
 
     /** Returns null if the log ends before the decision. */
     public @Nullable RoundDecided findDecision() {

@@ -4,7 +4,6 @@ import dev.troth.audit.replay.ArchiveReplay;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.ArchivedBlock;
-import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeSummary;
@@ -26,17 +25,25 @@ public final class CrossLogAudit {
     /**
      * The logs prove the promises if there is no violation and no missing organization.
      *
+     * @param effectCount the effects that their owners issued
+     * @param unissuedCount the committed pledges whose effect was cancelled before it was issued, or is still deferred
      * @param pendingCount the (round, organization) pairs whose outcome is in only one of the two logs
      */
     public record Report(
             long decidedRoundCount,
             long effectCount,
+            long unissuedCount,
             long pendingCount,
             List<String> missingOrganizationIds,
             List<Violation> violations) {}
 
     private final SortedMap<String, AuditedLog> entries = new TreeMap<>();
     private final List<Violation> violations = new ArrayList<>();
+    private final List<String> unissuedEffects = new ArrayList<>();
+
+    /** By round id, the first applied outcome that the home's archive ends too early to have. */
+    private final Map<String, OutcomeSummary> pendingOutcomes = new HashMap<>();
+
     private long decidedRoundCount;
     private long effectCount;
     private long pendingCount;
@@ -51,9 +58,10 @@ public final class CrossLogAudit {
 
     /** Call it once, after adding the logs. */
     public Report check(Federation federation) {
+        OneLogAudit oneLogAudit = new OneLogAudit(entries, violations);
         for (AuditedLog entry : entries.values()) {
             violations.addAll(entry.log().violations);
-            entries.values().forEach(sender -> checkSameLog(sender, entry));
+            oneLogAudit.checkAcceptedSlices(entry);
             entry.log().homeRounds.forEach((roundId, round) -> checkRoundOfHome(roundId, round));
             new DeclineAudit(entries, entry, violations).checkRounds();
             entry.log().appliedOutcomes.forEach((roundId, summary) -> checkAppliedOutcome(entry, roundId, summary));
@@ -63,26 +71,18 @@ public final class CrossLogAudit {
                 .map(Organization::getId)
                 .filter(id -> !entries.containsKey(id))
                 .toList();
-        return new Report(decidedRoundCount, effectCount, pendingCount, missingIds, List.copyOf(violations));
+        return new Report(
+                decidedRoundCount,
+                effectCount,
+                unissuedEffects.size(),
+                pendingCount,
+                missingIds,
+                List.copyOf(violations));
     }
 
-    /** One header suffices: it covers the stream's hash chain, and so every message that the receiver has accepted. */
-    private void checkSameLog(AuditedLog sender, AuditedLog receiver) {
-        String senderId = sender.log().organizationId;
-        Certificate accepted = receiver.end().getInboxState().getLastCertificate(senderId);
-        long height = receiver.getReceivedHeight(senderId);
-        if (accepted != null
-                && height <= sender.end().getHeight()
-                && !accepted.getHeader()
-                        .equals(sender.readBlock()
-                                .apply(height)
-                                .getCertificate()
-                                .getHeader())) {
-            report(
-                    Promise.ONE_LOG,
-                    senderId + " certified one header at height " + height + " in its archive and another to "
-                            + receiver.log().organizationId);
-        }
+    /** Describes each effect that {@link Report#unissuedCount} counts. Call it after {@link #check}. */
+    public List<String> listUnissuedEffects() {
+        return List.copyOf(unissuedEffects);
     }
 
     /** From the home's side: each organization that has received the outcome has applied it. */
@@ -136,9 +136,19 @@ public final class CrossLogAudit {
                     Promise.ATOMIC_EFFECTS,
                     "round " + roundId + " committed " + expected.committedKw() + " kW of pledge " + pledgeId
                             + ", and its owner's log lacks that effect");
-        } else {
+        } else if (pledge.issuedKw > 0) {
             effectCount++;
+        } else {
+            unissuedEffects.add("round " + roundId + " committed " + expected.committedKw() + " kW of pledge "
+                    + pledgeId + ", whose effect " + describeUnissuedEffect(pledge));
         }
+    }
+
+    private static String describeUnissuedEffect(OrganizationLog.LocalPledge pledge) {
+        if (pledge.cancelledHeight != 0) {
+            return pledge.expired ? "expired" : "was declined";
+        }
+        return pledge.conditionLost ? "lost its condition" : "is still deferred";
     }
 
     /** From a member's side: what it applied is what the home decided. */
@@ -146,6 +156,11 @@ public final class CrossLogAudit {
         HomeRound.Decision decision = findDecision(roundId);
         if (decision == null && isAheadOfHome(member, roundId)) {
             pendingCount++;
+            if (!pendingOutcomes.computeIfAbsent(roundId, _ -> applied).equals(applied)) {
+                report(
+                        Promise.ONE_OUTCOME,
+                        member.log().organizationId + " applied another outcome of round " + roundId + " than a peer");
+            }
         } else if (decision == null || !decision.summary().equals(applied)) {
             report(
                     Promise.ONE_OUTCOME,

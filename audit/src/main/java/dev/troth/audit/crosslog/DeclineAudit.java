@@ -28,8 +28,12 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
                 Objects.requireNonNull(decision.pledges().get(pledgeId)).committedKw() > 0;
         Long reportHeight = round.cancellationHeights.get(pledgeId);
         if (committed && reportHeight != null) {
-            long noticeHeight = Math.max(reportHeight, decision.height());
-            if (round.notices.stream().noneMatch(notice -> notice.height() == noticeHeight)) {
+            // A notice is timer work, which a busy block leaves to later ones.
+            long firstHeight = Math.max(reportHeight, decision.height());
+            long lastHeight = home.log().findTimerCompletionHeight(firstHeight);
+            if (lastHeight <= home.end().getHeight()
+                    && round.notices.stream()
+                            .noneMatch(notice -> notice.height() >= firstHeight && notice.height() <= lastHeight)) {
                 report("round " + roundId + " sent no notice for declined pledge " + pledgeId);
             }
         }

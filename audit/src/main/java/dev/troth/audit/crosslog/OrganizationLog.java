@@ -1,8 +1,10 @@
 package dev.troth.audit.crosslog;
 
 import dev.troth.core.actor.EffectResponses;
+import dev.troth.core.block.SealedBlock;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
@@ -13,10 +15,12 @@ import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The facts of one organization's log that the cross-log audit compares. */
@@ -46,6 +50,7 @@ public final class OrganizationLog {
 
         boolean changePending;
         boolean conditionLost;
+        boolean expired;
 
         @Nullable
         LocalPledge replaced;
@@ -73,8 +78,31 @@ public final class OrganizationLog {
     private final Map<String, Rules> rulesByRound = new HashMap<>();
     private final Map<String, ResourceCommitments> resources = new HashMap<>();
 
-    /** Takes the events of a replay, in order. */
-    public void addEvent(Event event) {
+    /** The heights of the blocks whose work bound left a due timer unfired. */
+    private final Set<Long> timerBacklogHeights = new HashSet<>();
+
+    /** Takes the blocks of a replay, in order. */
+    public void addBlock(SealedBlock block) {
+        addBlock(block, block.getOutput().events().list());
+    }
+
+    void addBlock(SealedBlock block, List<Event> events) {
+        events.forEach(this::addEvent);
+        if (block.getOutput().nextTimerMillis() <= block.getOutput().timeMillis()) {
+            timerBacklogHeights.add(block.getHeight());
+        }
+    }
+
+    /** Returns the height by which every timer that was due at {@code dueHeight} has fired. It may follow the last block. */
+    long findTimerCompletionHeight(long dueHeight) {
+        long height = dueHeight;
+        while (timerBacklogHeights.contains(height)) {
+            height++;
+        }
+        return height;
+    }
+
+    private void addEvent(Event event) {
         String actorId = event.getActorId();
         if (event.getOrganization().hasGenesis()) {
             organizationId = event.getOrganization().getGenesis().getOrganizationId();
@@ -130,6 +158,8 @@ public final class OrganizationLog {
             case RESOLVED -> resolvePledge(pledgeId, event.getResolved(), resourceId);
             case EFFECT_ISSUED -> issueEffect(pledgeId, event.getEffectIssued().getKw(), logged.getTimeMillis());
             case EFFECT_RESPONDED -> {
+                getPledge(pledgeId).expired |=
+                        event.getEffectResponded().getResponse() == EffectResponse.EFFECT_RESPONSE_EXPIRED;
                 if (EffectResponses.isCancelling(event.getEffectResponded().getResponse())) {
                     cancelPledge(pledgeId, resourceId, logged.getHeight());
                 }

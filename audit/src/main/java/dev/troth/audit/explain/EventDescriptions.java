@@ -96,7 +96,7 @@ public final class EventDescriptions {
                                 ? " by " + describeCaller(event.getDecided().getCancelledBy())
                                 : "");
             case APPLIED ->
-                "logged effects for " + listPledges(event.getApplied().getCommittedList()) + " and releases for "
+                "logged commitments for " + listPledges(event.getApplied().getCommittedList()) + " and releases for "
                         + listPledges(event.getApplied().getReleasedList());
             case ACTIVATED ->
                 "activated the deferred effects of "

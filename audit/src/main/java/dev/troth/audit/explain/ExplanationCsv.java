@@ -35,7 +35,9 @@ public final class ExplanationCsv {
                 "committed_kw",
                 "reason",
                 "applied_at",
-                "effect_response");
+                "effect_response",
+                "effect_state",
+                "condition_lost");
         for (PledgeExplanation pledge : explanation.getPledgesList()) {
             PledgeTerms terms = pledge.getTerms();
             printRow(
@@ -53,7 +55,9 @@ public final class ExplanationCsv {
                     pledge.getCommittedKw(),
                     pledge.getReason(),
                     formatTime(pledge.getAppliedAtMillis()),
-                    formatEnum(pledge.getEffectResponse()));
+                    formatEnum(pledge.getEffectResponse()),
+                    formatEnum(pledge.getEffectState()),
+                    pledge.getConditionLost());
         }
     }
 

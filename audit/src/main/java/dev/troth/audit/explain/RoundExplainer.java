@@ -40,11 +40,13 @@ public final class RoundExplainer {
         RoundExplainer explainer = new RoundExplainer();
         EventDescriptions descriptions =
                 new EventDescriptions(number -> explainer.getPledge(number).getId());
+        EffectEvidence evidence = new EffectEvidence(explainer::getPledge);
         String homeId = Identifiers.getOrganizationId(round.roundId());
         for (CertifiedEvent certified : round.events()) {
             Event event = certified.event();
             RoundEvent roundEvent = event.getRound();
             explainer.applyEvent(roundEvent, event.getTimeMillis());
+            evidence.applyEvent(certified);
             explainer.explanation.addTimeline(TimelineEntry.newBuilder()
                     .setSequence(event.getSequence())
                     .setTimeMillis(event.getTimeMillis())
@@ -55,6 +57,11 @@ public final class RoundExplainer {
                             roundEvent.hasCause() ? roundEvent.getCause().getSender() : homeId)
                     .setKind(roundEvent.getKindCase().name().toLowerCase(Locale.ROOT))
                     .setDescription(descriptions.describeEvent(roundEvent)));
+        }
+        for (int number = 1; number <= explainer.accepted.size(); number++) {
+            if (explainer.getPledge(number).getCommittedKw() > 0) {
+                evidence.explainEffect(number);
+            }
         }
         explainer.offers.forEach(explainer.explanation::addPledges);
         return explainer
@@ -84,6 +91,7 @@ public final class RoundExplainer {
             case EFFECT_REPORTED ->
                 getPledge(event.getEffectReported().getNumber())
                         .setEffectResponse(event.getEffectReported().getResponse());
+            case NOTICE_SENT -> explanation.setRemainingKw(event.getNoticeSent().getRemainingKw());
             default -> {}
         }
     }
@@ -127,13 +135,19 @@ public final class RoundExplainer {
                                 : "");
             case DISPOSITION_CONDITION_UNMET -> "its condition was false" + falseCondition;
             case DISPOSITION_CAPACITY_TAKEN ->
-                "its shared capacity was taken by " + String.join(", ", detail.getTakenByList());
+                detail.getTakenByCount() == 0
+                        ? "it no longer fit within its resource's limits"
+                        : "its shared capacity was taken by " + String.join(", ", detail.getTakenByList());
             case DISPOSITION_UNCONFIRMED -> "its shared capacity was not locked within the grace period";
             case DISPOSITION_WITHDRAWN -> Objects.requireNonNull(withdrawals.get(pledge.getId()));
             case DISPOSITION_ROUND_ABORTED ->
                 "the round " + EventDescriptions.describeOutcome(explanation.getOutcome())
                         + (falseCondition.isEmpty() ? "" : "; its condition was false" + falseCondition);
-            case DISPOSITION_SURPLUS -> "the round reached its cap with pledges earlier in the merit order";
+            case DISPOSITION_SURPLUS ->
+                "the pledges exceeded the round's cap, and confirmed ones met the target without it"
+                        + (pledge.getTerms().hasCondition()
+                                ? "; it was released by itself or with power that its condition rests on"
+                                : "");
             case DISPOSITION_DECLINED -> "it was declined before the decision";
             case DISPOSITION_UNSPECIFIED, UNRECOGNIZED ->
                 throw new InvariantViolation("the verified outcome gives pledge " + pledge.getId() + " no disposition");

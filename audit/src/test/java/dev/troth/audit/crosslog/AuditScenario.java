@@ -63,11 +63,15 @@ abstract class AuditScenario {
                     organization::readBlock,
                     lastHeight,
                     new MemoryStateStore(),
-                    block -> block.getOutput().events().list().forEach(logged -> {
-                        Event.Builder event = logged.toBuilder();
-                        faults.getOrDefault(id, _ -> {}).accept(event);
-                        log.addEvent(event.build());
-                    }));
+                    block -> log.addBlock(
+                            block,
+                            block.getOutput().events().list().stream()
+                                    .map(logged -> {
+                                        Event.Builder event = logged.toBuilder();
+                                        faults.getOrDefault(id, _ -> {}).accept(event);
+                                        return event.build();
+                                    })
+                                    .toList()));
             audit.addLog(log, result.chainState(), otherArchives.getOrDefault(id, organization::readBlock));
         }
         return audit.check(history.getFederation());

@@ -18,7 +18,7 @@ class CrossLogAuditTest extends AuditScenario {
 
     @Test
     void provesACorrectHistory() throws Exception {
-        assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(4, 5, 0, List.of(), List.of()));
+        assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(4, 5, 0, 0, List.of(), List.of()));
     }
 
     @Test

@@ -37,7 +37,7 @@ class DeclineAuditTest extends AuditScenario {
                                 event.getEscrow().getResolved().getDisposition(),
                                 event.getEscrow().getNoticeIssued().getReason()))));
 
-        assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(12, 17, 0, List.of(), List.of()));
+        assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(12, 14, 3, 0, List.of(), List.of()));
         assertThat(observed)
                 .containsAll(EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY))
                 .containsAll(EnumSet.complementOf(EnumSet.of(NoticeReason.UNRECOGNIZED)))

@@ -36,6 +36,9 @@ final class BundleText {
         RoundTerms terms = explanation.getTerms();
         out.println(summarize(round));
         out.println("target " + Quantities.formatPower(terms.getTargetKw()) + ", " + Text.formatTerms(terms));
+        if (explanation.hasRemainingKw()) {
+            out.println("remaining " + Quantities.formatPower(explanation.getRemainingKw()));
+        }
 
         Table timeline = new Table("EVENT", "TIME", "HEIGHT", "KEY EPOCH", "ORGANIZATION", "DESCRIPTION");
         for (TimelineEntry entry : explanation.getTimelineList()) {
@@ -50,7 +53,7 @@ final class BundleText {
         out.println();
         timeline.print(out);
 
-        Table pledges = new Table("PLEDGE", "RESOURCE", "KW", "COMMITTED KW", "RESULT", "REASON");
+        Table pledges = new Table("PLEDGE", "RESOURCE", "KW", "COMMITTED KW", "RESULT", "EFFECT", "REASON");
         for (PledgeExplanation pledge : explanation.getPledgesList()) {
             pledges.addRow(
                     pledge.getId(),
@@ -58,6 +61,7 @@ final class BundleText {
                     pledge.getTerms().getKw(),
                     pledge.getCommittedKw(),
                     formatEnum(pledge.hasRefusal() ? pledge.getRefusal().getCode() : pledge.getDisposition()),
+                    formatEnum(pledge.getEffectState()),
                     pledge.getReason());
         }
         out.println();

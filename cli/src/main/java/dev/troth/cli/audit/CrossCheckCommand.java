@@ -20,11 +20,12 @@ final class CrossCheckCommand extends ReplayingCommand {
         CrossLogAudit audit = new CrossLogAudit();
         for (BlockArchive archive : openArchives(null)) {
             OrganizationLog log = new OrganizationLog();
-            ArchiveReplay.Result result = replayArchive(
-                    archive, block -> block.getOutput().events().list().forEach(log::addEvent));
+            ArchiveReplay.Result result = replayArchive(archive, log::addBlock);
             audit.addLog(log, result.chainState(), archive::read);
         }
         CrossLogAudit.Report report = audit.check(federation.readFederation());
+        audit.listUnissuedEffects()
+                .forEach(description -> getOut().println("NOT_ISSUED: " + Text.sanitize(description)));
         report.violations()
                 .forEach(violation ->
                         getOut().println(violation.promise() + ": " + Text.sanitize(violation.description())));
@@ -37,7 +38,8 @@ final class CrossCheckCommand extends ReplayingCommand {
                     + String.join(", ", report.missingOrganizationIds()));
         }
         getOut().println("VALID: " + report.decidedRoundCount() + " decided rounds and " + report.effectCount()
-                + " effects agree in all logs; " + report.pendingCount()
+                + " effects agree in all logs; " + report.unissuedCount()
+                + " more effects were committed and not issued; " + report.pendingCount()
                 + " outcomes were in flight when an archive ended");
     }
 }

@@ -38,12 +38,8 @@ record CrossLogCheck(RunContext context, Federation federation) {
         LongFunction<ArchivedBlock> readBlock = height -> blocks.get((int) height - 1);
         OrganizationLog facts = new OrganizationLog();
         try {
-            ArchiveReplay.Result result = ArchiveReplay.replay(
-                    federation,
-                    readBlock,
-                    blocks.size(),
-                    new MemoryStateStore(),
-                    block -> block.getOutput().events().list().forEach(facts::addEvent));
+            ArchiveReplay.Result result =
+                    ArchiveReplay.replay(federation, readBlock, blocks.size(), new MemoryStateStore(), facts::addBlock);
             audit.addLog(facts, result.chainState(), readBlock);
         } catch (VerificationException e) {
             throw context.createFailure("the archive of " + log.organizationId() + " does not replay", e);

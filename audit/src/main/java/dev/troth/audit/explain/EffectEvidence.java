@@ -1,0 +1,196 @@
+package dev.troth.audit.explain;
+
+import static dev.troth.proto.EffectState.EFFECT_STATE_ISSUED;
+import static dev.troth.proto.EffectState.EFFECT_STATE_NOT_ISSUED;
+import static dev.troth.proto.EffectState.EFFECT_STATE_UNKNOWN;
+
+import dev.troth.audit.PledgeOutcome;
+import dev.troth.audit.bundle.VerifiedRound.CertifiedEvent;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
+import dev.troth.proto.Applied;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.EffectReport;
+import dev.troth.proto.EffectState;
+import dev.troth.proto.PledgeExplanation;
+import dev.troth.proto.RoundEvent;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntFunction;
+
+/**
+ * Derives from a round's log whether each committed pledge's effect was issued. An owner's messages arrive in the order of
+ * its own log, so a decline that precedes its Applied or Activated also preceded the effect.
+ */
+final class EffectEvidence {
+    private enum Finding {
+        ISSUED(EFFECT_STATE_ISSUED, ""),
+        EXPIRED(EFFECT_STATE_NOT_ISSUED, "; its effect expired, and was never issued"),
+        CANCELLED(EFFECT_STATE_NOT_ISSUED, "; its effect was never issued"),
+        MAY_HAVE_EXPIRED(EFFECT_STATE_UNKNOWN, "; its effect was due after the window, and may have expired"),
+        UNKNOWN(EFFECT_STATE_UNKNOWN, "; the log does not show whether its effect was issued");
+
+        private final EffectState state;
+        private final String text;
+
+        Finding(EffectState state, String text) {
+            this.state = state;
+            this.text = text;
+        }
+    }
+
+    private final IntFunction<PledgeExplanation.Builder> getPledge;
+
+    // The map and the bit sets are indexed by pledge number.
+    private final Map<Integer, Finding> findings = new HashMap<>();
+    private final BitSet deferred = new BitSet();
+    private final BitSet activated = new BitSet();
+    private final BitSet declined = new BitSet();
+    private final BitSet lost = new BitSet();
+
+    /** The effects that their owner may have withheld for a cause that the home learns only afterward. */
+    private final BitSet possiblyWithheld = new BitSet();
+
+    private final Set<String> refusedChangePledgeIds = new HashSet<>();
+    private final Set<String> decliningOrganizationIds = new HashSet<>();
+    private Rules roundRules = Rules.VERSION_1;
+    private long windowEndMillis;
+    private boolean settled;
+
+    EffectEvidence(IntFunction<PledgeExplanation.Builder> getPledge) {
+        this.getPledge = getPledge;
+    }
+
+    void applyEvent(CertifiedEvent certified) {
+        RoundEvent event = certified.event().getRound();
+        BlockHeader ownerHeader = certified.causeHeader();
+        switch (event.getKindCase()) {
+            case OPENED -> {
+                roundRules = Rules.decode(event.getOpened().getRulesVersion());
+                windowEndMillis = event.getOpened().getTerms().getWindow().getEndMillis();
+            }
+            case OFFER_ANSWERED -> {
+                String replacedId =
+                        event.getOfferAnswered().getOffer().getTerms().getReplaces();
+                if (event.getOfferAnswered().hasRefusal() && !replacedId.isEmpty()) {
+                    recordRefusedChange(replacedId, ownerHeader.getOrganizationId());
+                }
+            }
+            case WITHDRAW_ANSWERED -> {
+                if (event.getWithdrawAnswered().hasRefusal()) {
+                    recordRefusedChange(
+                            getPledge
+                                    .apply(event.getWithdrawAnswered().getNumber())
+                                    .getId(),
+                            ownerHeader.getOrganizationId());
+                }
+            }
+            case DECIDED ->
+                PledgeOutcome.listAll(event.getDecided().getDispositions())
+                        .forEach(outcome ->
+                                deferred.set(outcome.number(), outcome.detail().getDeferred()));
+            case APPLIED -> recordApplied(event.getApplied(), ownerHeader);
+            case ACTIVATED -> event.getActivated().getNumbersList().forEach(activated::set);
+            case ACTIVATION_APPLIED ->
+                event.getActivationApplied().getNumbersList().forEach(number -> {
+                    recordDueEffect(number, ownerHeader);
+                    // Activated has no time, so only the report that accompanies it shows an expiry.
+                    if (ownerHeader.getTimeMillis() >= windowEndMillis) {
+                        possiblyWithheld.set(number);
+                    }
+                });
+            case EFFECT_REPORTED -> recordReport(event.getEffectReported(), ownerHeader.getOrganizationId());
+            case NOTICE_SENT ->
+                event.getNoticeSent().getLostNumbersList().forEach(number -> {
+                    lost.set(number);
+                    if (deferred.get(number) && !activated.get(number)) {
+                        findings.putIfAbsent(number, Finding.CANCELLED);
+                    }
+                });
+            case SETTLED -> settled = true;
+            default -> {}
+        }
+    }
+
+    /** Completes the explanation of the committed pledge {@code number}, after the last event. */
+    void explainEffect(int number) {
+        Finding finding = findings.getOrDefault(number, Finding.UNKNOWN);
+        if (finding == Finding.ISSUED
+                && possiblyWithheld.get(number)
+                && (declined.get(number) || lost.get(number) || !settled)) {
+            finding = Finding.UNKNOWN;
+        }
+        PledgeExplanation.Builder pledge = getPledge.apply(number);
+        pledge.setEffectState(finding.state)
+                .setConditionLost(lost.get(number))
+                .setReason(pledge.getReason()
+                        + (lost.get(number) ? "; it then lost its condition" : "")
+                        + (declined.get(number) ? "; it was reported as declined" : "")
+                        + finding.text);
+    }
+
+    private void recordApplied(Applied applied, BlockHeader ownerHeader) {
+        // An effect expires by the rules of its owner's block, which lie between those of the round and of ownerHeader.
+        boolean mayExpire = applied.getTimeMillis() >= windowEndMillis
+                && getRules(ownerHeader).has(Feature.EFFECT_NOTICES);
+        boolean isCertain =
+                roundRules.has(Feature.EFFECT_NOTICES) || ownerHeader.getTimeMillis() == applied.getTimeMillis();
+        for (int number : applied.getCommittedList()) {
+            if (deferred.get(number)) {
+                continue;
+            }
+            if (mayExpire) {
+                findings.putIfAbsent(number, isCertain ? Finding.EXPIRED : Finding.MAY_HAVE_EXPIRED);
+            } else {
+                recordDueEffect(number, ownerHeader);
+            }
+        }
+    }
+
+    private void recordDueEffect(int number, BlockHeader ownerHeader) {
+        findings.putIfAbsent(number, Finding.ISSUED);
+        PledgeExplanation.Builder pledge = getPledge.apply(number);
+        Rules ownerRules = getRules(ownerHeader);
+        boolean mayBeDeclined =
+                ownerRules.has(Feature.DECLINES_WHILE_PENDING) && refusedChangePledgeIds.contains(pledge.getId());
+        boolean mayLackCondition = ownerRules.has(Feature.CHECKED_EFFECTS)
+                && pledge.getTerms().hasCondition()
+                && decliningOrganizationIds.contains(ownerHeader.getOrganizationId());
+        possiblyWithheld.set(number, mayBeDeclined || mayLackCondition);
+    }
+
+    private void recordReport(EffectReport report, String ownerId) {
+        int number = report.getNumber();
+        switch (report.getResponse()) {
+            case EFFECT_RESPONSE_ACKNOWLEDGED -> {
+                findings.put(number, Finding.ISSUED);
+                possiblyWithheld.clear(number);
+            }
+            case EFFECT_RESPONSE_EXPIRED -> findings.put(number, Finding.EXPIRED);
+            case EFFECT_RESPONSE_DECLINED -> {
+                declined.set(number);
+                decliningOrganizationIds.add(ownerId);
+                // The owner does not answer the Activate of a version 1 round, so the order of the two is unknown.
+                if (!activated.get(number) || roundRules.has(Feature.ANNOUNCED_DECLINES)) {
+                    findings.putIfAbsent(number, Finding.CANCELLED);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    /** The owner may hold back the report of a decline until it has the answer to its change. */
+    private void recordRefusedChange(String pledgeId, String ownerId) {
+        refusedChangePledgeIds.add(pledgeId);
+        decliningOrganizationIds.add(ownerId);
+    }
+
+    /** A participant may run newer rules than this release. */
+    private static Rules getRules(BlockHeader header) {
+        return Objects.requireNonNullElse(Rules.find(header.getRulesVersion()), Rules.NEWEST);
+    }
+}

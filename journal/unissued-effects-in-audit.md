@@ -1,0 +1,33 @@
+# The audit showed effects that were never issued as executed
+
+## Found
+
+A model that tested the audit paused an organization past a delivery window. `explain` gave a deferred pledge that had lost its condition the
+same row as a dispatched one. In a version 1 round, an upgraded participant's expired effect appeared as logged, and `cross-check` counted it.
+
+## Cause
+
+Both tools took a commitment for an effect. `explain` ignored notices and activations, and `cross-check` counted every commitment that was
+not a violation.
+
+## Fix
+
+- `cross-check` counts only issued effects, and lists the others with their cause. Of the 17 effects that it counted in the version 2
+  fixture, 3 had never been issued.
+- `explain` gives each committed pledge an `effect_state` and `condition_lost`, and the round its `remaining_kw`.
+
+A bundle has no event for an issued effect, so `EffectEvidence` derives it from the order of the owner's messages. An expiry in a version 1
+round may have no message at all. It follows from the time in `Applied` and the rules version of the owner's header that certifies it. That header
+can be of a later block than the message, so the expiry is certain only if the two times are equal.
+
+The state is `UNKNOWN` where the bundle cannot decide: that case, a deferred effect of a version 1 round, whose activation has no answer, and an
+effect that a version 3 owner may have withheld because of its own declines.
+
+## Test
+
+`ExplanationAccuracyTest.statesWhichEffectsWereIssued` compares both tools with the owners' logs in ten scripted histories, which cover each
+rules version and mixed ones. No random histories were run.
+
+## Cost
+
+The CSV has two more columns at its end, the text one more, and the last line of `cross-check` one more number.
