@@ -33,7 +33,7 @@ final class BacklogReader {
 
     /**
      * Passes {@code callback}, on the disk executor, the slice whose first batch contains {@code sequence}. It is empty if
-     * the message is acknowledged, or its block is damaged and not yet repaired. A cancelled read calls nothing, so a peer
+     * the message is acknowledged, or its block is damaged and not yet repaired. A cancelled read ends early, so a peer
      * that keeps replacing its subscription builds no queue of reads.
      */
     void readSlice(
@@ -43,18 +43,18 @@ final class BacklogReader {
             Consumer<Optional<SliceBuilder.EncodedSlice>> callback) {
         diskExecutor.execute(() -> {
             if (!isCancelled.getAsBoolean()) {
-                callback.accept(buildSlice(receiver, sequence));
+                callback.accept(buildSlice(receiver, sequence, isCancelled));
             }
         });
     }
 
-    private Optional<SliceBuilder.EncodedSlice> buildSlice(String receiver, long sequence) {
+    private Optional<SliceBuilder.EncodedSlice> buildSlice(String receiver, long sequence, BooleanSupplier isCancelled) {
         List<StreamIndex.Entry> entries = index.findEntries(receiver, sequence, SliceBuilder.MAX_BATCH_COUNT);
         // Read after the index, which is updated after the state, so that it knows every epoch that ends in the
         // entries.
         var slice = new SliceBuilder(Objects.requireNonNull(context.getChainState()));
         try {
-            for (int position = 0; position < entries.size(); position++) {
+            for (int position = 0; position < entries.size() && !isCancelled.getAsBoolean(); position++) {
                 long height = entries.get(position).height();
                 ArchivedBlock block = history.readBlock(height);
                 if (!slice.add(height, findBatch(block, height, receiver)) || position == entries.size() - 1) {

@@ -5,6 +5,9 @@ record LinkSettings(int organizationCount) {
     /** How often a receiver renews a subscription. */
     static final long RENEWAL_INTERVAL_MILLIS = 2_000;
 
+    /** No timeout for silence grows beyond this, after which the network closes a connection anyway. */
+    static final long MAX_SILENCE_MILLIS = 30_000;
+
     /** How long a sender delays nothing after a request to flush. It covers a serving replica that is a few blocks behind. */
     static final long FLUSH_DURATION_NANOS = 100_000_000;
 

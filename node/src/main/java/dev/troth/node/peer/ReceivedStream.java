@@ -82,6 +82,11 @@ final class ReceivedStream {
                 && bytesPerSecond <= MAX_STANDBY_BYTES_PER_SECOND;
     }
 
+    /** Returns whether the last heartbeat of {@code subscription} reported messages that have not arrived. */
+    boolean hasBacklog(Subscription subscription) {
+        return subscription.heartbeat.getSentCount() > cursor.getReceivedCount();
+    }
+
     void onTick(long elapsedMillis) {
         bytesPerSecond -= bytesPerSecond * elapsedMillis / 1_000;
         routes.onTick(elapsedMillis);
@@ -107,15 +112,29 @@ final class ReceivedStream {
 
     void onResponse(ReplicaLink link, StreamResponse response) {
         Subscription subscription = routes.findSubscription(link);
-        if (subscription == null || subscription.id != response.getSubscriptionId()) {
+        boolean isFragment = response.hasFragment() || response.hasEncryptedFragment();
+        if (response.hasHeartbeat()) {
+            link.onHeartbeat();
+        }
+        if (subscription != null && response.getKindCase() == StreamResponse.KindCase.KIND_NOT_SET) {
+            routes.onBytesReceived(subscription, false);
             return;
+        }
+        if (subscription == null || subscription.id != response.getSubscriptionId()) {
+            if (isFragment) {
+                link.onFragmentDiscarded(response.getSerializedSize());
+            }
+            return;
+        }
+        if (isFragment || subscription.awaitingFrame) {
+            routes.onBytesReceived(subscription, true);
         }
         subscription.silentMillis = 0;
         try {
             if (response.hasHeartbeat()) {
                 verifySlices(subscription);
                 onHeartbeat(subscription, response.getHeartbeat());
-            } else if (response.hasFragment() || response.hasEncryptedFragment()) {
+            } else if (isFragment) {
                 onFragment(subscription, subscription.readFragment(response));
             }
         } catch (VerificationException exception) {
@@ -176,6 +195,9 @@ final class ReceivedStream {
             subscription.awaitingAnswer = false;
             subscription.unansweredMillis = 0;
         }
+        if (!subscription.hasHeartbeat()) {
+            subscription.firstAnswerMillis = subscription.unproductiveMillis;
+        }
         // The first answer may have waited for a TLS handshake.
         if (subscription.heartbeatCount++ > 0
                 && heartbeat.hasRequestNanos()
@@ -187,6 +209,7 @@ final class ReceivedStream {
             sustainedRoundTripMillis = Math.min(previousMillis, roundTripMillis);
             clockSkewMillis = heartbeat.getWallMillis() + roundTripMillis / 2 - environment.getWallMillis();
             measured = true;
+            subscription.firstAnswerMillis = 0;
         }
         // Each request is answered by a heartbeat, so only the periodic ones may cause another. The earlier cursor
         // keeps a replica that trails another route by milliseconds from being disputed.
@@ -197,6 +220,7 @@ final class ReceivedStream {
         }
         subscription.heartbeatCursor = cursor.getReceivedCount();
         routes.onHeartbeat(subscription);
+        extendWindows();
     }
 
     private void onFragment(Subscription subscription, SliceFragment fragment) throws VerificationException {
@@ -344,7 +368,7 @@ final class ReceivedStream {
     private long getFreeBytes(Subscription subscription) {
         long partialBytes = subscription.equals(routes.getActive()) ? 0 : subscription.getPartialBytes();
         long freeBytes = context.getSettings().getWindowBytes() - receiver.getQueuedBytes(sender) - partialBytes;
-        return Math.clamp(freeBytes, 0, getWindowBytes(subscription));
+        return Math.clamp(Math.min(freeBytes, routes.getAllowedBytes(subscription)), 0, getWindowBytes(subscription));
     }
 
     /** The windows of all streams through one proxy must fit in the 16 MiB that it queues for the leader. */

@@ -17,6 +17,7 @@ final class RelayedStream implements StreamSession, Connection.Listener {
 
     private final Connection downstream;
     private final String sender;
+    private final PartialFrameDetector partialFrames = new PartialFrameDetector();
     private final Connection upstream;
 
     RelayedStream(Network network, Connection downstream, String sender, Member replica) {
@@ -33,6 +34,13 @@ final class RelayedStream implements StreamSession, Connection.Listener {
     }
 
     @Override
+    public void onTick() {
+        if (partialFrames.pollProgress(upstream)) {
+            onFrame(upstream, ByteString.EMPTY);
+        }
+    }
+
+    @Override
     public void close() {
         upstream.close();
     }
@@ -40,6 +48,7 @@ final class RelayedStream implements StreamSession, Connection.Listener {
     /** The envelope keeps the sender from speaking for the relay's own stream, which shares the connection. */
     @Override
     public void onFrame(Connection connection, ByteString frame) {
+        partialFrames.onFrame(connection);
         if (downstream.getQueuedBytes() + frame.size() > MAX_QUEUED_BYTES) {
             connection.close();
             return;

@@ -18,12 +18,17 @@ final class ReplicaLink {
 
     private static final long MAX_QUEUED_REQUEST_BYTES = 1 << 20;
 
+    /** A cancellation cannot recall what the sender has queued. Closing the connection does. */
+    private static final long MAX_DISCARDED_BYTES = 64 << 10;
+
     private final StreamReceiver receiver;
     private final String organizationId;
     private final Member member;
     private final @Nullable String proxyId;
     private @Nullable OpenConnection current;
     private long retryDelayMillis;
+    /** Doubles after each timeout, and follows the duration of each answer back down. */
+    private long silenceTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
 
     ReplicaLink(StreamReceiver receiver, String organizationId, Member member, @Nullable String proxyId) {
         this.receiver = receiver;
@@ -71,15 +76,50 @@ final class ReplicaLink {
         current.awaitingAnswer |= !request.getCancel() && request.getSender().equals(organizationId);
     }
 
-    void onTick(long elapsedMillis) {
-        retryDelayMillis -= elapsedMillis;
-        // Until the connection is open, the network's connect timeout applies.
-        if (current != null && current.opened && current.awaitingAnswer) {
-            current.silentMillis += elapsedMillis;
-            if (current.silentMillis > SILENCE_TIMEOUT_MILLIS) {
+    /** Counts a fragment of a cancelled subscription. */
+    void onFragmentDiscarded(int byteCount) {
+        if (current != null) {
+            current.discardedBytes += byteCount;
+            if (current.discardedBytes > MAX_DISCARDED_BYTES) {
                 close();
             }
         }
+    }
+
+    /** {@code marginMillis} extends the timeout for silence. */
+    void onTick(long elapsedMillis, long marginMillis) {
+        retryDelayMillis -= elapsedMillis;
+        OpenConnection open = current;
+        // Until the connection is open, the network's connect timeout applies.
+        if (open == null || !open.opened) {
+            return;
+        }
+        // Frames without a heartbeat between them show a full queue, in which every subscription of the link waits.
+        boolean isSaturated = open.receivedFrame
+                && open.heartbeatAgeMillis > receiver.getContext().getSettings().getHeartbeatIntervalMillis() + elapsedMillis;
+        open.receivedFrame = false;
+        open.heartbeatAgeMillis += elapsedMillis;
+        if (open.partialFrames.pollProgress(open.connection) || isSaturated) {
+            open.silentMillis = 0;
+            receiver.onLinkProgress(this);
+        } else if (open.awaitingAnswer) {
+            open.silentMillis += elapsedMillis;
+            if (open.silentMillis > silenceTimeoutMillis + marginMillis) {
+                setSilenceTimeout(2 * silenceTimeoutMillis);
+                close();
+            }
+        }
+    }
+
+    /** Call it for each heartbeat on this link, relayed or not. */
+    void onHeartbeat() {
+        if (current != null) {
+            current.heartbeatAgeMillis = 0;
+        }
+    }
+
+    private void setSilenceTimeout(long millis) {
+        silenceTimeoutMillis = Math.clamp(millis, SILENCE_TIMEOUT_MILLIS, LinkSettings.MAX_SILENCE_MILLIS);
     }
 
     /** Closes the connection and ends the subscriptions that use it. */
@@ -96,9 +136,14 @@ final class ReplicaLink {
     /** Ignores the events that arrive after the link has replaced it. */
     private final class OpenConnection implements FrameListener.Handler<StreamResponse> {
         final Connection connection;
+        final PartialFrameDetector partialFrames = new PartialFrameDetector();
         boolean opened;
         boolean awaitingAnswer;
         long silentMillis;
+        long heartbeatAgeMillis;
+        long discardedBytes;
+        /** Whether a frame has arrived since the last tick. */
+        boolean receivedFrame;
 
         OpenConnection() {
             var listener = new FrameListener<>(
@@ -115,9 +160,19 @@ final class ReplicaLink {
 
         @Override
         public void onMessage(StreamResponse response) {
-            if (equals(current)) {
-                awaitingAnswer = false;
-                silentMillis = 0;
+            if (!equals(current)) {
+                return;
+            }
+            if (awaitingAnswer) {
+                setSilenceTimeout(2 * silentMillis);
+            }
+            awaitingAnswer = false;
+            silentMillis = 0;
+            receivedFrame = true;
+            partialFrames.onFrame(connection);
+            if (response.getKindCase() == StreamResponse.KindCase.KIND_NOT_SET) {
+                receiver.onLinkProgress(ReplicaLink.this);
+            } else {
                 receiver.onResponse(ReplicaLink.this, response);
             }
         }

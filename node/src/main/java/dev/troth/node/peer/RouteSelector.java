@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * a current replica becomes active, and those of the same or a worse {@link RouteKind} are cancelled. The old subscription
  * stays in that race, so a false suspicion costs only duplicate slices. Better kinds are probed until one works.
  *
+ * <p>A slow route is not a failed one. Any received byte is progress, and only the active subscription fetches a backlog,
+ * because the routes may share one narrow link. In case they do not, a congested stream tries a standby at growing intervals.
+ *
  * <p>A light stream over a long distance also has a standby: a second subscription that delivers the same slices, if
  * possible through a proxy. A lost packet, a slow link of this replica or a pause of the sender's then delays nothing.
  *
@@ -30,10 +33,15 @@ final class RouteSelector {
     private static final long PROBE_INTERVAL_MILLIS = 400;
     /** For a standby or a relay. It covers two hops and the relay's TLS handshake with the sender, on slow links too. */
     private static final long CONNECT_TIMEOUT_MILLIS = 2_000;
-    /** A relay can forge heartbeats and withhold slices, so one that delivers nothing for this long is replaced. */
-    private static final long RELAY_TIMEOUT_MILLIS = 3_000;
-    /** A large slice extends that timeout for as long as it arrives at this rate. */
-    private static final long MIN_RELAY_BYTES_PER_MILLI = 250;
+    /** Every fourth attempt to relay waits twice as long, every sixteenth four times, and so on up to this power of two. */
+    private static final int MAX_CONNECT_BACKOFF_EXPONENT = 3;
+    /** Lets a light stream change its route without another round trip, and repeats little of a backlog. */
+    private static final long PROBE_BYTES = 16 << 10;
+    /** On a congested route, a standby stays only while it is the first to deliver a slice this often. */
+    private static final long STANDBY_TRIAL_MILLIS = 1_000;
+
+    private static final long MIN_TRIAL_INTERVAL_MILLIS = 2_000;
+    private static final long MAX_TRIAL_INTERVAL_MILLIS = 60_000;
     /** Longer than a switch to another replica of the sender, which should not show in the status. */
     private static final long UNKNOWN_DELAY_MILLIS = 1_000;
 
@@ -55,6 +63,9 @@ final class RouteSelector {
     private final List<Subscription> subscriptions = new ArrayList<>();
     private final SenderLinks links;
     private final Map<String, Integer> attemptCountsByProxy = new HashMap<>();
+    private final Map<ReplicaLink, Integer> attemptCountsByRelay = new HashMap<>();
+    private final CongestionEstimator congestion = new CongestionEstimator();
+    private final StallDetector stalls = new StallDetector();
     private @Nullable Subscription active;
     private @Nullable Subscription standby;
     private @Nullable Subscription lastWorking;
@@ -65,7 +76,9 @@ final class RouteSelector {
     private long proxiedMillis;
     private long proxyProbeDelayMillis;
     private long relayProbeDelayMillis;
-    private int nextReplicaIndex;
+    private long congestedMillis;
+    /** Whether the active route has had a heartbeat since the last tick. */
+    private boolean receivedHeartbeat;
 
     RouteSelector(StreamReceiver receiver, ReceivedStream stream, String sender) {
         this.receiver = receiver;
@@ -83,7 +96,8 @@ final class RouteSelector {
     }
 
     void onTick(long elapsedMillis) {
-        links.onTick(elapsedMillis);
+        links.onTick(elapsedMillis, congestion.getMarginMillis());
+        measureProgress(elapsedMillis);
         for (Subscription subscription : List.copyOf(subscriptions)) {
             subscription.onTick(elapsedMillis);
             if (subscription.relayed && !subscription.equals(active) && isOverdue(subscription)) {
@@ -106,6 +120,44 @@ final class RouteSelector {
         }
     }
 
+    private void measureProgress(long elapsedMillis) {
+        if (active != null) {
+            if (receivedHeartbeat && !active.isTransferring()) {
+                congestion.onIdle();
+            }
+            boolean isWaiting = !active.relayed
+                    && stream.hasBacklog(active)
+                    && active.limitBytes > active.receivedBytes
+                    && !active.awaitingFrame;
+            // Data follows the answer that opens the window, so the wait for an answer is no stall.
+            active.stalledMillis = isWaiting ? active.stalledMillis + (active.awaitingAnswer ? 0 : elapsedMillis) : 0;
+            stalls.onTick(active);
+        }
+        receivedHeartbeat = false;
+        congestedMillis = congestion.isCongested() ? congestedMillis + elapsedMillis : 0;
+    }
+
+    /** Call it before a fragment of {@code subscription} is processed, and while the bytes before a frame arrive. */
+    void onBytesReceived(Subscription subscription, boolean completesFrame) {
+        if (subscription.equals(active) && subscription.isTransferring()) {
+            congestion.onTransferProgress(subscription.silentMillis);
+        }
+        subscription.silentMillis = 0;
+        subscription.awaitingFrame = !completesFrame;
+        if (!completesFrame) {
+            subscription.unansweredMillis = 0;
+        }
+    }
+
+    /** Returns how many more bytes {@code subscription} may fetch in its present role. */
+    long getAllowedBytes(Subscription subscription) {
+        if (subscription.equals(active) || subscription.equals(standby)) {
+            return Long.MAX_VALUE;
+        }
+        boolean mayHaveBacklog = congestion.isCongested() || unhealthyMillis >= UNREACHABLE_DELAY_MILLIS;
+        return mayHaveBacklog ? 0 : PROBE_BYTES - subscription.receivedBytes;
+    }
+
     /** Call it after {@code subscription} has taken a heartbeat. */
     void onHeartbeat(Subscription subscription) {
         // A slice before the heartbeat may have removed this route's replica from the key set. As the active route, an
@@ -113,12 +165,24 @@ final class RouteSelector {
         if (!subscriptions.contains(subscription)) {
             return;
         }
+        if (subscription.equals(active)) {
+            receivedHeartbeat = true;
+            if (!stream.hasBacklog(subscription)) {
+                stalls.onBacklogDrained();
+            }
+        } else if (stalls.hasFailed(subscription) && unhealthyMillis < RELAY_DELAY_MILLIS) {
+            return;
+        }
         if (!isWorking(subscription)) {
+            // While no replica is current, one that has certified messages still delivers them.
+            if (stream.hasBacklog(subscription) && !isHealthy() && !isFetching()) {
+                activateRoute(subscription);
+            }
             probeDirectRoutes();
             return;
         }
-        if (active == null || !isHealthy() || (active.relayed && isOverdue(active))) {
-            active = subscription;
+        if (active == null || !isHealthy() || stalls.isStalled(active) || (active.relayed && isOverdue(active))) {
+            activateRoute(subscription);
         } else if (subscription.isPreferredTo(active) && !subscription.awaitingAnswer) {
             // A new route that answers promptly shows that the sender's replica failed, and not this replica's links,
             // unless those were interrupted just before.
@@ -129,12 +193,13 @@ final class RouteSelector {
                 standby = active;
                 standbyHoldMillis = PROXY_HOLD_MILLIS;
             }
-            active = subscription;
+            activateRoute(subscription);
         }
         lastWorking = active;
         unhealthyMillis = 0;
         if (subscription.equals(active)
                 && subscriptions.size() > 1
+                && !stalls.isStalled(subscription)
                 && !(subscription.relayed && isOverdue(subscription))) {
             subscriptions.stream()
                     .filter(other -> !other.equals(subscription) && !other.equals(standby))
@@ -142,6 +207,33 @@ final class RouteSelector {
                     .toList()
                     .forEach(this::cancel);
         }
+    }
+
+    /** Returns whether the active route, current or not, has a backlog and has not yet had its time to deliver it. */
+    private boolean isFetching() {
+        return active != null
+                && stream.hasBacklog(active)
+                && !isSilent(active)
+                && ((active.isTransferring() && !active.relayed) || !isOverdue(active));
+    }
+
+    private void activateRoute(Subscription subscription) {
+        if (subscription.equals(active)) {
+            return;
+        }
+        if (active != null && (active.isTransferring() || stream.hasBacklog(active))) {
+            if (isSilent(active)) {
+                congestion.onTransferAbandoned();
+            } else if (stalls.isStalled(active) || isOverdue(active)) {
+                stalls.doubleTimeouts();
+            }
+            if (!active.heartbeat.getCurrent()) {
+                stalls.recordFailure(active);
+            }
+        }
+        active = subscription;
+        subscription.unproductiveMillis = 0;
+        subscription.stalledMillis = 0;
     }
 
     /** Ends a subscription that delivered unusable data. A relay's link stays, because it carries other streams. */
@@ -206,6 +298,10 @@ final class RouteSelector {
         return active != null && !active.relayed && isHealthy() ? active.link : null;
     }
 
+    List<ReplicaLink> listDirectLinks() {
+        return links.listDirectLinks();
+    }
+
     private boolean isHealthy() {
         return active != null && isWorking(active);
     }
@@ -216,15 +312,16 @@ final class RouteSelector {
 
     /** A route that delivers heartbeats but loses requests counts too, because its window and its renewal will run out. */
     private boolean isSilent(Subscription subscription) {
-        long timeoutMillis = receiver.getContext().getSettings().getHeartbeatIntervalMillis() + SILENCE_MARGIN_MILLIS;
-        long roundTripMillis = stream.getRoundTripMillis();
+        long timeoutMillis = receiver.getContext().getSettings().getHeartbeatIntervalMillis() + SILENCE_MARGIN_MILLIS + congestion.getMarginMillis();
+        long roundTripMillis = Math.max(stream.getRoundTripMillis(), subscription.firstAnswerMillis);
         return subscription.silentMillis > timeoutMillis + Math.min(roundTripMillis, SILENCE_MARGIN_MILLIS)
                 || subscription.unansweredMillis > timeoutMillis + 2 * roundTripMillis;
     }
 
-    private static boolean isOverdue(Subscription subscription) {
-        return subscription.unproductiveMillis
-                > RELAY_TIMEOUT_MILLIS + subscription.getPartialBytes() / MIN_RELAY_BYTES_PER_MILLI;
+    private boolean isOverdue(Subscription subscription) {
+        return subscription.hasHeartbeat()
+                ? stalls.isRelayOverdue(subscription, subscription.firstAnswerMillis + congestion.getMarginMillis())
+                : subscription.unproductiveMillis >= subscription.connectTimeoutMillis;
     }
 
     /** A request that goes unanswered makes the link replace its connection, so a silent one gets it early. */
@@ -236,6 +333,7 @@ final class RouteSelector {
     private boolean hasRoute(RouteKind kind) {
         return active != null
                 && active.getKind().compareTo(kind) <= 0
+                && !stalls.isStalled(active)
                 && (isHealthy() || (!active.hasHeartbeat() && !isSilent(active)));
     }
 
@@ -287,16 +385,16 @@ final class RouteSelector {
             return;
         }
         if (standby != null) {
-            if (standby.hasHeartbeat() ? !isWorking(standby) : standby.silentMillis > CONNECT_TIMEOUT_MILLIS) {
+            if (hasStandbyFailed(standby)) {
                 cancel(standby);
             } else if (standbyHoldMillis <= 0
-                    && (!stream.needsStandby() || standby.link.connectsTo(activeLink.getMember()))) {
+                    && (!needsStandby() || standby.link.connectsTo(activeLink.getMember()))) {
                 cancel(standby);
                 standby = null;
                 standbyFailureCount = 0;
             }
-        } else if (standbyDelayMillis <= 0 && stream.needsStandby()) {
-            standbyDelayMillis = STANDBY_RETRY_MILLIS;
+        } else if (standbyDelayMillis <= 0 && (congestion.isCongested() ? congestedMillis >= MIN_TRIAL_INTERVAL_MILLIS : stream.needsStandby())) {
+            standbyDelayMillis = Math.clamp(3 * congestedMillis, STANDBY_RETRY_MILLIS, MAX_TRIAL_INTERVAL_MILLIS);
             List<ReplicaLink> candidates = links.listStandbyLinks(activeLink).stream()
                     .filter(this::isUnused)
                     .toList();
@@ -304,6 +402,18 @@ final class RouteSelector {
                 standby = subscribe(candidates.get(standbyFailureCount % candidates.size()), null);
             }
         }
+    }
+
+    private boolean needsStandby() {
+        return stream.needsStandby() || congestion.isCongested();
+    }
+
+    private boolean hasStandbyFailed(Subscription subscription) {
+        if (!subscription.hasHeartbeat()) {
+            return subscription.silentMillis > CONNECT_TIMEOUT_MILLIS + CONNECT_ROUND_TRIPS * stream.getRoundTripMillis();
+        }
+        return !isWorking(subscription)
+                || (congestion.isCongested() && subscription.unproductiveMillis > STANDBY_TRIAL_MILLIS + 2 * subscription.firstAnswerMillis);
     }
 
     private void probeRelay() {
@@ -322,6 +432,18 @@ final class RouteSelector {
         }
         RandomGenerator random = receiver.getContext().getEnvironment().getRandom();
         ReplicaLink link = relays.get(random.nextInt(relays.size()));
+        connectRelay(link, random);
+        // The replica that serves the relay's own stream may be the only one that cannot reach the sender.
+        if (unhealthyMillis >= RELAY_DELAY_MILLIS + CONNECT_TIMEOUT_MILLIS / 2) {
+            List<ReplicaLink> others = receiver.listDirectLinks(link.getOrganizationId());
+            others.removeIf(other -> other.connectsTo(link.getMember()) || !other.isAvailable());
+            if (!others.isEmpty()) {
+                connectRelay(others.get(random.nextInt(others.size())), random);
+            }
+        }
+    }
+
+    private void connectRelay(ReplicaLink link, RandomGenerator random) {
         Subscription existing = findSubscription(link);
         if (existing != null) {
             if (isMakingProgress(existing)) {
@@ -329,14 +451,18 @@ final class RouteSelector {
             }
             cancel(existing);
         }
-        subscribe(link, new Subscription.RelayRoute(nextReplicaIndex++, new RelayCipher.Decryptor(random)));
+        // Counted by link, so that each link tries every replica of the sender. The links start at different ones.
+        int attempt = attemptCountsByRelay.merge(link, attemptCountsByRelay.size(), (count, _) -> count + 1);
+        Subscription subscription = subscribe(link, new Subscription.RelayRoute(attempt, new RelayCipher.Decryptor(random)));
+        // The relay's distance from the sender is unknown, and a timeout that only grew would delay the end of a partition.
+        int exponent = Math.min(Integer.numberOfTrailingZeros(attempt + 1) / 2, MAX_CONNECT_BACKOFF_EXPONENT);
+        long roundTripMillis = Math.min(receiver.getRoundTripMillis(link.getOrganizationId()), CONNECT_TIMEOUT_MILLIS);
+        subscription.connectTimeoutMillis = (CONNECT_TIMEOUT_MILLIS + (CONNECT_ROUND_TRIPS + 1) * roundTripMillis) << exponent;
     }
 
     /** Returns whether a relayed subscription is still connecting, or is delivering a slice. */
-    private static boolean isMakingProgress(Subscription subscription) {
-        return subscription.hasHeartbeat()
-                ? subscription.getPartialBytes() > 0 && !isOverdue(subscription)
-                : subscription.unproductiveMillis < CONNECT_TIMEOUT_MILLIS;
+    private boolean isMakingProgress(Subscription subscription) {
+        return (!subscription.hasHeartbeat() || subscription.isTransferring()) && !isOverdue(subscription);
     }
 
     private Subscription subscribe(ReplicaLink link, Subscription.@Nullable RelayRoute relay) {
@@ -354,6 +480,10 @@ final class RouteSelector {
         if (subscription.equals(active)) {
             active = null;
         }
-        stream.sendCancellation(subscription);
+        if (subscription.isTransferring() && !subscription.relayed && congestion.isCongested()) {
+            subscription.link.close();
+        } else {
+            stream.sendCancellation(subscription);
+        }
     }
 }

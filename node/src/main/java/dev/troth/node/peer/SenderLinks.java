@@ -75,8 +75,8 @@ final class SenderLinks {
         return candidates;
     }
 
-    void onTick(long elapsedMillis) {
-        links.forEach(link -> link.onTick(elapsedMillis));
+    void onTick(long elapsedMillis, long marginMillis) {
+        links.forEach(link -> link.onTick(elapsedMillis, marginMillis));
     }
 
     void close() {

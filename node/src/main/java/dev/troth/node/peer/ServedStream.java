@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The sender's side of one subscription. Runs on the sending executor. */
 final class ServedStream implements StreamSession {
     private static final int MAX_FRAGMENT_BYTES = 128 << 10;
+    /** The most by which a fragment exceeds the window. */
+    private static final int MIN_FRAGMENT_BYTES = 16 << 10;
 
     private final StreamServer server;
     private final PeerContext context;
@@ -98,7 +100,7 @@ final class ServedStream implements StreamSession {
 
     private void sendSlices() {
         while (!closed && sentBytes < limitBytes && hasQueueSpace() && (!slice.isEmpty() || prepareSlice())) {
-            int end = Math.min(slice.size(), sliceOffset + MAX_FRAGMENT_BYTES);
+            int end = Math.min(slice.size(), sliceOffset + Math.clamp(limitBytes - sentBytes, MIN_FRAGMENT_BYTES, MAX_FRAGMENT_BYTES));
             boolean last = end == slice.size();
             SliceFragment fragment = SliceFragment.newBuilder()
                     .setOffset(sliceOffset)

@@ -122,6 +122,15 @@ final class StreamReceiver {
                 .collect(Collectors.toCollection(ArrayList::new));
     }
 
+    /** Returns the direct links to all replicas of the peer {@code organizationId}. */
+    List<ReplicaLink> listDirectLinks(String organizationId) {
+        return Objects.requireNonNull(streams.get(organizationId)).getRoutes().listDirectLinks();
+    }
+
+    long getRoundTripMillis(String organizationId) {
+        return Objects.requireNonNull(streams.get(organizationId)).getRoundTripMillis();
+    }
+
     void onResponse(ReplicaLink link, StreamResponse response) {
         if (!response.hasRelayed()) {
             dispatchResponse(link.getOrganizationId(), link, response);
@@ -150,6 +159,16 @@ final class StreamReceiver {
         ReceivedStream stream = streams.get(link.getOrganizationId());
         if (stream != null && !stopped) {
             stream.onLinkDrained(link);
+        }
+    }
+
+    /** Call it when {@code link} is receiving bytes, behind which its subscriptions' frames wait. */
+    void onLinkProgress(ReplicaLink link) {
+        for (ReceivedStream stream : streams.values()) {
+            Subscription subscription = stream.getRoutes().findSubscription(link);
+            if (subscription != null) {
+                stream.getRoutes().onBytesReceived(subscription, false);
+            }
         }
     }
 

@@ -31,7 +31,9 @@ import org.slf4j.LoggerFactory;
 final class StreamServer {
     private static final Logger LOGGER = LoggerFactory.getLogger(StreamServer.class);
 
-    private static final long SESSION_TIMEOUT_MILLIS = 3 * LinkSettings.RENEWAL_INTERVAL_MILLIS;
+    /** A session without renewals sends nothing, but keeps its position in case they are only delayed. */
+    private static final long SUSPENSION_DELAY_MILLIS = 3 * LinkSettings.RENEWAL_INTERVAL_MILLIS;
+
     private static final long MAX_PENDING_REQUEST_BYTES = 4 << 20;
     /** Beyond one connection per organization that it relays for. */
     private static final int EXTRA_CONNECTIONS_PER_ORGANIZATION = 16;
@@ -81,7 +83,7 @@ final class StreamServer {
         recent.add(state, heads, certificate, isUrgent);
         for (OutgoingBatch batch : heads.getBatches()) {
             for (Session session : sessionsByReceiver.getOrDefault(batch.getReceiver(), List.of())) {
-                session.stream.onBatchCertified();
+                if (session.idleMillis <= SUSPENSION_DELAY_MILLIS) {session.stream.onBatchCertified();}
             }
         }
     }
@@ -90,9 +92,9 @@ final class StreamServer {
         for (List<Session> sessions : sessionsByReceiver.values()) {
             for (Session session : List.copyOf(sessions)) {
                 session.idleMillis += intervalMillis;
-                if (session.idleMillis > SESSION_TIMEOUT_MILLIS) {
+                if (session.idleMillis > LinkSettings.MAX_SILENCE_MILLIS) {
                     session.close();
-                } else {
+                } else if (session.idleMillis <= SUSPENSION_DELAY_MILLIS) {
                     session.stream.onTick();
                 }
             }

@@ -50,6 +50,15 @@ final class Subscription {
     /** The time since the subscription started or last delivered new messages. */
     long unproductiveMillis;
 
+    /** The time for which the route has reported a backlog, and sent none of it although its window is open. */
+    long stalledMillis;
+    /** The duration of the first request, handshakes included, until a later answer has measured the round trip. */
+    long firstAnswerMillis;
+    /** How long a relayed subscription may wait for its first heartbeat. */
+    long connectTimeoutMillis;
+    /** Set while bytes arrive that have not yet completed a frame of this subscription. */
+    boolean awaitingFrame;
+
     long requestAgeMillis;
 
     /** Set from a request until the next heartbeat that answers one. */
@@ -99,6 +108,10 @@ final class Subscription {
         return heartbeatCount > 0;
     }
 
+    boolean isTransferring() {
+        return awaitingFrame || !partialSlice.isEmpty();
+    }
+
     int getPartialBytes() {
         return partialSlice.size();
     }
@@ -118,6 +131,7 @@ final class Subscription {
     @Nullable
     Slice appendFragment(SliceFragment fragment) throws VerificationException {
         unansweredMillis = 0;
+        stalledMillis = 0;
         receivedBytes += fragment.getData().size();
         if (fragment.getOffset() == 0) {
             partialSlice = ByteString.EMPTY;

@@ -21,10 +21,15 @@ final class Tunnels {
 
     private record Key(String replicaId, long tunnelId) {}
 
+    private static final Comparator<Key> KEY_ORDER = Comparator.comparing(Key::replicaId).thenComparingLong(Key::tunnelId);
+
+    private record Upstream(Connection connection, Forwarder forwarder) {}
+
     private final PeerContext context;
     private final GroupLinks links;
     private final Map<Key, Tunnel> tunnels =
-            new ConcurrentSkipListMap<>(Comparator.comparing(Key::replicaId).thenComparingLong(Key::tunnelId));
+            new ConcurrentSkipListMap<>(KEY_ORDER);
+    private final Map<Key, Upstream> upstreams = new ConcurrentSkipListMap<>(KEY_ORDER);
 
     Tunnels(PeerContext context, GroupLinks links) {
         this.context = context;
@@ -57,6 +62,8 @@ final class Tunnels {
     void onTick(long elapsedMillis) {
         tunnels.values().forEach(tunnel -> tunnel.onTick(elapsedMillis));
         tunnels.values().removeIf(Tunnel::isClosed);
+        upstreams.keySet().retainAll(tunnels.keySet());
+        upstreams.values().forEach(upstream -> upstream.forwarder().reportProgress(upstream.connection()));
     }
 
     private void onMessage(String senderId, ByteString message) {
@@ -82,8 +89,10 @@ final class Tunnels {
             tunnel.close();
             return;
         }
+        var forwarder = new Forwarder(tunnel);
         Connection upstream =
-                context.getSpareConnections().takeConnection(target.getOrganizationId(), member, new Forwarder(tunnel));
+                context.getSpareConnections().takeConnection(target.getOrganizationId(), member, forwarder);
+        upstreams.put(key, new Upstream(upstream, forwarder));
         tunnel.setListener(new Forwarder(upstream));
     }
 
@@ -109,9 +118,21 @@ final class Tunnels {
         links.send(replicaId, GroupChannel.PEER_TUNNEL, frame.toByteString());
     }
 
-    private record Forwarder(Connection destination) implements Connection.Listener {
+    private record Forwarder(Connection destination, PartialFrameDetector partialFrames) implements Connection.Listener {
+        Forwarder(Connection destination) {
+            this(destination, new PartialFrameDetector());
+        }
+
+        /** An empty response tells the leader that a frame is arriving. */
+        void reportProgress(Connection source) {
+            if (partialFrames.pollProgress(source)) {
+                destination.send(ByteString.EMPTY);
+            }
+        }
+
         @Override
         public void onFrame(Connection source, ByteString frame) {
+            partialFrames.onFrame(source);
             if (destination.getQueuedBytes() < MAX_QUEUED_REQUEST_BYTES) {
                 destination.send(frame);
             } else {

@@ -42,12 +42,16 @@ final class ScriptedFederation {
 
     /** Waits until {@code receiver} has exactly the messages that {@code sender} sent, and returns the time taken. */
     long awaitDeliveryMillis(ScriptedGroup sender, ScriptedGroup receiver) {
+        return awaitDeliveryMillis(sender, receiver, Duration.ofSeconds(30));
+    }
+
+    long awaitDeliveryMillis(ScriptedGroup sender, ScriptedGroup receiver, Duration timeout) {
         long startMillis = simulation.getWallMillis();
         simulation.runUntil(
                 receiver.id + " has all messages of " + sender.id,
                 () -> receiver.getReceivedMessages(sender).size()
                         >= sender.getSentMessages(receiver).size(),
-                Duration.ofSeconds(30));
+                timeout);
         assertThat(receiver.getReceivedMessages(sender).equals(sender.getSentMessages(receiver)))
                 .as("the received messages equal the sent ones")
                 .isTrue();
