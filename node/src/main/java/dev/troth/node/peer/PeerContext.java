@@ -1,5 +1,7 @@
 package dev.troth.node.peer;
 
+import java.util.List;
+import dev.troth.proto.Member;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.stream.InboxState;
@@ -19,6 +21,7 @@ final class PeerContext {
     private final InboxState initialInboxState;
     private final KeySet initialKeySet;
     private final SpareConnections spareConnections;
+    private final PeerDirectory directory = new PeerDirectory();
     private volatile @Nullable ChainState chainState;
 
     PeerContext(Environment environment, String organizationId, String replicaId, Federation federation) {
@@ -91,6 +94,15 @@ final class PeerContext {
                 .map(Organization::getId)
                 .toList()
                 .indexOf(organizationId);
+    }
+
+    PeerDirectory getDirectory() {
+        return directory;
+    }
+
+    /** Returns the latest members that {@code peerId} has certified. */
+    List<Member> listPeerMembers(String peerId) {
+        return directory.selectLatest(peerId, getInboxState().getKeySet(peerId)).getMembersList();
     }
 
     SpareConnections getSpareConnections() {

@@ -1,5 +1,6 @@
 package dev.troth.node.peer;
 
+import dev.troth.ledger.key.Certificates;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.store.RowSource;
@@ -58,6 +59,7 @@ public final class PeerStreams implements Projection {
     private final Map<String, Long> lastFlushNanos = new HashMap<>();
 
     private int sparePeerIndex;
+    private long tickCount;
 
     /** Registers with {@code links}, so call it before they start. {@code signingKeys} sign relay grants. */
     public PeerStreams(
@@ -220,7 +222,11 @@ public final class PeerStreams implements Projection {
 
     private void onTick() {
         long intervalMillis = context.getSettings().getHeartbeatIntervalMillis();
-        broadcastReport(GroupReport.newBuilder());
+        GroupReport.Builder report = GroupReport.newBuilder();
+        if (tickCount++ % (1_000 / intervalMillis) == 0) {
+            report.addAllPeerEpochEnds(context.getDirectory().retainPendingEpochEnds(context.getInboxState()));
+        }
+        broadcastReport(report);
         group.onTick();
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
@@ -239,7 +245,7 @@ public final class PeerStreams implements Projection {
                 .getOrganizations((ordinal + sparePeerIndex) % organizationCount)
                 .getId();
         if (receiver.get() == null && state.hasPeer(peerId)) {
-            List<Member> members = state.getKeySet(peerId).getMembersList();
+            List<Member> members = context.listPeerMembers(peerId);
             context.getSpareConnections()
                     .openSpare(
                             peerId, members.get(context.getFirstMemberIndex(context.getReplicaId()) % members.size()));
@@ -267,6 +273,10 @@ public final class PeerStreams implements Projection {
     private void onGroupReport(String senderId, ByteString message) {
         GroupReport report = Protobufs.parseTrusted(GroupReport.parser(), message, "report of " + senderId);
         group.onReport(senderId, report);
+        for (Certificate epochEnd : report.getPeerEpochEndsList()) {
+            String peerId = Certificates.getTrustedHeader(epochEnd).getOrganizationId();
+            context.getDirectory().addEpochEnds(context.getInboxState(), peerId, List.of(epochEnd));
+        }
         if (!report.getFlushSenderId().isEmpty()) {
             flushIfReceiving(report.getFlushSenderId());
         }

@@ -1,5 +1,6 @@
 package dev.troth.node.peer;
 
+import dev.troth.proto.KeySet;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.Inbox;
 import dev.troth.ledger.stream.InboxState;
@@ -39,6 +40,9 @@ final class ReceivedStream {
     private static final long MIN_STANDBY_ROUND_TRIP_MILLIS = 60;
 
     private static final long MAX_STANDBY_BYTES_PER_SECOND = 512 << 10;
+    /** A sender normally learns a new key set from the stream within this time. */
+    private static final long KEY_HISTORY_INTERVAL_MILLIS = 3_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ReceivedStream.class);
 
     private final StreamReceiver receiver;
@@ -53,6 +57,12 @@ final class ReceivedStream {
 
     private long clockSkewMillis;
     private boolean measured;
+    /** This organization's key epoch in the sender's log, as the sender last reported it. */
+    private long reportedKeyEpoch = Long.MAX_VALUE;
+
+    private long keyEpochLagMillis;
+    /** The epoch of the sender's members that the routes lead to. */
+    private long routedKeyEpoch = -1;
     /** By the id of the replica that got them, since the last accepted slice. */
     private final Map<String, Integer> disputeCounts = new HashMap<>();
     /** The bytes of accepted slices, decaying with a time constant of one second. */
@@ -65,7 +75,15 @@ final class ReceivedStream {
         inbox = new Inbox(state);
         cursor = inbox.getStream(sender);
         routes = new RouteSelector(receiver, this, sender);
-        routes.setMembers(cursor.getKeySet().getMembersList());
+        updateMembers();
+    }
+
+    private void updateMembers() {
+        KeySet keySet = context.getDirectory().selectLatest(sender, cursor.getKeySet());
+        if (keySet.getEpoch() != routedKeyEpoch) {
+            routedKeyEpoch = keySet.getEpoch();
+            routes.setMembers(keySet.getMembersList());
+        }
     }
 
     RouteSelector getRoutes() {
@@ -89,7 +107,22 @@ final class ReceivedStream {
 
     void onTick(long elapsedMillis) {
         bytesPerSecond -= bytesPerSecond * elapsedMillis / 1_000;
+        updateMembers();
         routes.onTick(elapsedMillis);
+        sendMissedKeyHistory(elapsedMillis);
+    }
+
+    /** A sender that has none of this organization's present addresses cannot learn them from its stream. */
+    private void sendMissedKeyHistory(long elapsedMillis) {
+        List<Certificate> epochEnds = receiver.getGrants().listEpochEnds(reportedKeyEpoch);
+        keyEpochLagMillis = epochEnds.isEmpty() ? 0 : keyEpochLagMillis + elapsedMillis;
+        Subscription active = routes.getActive();
+        if (keyEpochLagMillis >= KEY_HISTORY_INTERVAL_MILLIS && active != null) {
+            // Only the sender's next answer causes a repetition.
+            reportedKeyEpoch = Long.MAX_VALUE;
+            keyEpochLagMillis = 0;
+            sendRequest(active, createRequest(active).addAllReceiverKeyHistory(epochEnds));
+        }
     }
 
     /** Returns the status in the form of a {@code GroupReport}. */
@@ -191,6 +224,9 @@ final class ReceivedStream {
 
     private void onHeartbeat(Subscription subscription, StreamHeartbeat heartbeat) {
         subscription.heartbeat = heartbeat;
+        if (heartbeat.hasReceiverKeyEpoch()) {
+            reportedKeyEpoch = heartbeat.getReceiverKeyEpoch();
+        }
         if (heartbeat.hasRequestNanos()) {
             subscription.awaitingAnswer = false;
             subscription.unansweredMillis = 0;
@@ -303,7 +339,6 @@ final class ReceivedStream {
     }
 
     private void onAccepted(Subscription subscription, Slice slice) {
-        long previousEpoch = cursor.getKeySet().getEpoch();
         cursor = inbox.getStream(sender);
         receiver.enqueueSlice(slice);
         disputeCounts.clear();
@@ -313,9 +348,7 @@ final class ReceivedStream {
             // The grant must move with the cursor.
             sendRequest(subscription);
         }
-        if (cursor.getKeySet().getEpoch() != previousEpoch) {
-            routes.setMembers(cursor.getKeySet().getMembersList());
-        }
+        updateMembers();
     }
 
     /**

@@ -59,6 +59,13 @@ final class RelayGrants {
         }
     }
 
+    /** Returns the certificates that end this organization's epochs from {@code firstEpoch} on, once they are loaded. */
+    List<Certificate> listEpochEnds(long firstEpoch) {
+        Credentials loaded = credentials;
+        List<Certificate> keyHistory = loaded == null ? List.of() : loaded.keyHistory();
+        return keyHistory.subList(Math.clamp(firstEpoch, 0, keyHistory.size()), keyHistory.size());
+    }
+
     /** Returns an unsigned authorization, which the sender refuses, until the credentials are loaded. */
     RelayAuthorization.Builder authorizeRelay(
             StreamRequestOrBuilder request, String relayId, ByteString encryptionKey) {

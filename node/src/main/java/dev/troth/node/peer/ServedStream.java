@@ -73,7 +73,7 @@ final class ServedStream implements StreamSession {
             flushEndNanos = context.getEnvironment().getMonotonicNanos() + LinkSettings.FLUSH_DURATION_NANOS;
         }
         sendHeartbeat(StreamHeartbeat.newBuilder()
-                .setRequestNanos(request.getRequestNanos())
+                .setRequestNanos(request.getRequestNanos()).setReceiverKeyEpoch(context.getInboxState().getKeySet(receiver).getEpoch())
                 .setWallMillis(context.getEnvironment().getWallMillis()));
         if (!readFailed) {
             sendSlices();

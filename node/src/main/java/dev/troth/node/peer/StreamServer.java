@@ -189,6 +189,7 @@ final class StreamServer {
                 return;
             }
             getSiblings().addLast(this);
+            context.getDirectory().addEpochEnds(context.getInboxState(), request.getReceiver(), request.getReceiverKeyHistoryList());
             boolean isOwnStream = request.getSender().equals(context.getOrganizationId());
             // A replica that lags cannot tell which keys are retired.
             if (isOwnStream && request.hasDisputedCertificate() && isCurrent()) {
@@ -261,7 +262,7 @@ final class StreamServer {
 
         private StreamSession createRelay(StreamRequest request) {
             List<Member> members =
-                    context.getInboxState().getKeySet(request.getSender()).getMembersList();
+                    context.listPeerMembers(request.getSender());
             Member replica = members.get(Math.floorMod(request.getRelay().getReplicaIndex(), members.size()));
             return new RelayedStream(context.getEnvironment().getNetwork(), connection, request.getSender(), replica);
         }

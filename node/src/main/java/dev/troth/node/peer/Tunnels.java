@@ -96,13 +96,13 @@ final class Tunnels {
         tunnel.setListener(new Forwarder(upstream));
     }
 
-    /** The address comes from this replica's certified state, so a tunnel can lead only to a peer's current member. */
+    /** The address comes from a key set that this replica verified, so a tunnel can lead only to a peer's current member. */
     private @Nullable Member findMember(TunnelFrame.Target target) {
         var state = context.getInboxState();
         if (!state.hasPeer(target.getOrganizationId())) {
             return null;
         }
-        return state.getKeySet(target.getOrganizationId()).getMembersList().stream()
+        return context.listPeerMembers(target.getOrganizationId()).stream()
                 .filter(member -> member.getId().equals(target.getReplicaId()))
                 .findFirst()
                 .orElse(null);

@@ -1,5 +1,7 @@
 package dev.troth.node.process;
 
+import java.time.Duration;
+import io.netty.channel.ChannelFutureListener;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
@@ -58,9 +60,6 @@ final class TlsNetwork implements Network, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(TlsNetwork.class);
 
-    /** Short, because the kernel's SYN backoff would otherwise delay reconnection after a partition heals. */
-    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
-
     /** The kernel closes a connection whose peer has vanished after about 30 s, whether it is idle or not. */
     private static final Map<ChannelOption<?>, Object> SOCKET_OPTIONS = Map.of(
             ChannelOption.TCP_NODELAY,
@@ -77,6 +76,7 @@ final class TlsNetwork implements Network, AutoCloseable {
             new WriteBufferWaterMark(256 << 10, 1 << 20));
 
     private final FederationTrustManager trustManager = new FederationTrustManager();
+    private final ConnectTimeouts connectTimeouts = new ConnectTimeouts();
     private final String listenAddress;
     private final Consumer<Throwable> failureHandler;
     private final SslContext serverContext;
@@ -138,7 +138,7 @@ final class TlsNetwork implements Network, AutoCloseable {
         Bootstrap bootstrap = new Bootstrap()
                 .group(executor.eventLoop())
                 .channel(EpollSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, ConnectTimeouts.MAX_TIMEOUT_MILLIS)
                 .handler(createInitializer(clientContext, (channel, actual) -> {
                     if (actual.equals(expected)) {
                         connection.open(channel);
@@ -151,8 +151,18 @@ final class TlsNetwork implements Network, AutoCloseable {
         Thread.startVirtualThread(() -> {
             try {
                 ChannelFuture attempt = bootstrap.connect(resolveAddress(address));
+                long startNanos = System.nanoTime();
+                long timeoutMillis = connectTimeouts.getTimeoutMillis(address);
+                executor.schedule(Duration.ofMillis(timeoutMillis), () -> {
+                    if (!attempt.isSuccess()) {
+                        connectTimeouts.onTimeout(address, timeoutMillis);
+                        connection.close();
+                        attempt.addListener(ChannelFutureListener.CLOSE);
+                    }
+                });
                 attempt.addListener(_ -> {
                     if (attempt.isSuccess()) {
+                        connectTimeouts.onConnected(address, Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
                         attempt.channel().closeFuture().addListener(_ -> connection.close());
                     } else {
                         LOG.debug("cannot connect to {} at address={}", expected, address, attempt.cause());

@@ -132,6 +132,17 @@ final class ScriptedGroup {
                 .setPeerAddress("successor:7000"));
     }
 
+    /** Replaces each replica in turn with one that has a new id and address. */
+    void replaceAllReplicas() {
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            var added = new ScriptedReplica(this, simulation.addMachine(id, "successor-" + index, id + "-successor-" + index + ":7000"));
+            replicas.set(index, added).machine.losePower();
+            rotateKeys();
+            added.start();
+        }
+        leader = replicas.getFirst();
+    }
+
     private void rotateKeys(Consumer<KeySet.Builder> changeMembers) {
         generateKeys();
         endEpoch(changeMembers);

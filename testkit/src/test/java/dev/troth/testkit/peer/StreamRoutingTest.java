@@ -111,6 +111,19 @@ class StreamRoutingTest {
     }
 
     @Test
+    void findsAPeerThatReplacedAllReplicasDuringAPartition() {
+        federation.network.isolate(sender.listMachines());
+
+        sender.replaceAllReplicas();
+
+        for (ScriptedGroup peer : federation.groups) {
+            if (!peer.equals(sender)) {
+                assertThat(federation.awaitDeliveryMillis(sender, peer)).isLessThan(6_000);
+            }
+        }
+    }
+
+    @Test
     void relaysAlthoughBothEndsRotatedTheirKeysDuringThePartition() {
         federation.network.partition(sender.listMachines(), receiver.listMachines());
         sender.rotateKeys();
