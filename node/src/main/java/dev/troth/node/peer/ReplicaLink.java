@@ -90,8 +90,12 @@ final class ReplicaLink {
     void onTick(long elapsedMillis, long marginMillis) {
         retryDelayMillis -= elapsedMillis;
         OpenConnection open = current;
+        if (open == null) {
+            return;
+        }
         // Until the connection is open, the network's connect timeout applies.
-        if (open == null || !open.opened) {
+        if (!open.opened) {
+            open.handshakeMillis += elapsedMillis;
             return;
         }
         // Frames without a heartbeat between them show a full queue, in which every subscription of the link waits.
@@ -139,6 +143,7 @@ final class ReplicaLink {
         final PartialFrameDetector partialFrames = new PartialFrameDetector();
         boolean opened;
         boolean awaitingAnswer;
+        long handshakeMillis;
         long silentMillis;
         long heartbeatAgeMillis;
         long discardedBytes;
@@ -156,6 +161,8 @@ final class ReplicaLink {
         @Override
         public void onOpened() {
             opened = true;
+            // The handshakes took two round trips, and an answer needs one.
+            setSilenceTimeout(Math.max(silenceTimeoutMillis, handshakeMillis));
         }
 
         @Override

@@ -1,0 +1,17 @@
+# A peer that missed all replacements never heard an organization again
+
+The models that tested operations and the links replaced all three replicas of an organization while its peer was down or
+cut off. The peer kept dialing the former members, and its pledges stayed held.
+
+New addresses arrived only on the stream that had to be fetched from them.
+
+A sender's answers now say which of the subscriber's key epochs it knows. If that stays behind for 3 s, the subscriber
+sends the missing certificates. `PeerDirectory` verifies them from the logged key set, and the replica repeats them to its
+group each second, because it may not be the leader. They only select addresses, so no log or rule changes, and nothing is
+stored: after a restart the exchange happens again. Sending the history with every request would have cost bytes that grow
+with an organization's age.
+
+Limits: both organizations need this release. If both replace every replica during one partition, and no third organization
+can relay, neither knows a member of the other.
+
+Test: `StreamRoutingTest.findsAPeerThatReplacedAllReplicasDuringAPartition`.
