@@ -48,7 +48,8 @@ final class BacklogReader {
         });
     }
 
-    private Optional<SliceBuilder.EncodedSlice> buildSlice(String receiver, long sequence, BooleanSupplier isCancelled) {
+    private Optional<SliceBuilder.EncodedSlice> buildSlice(
+            String receiver, long sequence, BooleanSupplier isCancelled) {
         List<StreamIndex.Entry> entries = index.findEntries(receiver, sequence, SliceBuilder.MAX_BATCH_COUNT);
         // Read after the index, which is updated after the state, so that it knows every epoch that ends in the
         // entries.

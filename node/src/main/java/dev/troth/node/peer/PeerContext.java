@@ -1,7 +1,5 @@
 package dev.troth.node.peer;
 
-import java.util.List;
-import dev.troth.proto.Member;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.stream.InboxState;
@@ -9,7 +7,9 @@ import dev.troth.node.group.GroupMesh;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.Member;
 import dev.troth.proto.Organization;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

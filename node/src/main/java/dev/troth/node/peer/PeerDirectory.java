@@ -45,7 +45,10 @@ final class PeerDirectory {
                 if (certificate.getSerializedSize() <= MAX_CERTIFICATE_BYTES
                         && keySet.getEpoch() - logged.getEpoch() < MAX_PENDING_EPOCH_COUNT
                         && Certificates.parseHeader(certificate).getKeyEpoch() == keySet.getEpoch()) {
-                    keySetsByPeer.put(peerId, KeySets.getSuccessor(Certificates.verify(state.getFederation().getId(), peerId, keySet, certificate)));
+                    keySetsByPeer.put(
+                            peerId,
+                            KeySets.getSuccessor(
+                                    Certificates.verify(state.getFederation().getId(), peerId, keySet, certificate)));
                     pendingEpochEnds.add(new EpochEnd(peerId, keySet.getEpoch(), certificate));
                 }
             }
@@ -56,7 +59,8 @@ final class PeerDirectory {
 
     /** Drops the certificates that {@code state} has caught up with, and returns the others, each peer's in order. */
     List<Certificate> retainPendingEpochEnds(InboxState state) {
-        pendingEpochEnds.removeIf(end -> end.epoch() < state.getKeySet(end.peerId()).getEpoch());
+        pendingEpochEnds.removeIf(
+                end -> end.epoch() < state.getKeySet(end.peerId()).getEpoch());
         return pendingEpochEnds.stream().map(EpochEnd::certificate).toList();
     }
 }

@@ -1,11 +1,11 @@
 package dev.troth.node.peer;
 
-import dev.troth.ledger.key.Certificates;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.ledger.stream.StreamHeads;

@@ -1,6 +1,5 @@
 package dev.troth.node.peer;
 
-import dev.troth.proto.KeySet;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.Inbox;
 import dev.troth.ledger.stream.InboxState;
@@ -10,6 +9,7 @@ import dev.troth.node.runtime.Environment;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ConflictEvidence;
 import dev.troth.proto.InboundStream;
+import dev.troth.proto.KeySet;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.Slice;

@@ -100,7 +100,8 @@ final class ReplicaLink {
         }
         // Frames without a heartbeat between them show a full queue, in which every subscription of the link waits.
         boolean isSaturated = open.receivedFrame
-                && open.heartbeatAgeMillis > receiver.getContext().getSettings().getHeartbeatIntervalMillis() + elapsedMillis;
+                && open.heartbeatAgeMillis
+                        > receiver.getContext().getSettings().getHeartbeatIntervalMillis() + elapsedMillis;
         open.receivedFrame = false;
         open.heartbeatAgeMillis += elapsedMillis;
         if (open.partialFrames.pollProgress(open.connection) || isSaturated) {

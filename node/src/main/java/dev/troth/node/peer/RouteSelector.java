@@ -312,7 +312,9 @@ final class RouteSelector {
 
     /** A route that delivers heartbeats but loses requests counts too, because its window and its renewal will run out. */
     private boolean isSilent(Subscription subscription) {
-        long timeoutMillis = receiver.getContext().getSettings().getHeartbeatIntervalMillis() + SILENCE_MARGIN_MILLIS + congestion.getMarginMillis();
+        long timeoutMillis = receiver.getContext().getSettings().getHeartbeatIntervalMillis()
+                + SILENCE_MARGIN_MILLIS
+                + congestion.getMarginMillis();
         long roundTripMillis = Math.max(stream.getRoundTripMillis(), subscription.firstAnswerMillis);
         return subscription.silentMillis > timeoutMillis + Math.min(roundTripMillis, SILENCE_MARGIN_MILLIS)
                 || subscription.unansweredMillis > timeoutMillis + 2 * roundTripMillis;
@@ -387,13 +389,13 @@ final class RouteSelector {
         if (standby != null) {
             if (hasStandbyFailed(standby)) {
                 cancel(standby);
-            } else if (standbyHoldMillis <= 0
-                    && (!needsStandby() || standby.link.connectsTo(activeLink.getMember()))) {
+            } else if (standbyHoldMillis <= 0 && (!needsStandby() || standby.link.connectsTo(activeLink.getMember()))) {
                 cancel(standby);
                 standby = null;
                 standbyFailureCount = 0;
             }
-        } else if (standbyDelayMillis <= 0 && (congestion.isCongested() ? congestedMillis >= MIN_TRIAL_INTERVAL_MILLIS : stream.needsStandby())) {
+        } else if (standbyDelayMillis <= 0
+                && (congestion.isCongested() ? congestedMillis >= MIN_TRIAL_INTERVAL_MILLIS : stream.needsStandby())) {
             standbyDelayMillis = Math.clamp(3 * congestedMillis, STANDBY_RETRY_MILLIS, MAX_TRIAL_INTERVAL_MILLIS);
             List<ReplicaLink> candidates = links.listStandbyLinks(activeLink).stream()
                     .filter(this::isUnused)
@@ -410,10 +412,12 @@ final class RouteSelector {
 
     private boolean hasStandbyFailed(Subscription subscription) {
         if (!subscription.hasHeartbeat()) {
-            return subscription.silentMillis > CONNECT_TIMEOUT_MILLIS + CONNECT_ROUND_TRIPS * stream.getRoundTripMillis();
+            return subscription.silentMillis
+                    > CONNECT_TIMEOUT_MILLIS + CONNECT_ROUND_TRIPS * stream.getRoundTripMillis();
         }
         return !isWorking(subscription)
-                || (congestion.isCongested() && subscription.unproductiveMillis > STANDBY_TRIAL_MILLIS + 2 * subscription.firstAnswerMillis);
+                || (congestion.isCongested()
+                        && subscription.unproductiveMillis > STANDBY_TRIAL_MILLIS + 2 * subscription.firstAnswerMillis);
     }
 
     private void probeRelay() {
@@ -453,11 +457,14 @@ final class RouteSelector {
         }
         // Counted by link, so that each link tries every replica of the sender. The links start at different ones.
         int attempt = attemptCountsByRelay.merge(link, attemptCountsByRelay.size(), (count, _) -> count + 1);
-        Subscription subscription = subscribe(link, new Subscription.RelayRoute(attempt, new RelayCipher.Decryptor(random)));
-        // The relay's distance from the sender is unknown, and a timeout that only grew would delay the end of a partition.
+        Subscription subscription =
+                subscribe(link, new Subscription.RelayRoute(attempt, new RelayCipher.Decryptor(random)));
+        // The relay's distance from the sender is unknown, and a timeout that only grew would delay the end of a
+        // partition.
         int exponent = Math.min(Integer.numberOfTrailingZeros(attempt + 1) / 2, MAX_CONNECT_BACKOFF_EXPONENT);
         long roundTripMillis = Math.min(receiver.getRoundTripMillis(link.getOrganizationId()), CONNECT_TIMEOUT_MILLIS);
-        subscription.connectTimeoutMillis = (CONNECT_TIMEOUT_MILLIS + (CONNECT_ROUND_TRIPS + 1) * roundTripMillis) << exponent;
+        subscription.connectTimeoutMillis =
+                (CONNECT_TIMEOUT_MILLIS + (CONNECT_ROUND_TRIPS + 1) * roundTripMillis) << exponent;
     }
 
     /** Returns whether a relayed subscription is still connecting, or is delivering a slice. */

@@ -73,7 +73,8 @@ final class ServedStream implements StreamSession {
             flushEndNanos = context.getEnvironment().getMonotonicNanos() + LinkSettings.FLUSH_DURATION_NANOS;
         }
         sendHeartbeat(StreamHeartbeat.newBuilder()
-                .setRequestNanos(request.getRequestNanos()).setReceiverKeyEpoch(context.getInboxState().getKeySet(receiver).getEpoch())
+                .setRequestNanos(request.getRequestNanos())
+                .setReceiverKeyEpoch(context.getInboxState().getKeySet(receiver).getEpoch())
                 .setWallMillis(context.getEnvironment().getWallMillis()));
         if (!readFailed) {
             sendSlices();
@@ -100,7 +101,9 @@ final class ServedStream implements StreamSession {
 
     private void sendSlices() {
         while (!closed && sentBytes < limitBytes && hasQueueSpace() && (!slice.isEmpty() || prepareSlice())) {
-            int end = Math.min(slice.size(), sliceOffset + Math.clamp(limitBytes - sentBytes, MIN_FRAGMENT_BYTES, MAX_FRAGMENT_BYTES));
+            int end = Math.min(
+                    slice.size(),
+                    sliceOffset + Math.clamp(limitBytes - sentBytes, MIN_FRAGMENT_BYTES, MAX_FRAGMENT_BYTES));
             boolean last = end == slice.size();
             SliceFragment fragment = SliceFragment.newBuilder()
                     .setOffset(sliceOffset)

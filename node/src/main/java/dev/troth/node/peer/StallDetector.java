@@ -31,7 +31,8 @@ final class StallDetector {
 
     /** Returns whether the replica that serves {@code subscription} has failed to deliver the present backlog. */
     boolean hasFailed(Subscription subscription) {
-        return !subscription.relayed && failedReplicaIds.contains(subscription.link.getMember().getId());
+        return !subscription.relayed
+                && failedReplicaIds.contains(subscription.link.getMember().getId());
     }
 
     void onTick(Subscription active) {

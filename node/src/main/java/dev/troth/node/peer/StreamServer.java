@@ -83,7 +83,9 @@ final class StreamServer {
         recent.add(state, heads, certificate, isUrgent);
         for (OutgoingBatch batch : heads.getBatches()) {
             for (Session session : sessionsByReceiver.getOrDefault(batch.getReceiver(), List.of())) {
-                if (session.idleMillis <= SUSPENSION_DELAY_MILLIS) {session.stream.onBatchCertified();}
+                if (session.idleMillis <= SUSPENSION_DELAY_MILLIS) {
+                    session.stream.onBatchCertified();
+                }
             }
         }
     }
@@ -189,7 +191,8 @@ final class StreamServer {
                 return;
             }
             getSiblings().addLast(this);
-            context.getDirectory().addEpochEnds(context.getInboxState(), request.getReceiver(), request.getReceiverKeyHistoryList());
+            context.getDirectory()
+                    .addEpochEnds(context.getInboxState(), request.getReceiver(), request.getReceiverKeyHistoryList());
             boolean isOwnStream = request.getSender().equals(context.getOrganizationId());
             // A replica that lags cannot tell which keys are retired.
             if (isOwnStream && request.hasDisputedCertificate() && isCurrent()) {
@@ -261,8 +264,7 @@ final class StreamServer {
         }
 
         private StreamSession createRelay(StreamRequest request) {
-            List<Member> members =
-                    context.listPeerMembers(request.getSender());
+            List<Member> members = context.listPeerMembers(request.getSender());
             Member replica = members.get(Math.floorMod(request.getRelay().getReplicaIndex(), members.size()));
             return new RelayedStream(context.getEnvironment().getNetwork(), connection, request.getSender(), replica);
         }

@@ -21,14 +21,14 @@ final class Tunnels {
 
     private record Key(String replicaId, long tunnelId) {}
 
-    private static final Comparator<Key> KEY_ORDER = Comparator.comparing(Key::replicaId).thenComparingLong(Key::tunnelId);
+    private static final Comparator<Key> KEY_ORDER =
+            Comparator.comparing(Key::replicaId).thenComparingLong(Key::tunnelId);
 
     private record Upstream(Connection connection, Forwarder forwarder) {}
 
     private final PeerContext context;
     private final GroupLinks links;
-    private final Map<Key, Tunnel> tunnels =
-            new ConcurrentSkipListMap<>(KEY_ORDER);
+    private final Map<Key, Tunnel> tunnels = new ConcurrentSkipListMap<>(KEY_ORDER);
     private final Map<Key, Upstream> upstreams = new ConcurrentSkipListMap<>(KEY_ORDER);
 
     Tunnels(PeerContext context, GroupLinks links) {
@@ -118,7 +118,8 @@ final class Tunnels {
         links.send(replicaId, GroupChannel.PEER_TUNNEL, frame.toByteString());
     }
 
-    private record Forwarder(Connection destination, PartialFrameDetector partialFrames) implements Connection.Listener {
+    private record Forwarder(Connection destination, PartialFrameDetector partialFrames)
+            implements Connection.Listener {
         Forwarder(Connection destination) {
             this(destination, new PartialFrameDetector());
         }

@@ -1,7 +1,5 @@
 package dev.troth.node.process;
 
-import java.time.Duration;
-import io.netty.channel.ChannelFutureListener;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
@@ -16,6 +14,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -40,6 +39,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -162,7 +162,9 @@ final class TlsNetwork implements Network, AutoCloseable {
                 });
                 attempt.addListener(_ -> {
                     if (attempt.isSuccess()) {
-                        connectTimeouts.onConnected(address, Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+                        connectTimeouts.onConnected(
+                                address,
+                                Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
                         attempt.channel().closeFuture().addListener(_ -> connection.close());
                     } else {
                         LOG.debug("cannot connect to {} at address={}", expected, address, attempt.cause());

@@ -135,7 +135,8 @@ final class ScriptedGroup {
     /** Replaces each replica in turn with one that has a new id and address. */
     void replaceAllReplicas() {
         for (int index = 0; index < REPLICA_COUNT; index++) {
-            var added = new ScriptedReplica(this, simulation.addMachine(id, "successor-" + index, id + "-successor-" + index + ":7000"));
+            var added = new ScriptedReplica(
+                    this, simulation.addMachine(id, "successor-" + index, id + "-successor-" + index + ":7000"));
             replicas.set(index, added).machine.losePower();
             rotateKeys();
             added.start();

@@ -2,9 +2,12 @@ package dev.troth.testkit.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.proto.StreamResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -38,21 +41,27 @@ class SlowRouteTest {
     @ParameterizedTest
     @MethodSource("listLinks")
     void drainsABacklogInTwiceTheTimeOfItsBytes(Topology topology, long kilobitsPerSecond, long roundTripMillis) {
-        var federation = new ScriptedFederation(1, switch (topology) {
-            case DIRECT, AFTER_PARTITION, PROXIED -> 3;
-            case RELAYED_NARROW_RECEIVER, RELAYED_NARROW_SENDER -> 4;
-            case ELEVEN_SENDERS -> 12;
-        });
+        var federation = new ScriptedFederation(
+                1,
+                switch (topology) {
+                    case DIRECT, AFTER_PARTITION, PROXIED -> 3;
+                    case RELAYED_NARROW_RECEIVER, RELAYED_NARROW_SENDER -> 4;
+                    case ELEVEN_SENDERS -> 12;
+                });
         ScriptedGroup receiver = federation.groups.getFirst();
         List<ScriptedGroup> senders = federation.groups.subList(1, topology == Topology.ELEVEN_SENDERS ? 12 : 2);
         ScriptedGroup first = senders.getFirst();
         setRoundTrip(federation, roundTripMillis);
-        federation.network.limitBandwidth((topology == Topology.RELAYED_NARROW_SENDER ? first : receiver).listMachines(), 1_000 * kilobitsPerSecond);
-        federation.network.partition(first.listMachines(), switch (topology) {
-            case DIRECT, ELEVEN_SENDERS -> List.of();
-            case PROXIED -> List.of(receiver.leader.machine);
-            case AFTER_PARTITION, RELAYED_NARROW_RECEIVER, RELAYED_NARROW_SENDER -> receiver.listMachines();
-        });
+        federation.network.limitBandwidth(
+                (topology == Topology.RELAYED_NARROW_SENDER ? first : receiver).listMachines(),
+                1_000 * kilobitsPerSecond);
+        federation.network.partition(
+                first.listMachines(),
+                switch (topology) {
+                    case DIRECT, ELEVEN_SENDERS -> List.of();
+                    case PROXIED -> List.of(receiver.leader.machine);
+                    case AFTER_PARTITION, RELAYED_NARROW_RECEIVER, RELAYED_NARROW_SENDER -> receiver.listMachines();
+                });
         if (topology == Topology.AFTER_PARTITION) {
             federation.network.isolate(receiver.listMachines());
         }
@@ -116,11 +125,38 @@ class SlowRouteTest {
     }
 
     @Test
+    void keepsOneSubscriptionForAHealthyStreamUnderLoad() {
+        var federation = new ScriptedFederation(9, 3);
+        ScriptedGroup receiver = federation.groups.getFirst();
+        ScriptedGroup sender = federation.groups.getLast();
+        federation.runForMillis(5_000);
+        Set<Long> subscriptionIds = new HashSet<>();
+        federation.network.setFrameInterceptor((from, to, frame) -> {
+            StreamResponse response = ScriptedFederation.parseResponse(frame);
+            if (from.getOrganizationId().equals(sender.id)
+                    && to.getOrganizationId().equals(receiver.id)
+                    && response.hasHeartbeat()) {
+                subscriptionIds.add(response.getSubscriptionId());
+            }
+            return List.of(frame);
+        });
+
+        for (int index = 0; index < 1_200; index++) {
+            sender.sendBatch(receiver, index % 100 == 0 ? 1_000 : 5, 1_000, index % 2 == 0);
+            federation.runForMillis(50);
+        }
+
+        assertThat(subscriptionIds).hasSize(1);
+    }
+
+    @Test
     void asksTheOtherReplicasOfARelay() {
         var federation = new ScriptedFederation(5, 3);
         ScriptedGroup receiver = federation.groups.getFirst();
         ScriptedGroup sender = federation.groups.getLast();
-        ScriptedReplica relay = federation.findServingReplicas(federation.groups.get(1), receiver).getFirst();
+        ScriptedReplica relay = federation
+                .findServingReplicas(federation.groups.get(1), receiver)
+                .getFirst();
         federation.network.partition(sender.listMachines(), receiver.listMachines());
         federation.network.partition(sender.listMachines(), List.of(relay.machine));
 
@@ -185,6 +221,7 @@ class SlowRouteTest {
     }
 
     private static void setRoundTrip(ScriptedFederation federation, long roundTripMillis) {
-        federation.network.setLatency(Duration.ofNanos(250_000), Duration.ofMillis(roundTripMillis).dividedBy(2));
+        federation.network.setLatency(
+                Duration.ofNanos(250_000), Duration.ofMillis(roundTripMillis).dividedBy(2));
     }
 }
