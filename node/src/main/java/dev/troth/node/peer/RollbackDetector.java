@@ -68,7 +68,7 @@ final class RollbackDetector {
 
     /** Continues {@link #checkStoredEvidence} through the blocks that follow the checkpoint. */
     void onCertified(ChainState state, Certificate certificate) {
-        for (ConflictEvidence conflict : unresolvedConflicts) {
+        for (ConflictEvidence conflict : List.copyOf(unresolvedConflicts)) {
             if (certificate.getHeader().equals(conflict.getFirst().getHeader())) {
                 unresolvedConflicts.remove(conflict);
             } else if (!mayDescendFrom(Certificates.getTrustedHeader(conflict.getFirst()), state)) {
