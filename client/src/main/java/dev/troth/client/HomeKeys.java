@@ -27,10 +27,10 @@ final class HomeKeys {
     private volatile ReceiptChecker checker;
     private @Nullable CompletableFuture<ReceiptChecker> lastFetch;
 
-    /** {@code federation} is empty unless {@code source} is FILE. */
-    HomeKeys(Source source, Federation federation) {
+    /** {@code federation} is empty and {@code organizationId} is null unless {@code source} is FILE. */
+    HomeKeys(Source source, Federation federation, @Nullable String organizationId) {
         this.source = source;
-        this.checker = new ReceiptChecker(federation);
+        this.checker = new ReceiptChecker(federation, organizationId);
     }
 
     /** Returns the reason not to send a pledge to {@code roundId}, or null. The server explains a malformed id. */
@@ -63,7 +63,7 @@ final class HomeKeys {
     private synchronized CompletableFuture<ReceiptChecker> fetchKeys(
             Supplier<CompletableFuture<Federation>> fetchFederation) {
         if (lastFetch == null || lastFetch.isDone()) {
-            lastFetch = fetchFederation.get().thenApply(federation -> checker = new ReceiptChecker(federation));
+            lastFetch = fetchFederation.get().thenApply(federation -> checker = new ReceiptChecker(federation, null));
         }
         return lastFetch;
     }

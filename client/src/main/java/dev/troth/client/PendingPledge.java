@@ -2,6 +2,7 @@ package dev.troth.client;
 
 import dev.troth.proto.ApiError;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.protocol.Identifiers;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,9 @@ final class PendingPledge {
     private static final int OVERHEAD_BYTES = 400;
 
     final SubmitPledgeRequest request;
+    /** Empty if the round id is malformed. */
+    final String homeId;
+
     final CompletableFuture<PledgeResponse> response = new CompletableFuture<>();
     private final long expiresAtNanos;
     int sendCount;
@@ -24,6 +28,7 @@ final class PendingPledge {
 
     PendingPledge(SubmitPledgeRequest request, long expiresAtNanos) {
         this.request = request;
+        this.homeId = request.getRoundId().contains(":") ? Identifiers.getOrganizationId(request.getRoundId()) : "";
         this.expiresAtNanos = expiresAtNanos;
     }
 

@@ -1,6 +1,7 @@
 package dev.troth.client;
 
 import dev.troth.proto.ApiError;
+import dev.troth.proto.Condition;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PledgeResult;
@@ -13,11 +14,12 @@ import dev.troth.protocol.ApiErrors;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class PledgeStream implements AutoCloseable {
     private static final int MAX_BATCH_PLEDGES = 1000;
     private static final int MAX_BATCH_BYTES = 256 << 10;
+    /** Each level is two nested messages, and protobuf refuses a whole batch that nests more than 100. */
+    private static final int MAX_PARSABLE_CONDITION_DEPTH = 48;
 
     private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_PENDING_BYTES = 512L << 20;
@@ -53,7 +57,7 @@ public final class PledgeStream implements AutoCloseable {
     private volatile boolean idle;
     private volatile boolean closed;
 
-    private final ArrayDeque<PendingPledge> unsent = new ArrayDeque<>();
+    private final SendQueue unsent = new SendQueue();
     private final Queue<PendingPledge> backingOff =
             new PriorityQueue<>(Comparator.comparingLong(pledge -> pledge.resendAtNanos));
     private final BatchPacer pacer = new BatchPacer(System.nanoTime());
@@ -79,6 +83,12 @@ public final class PledgeStream implements AutoCloseable {
         if (unverifiable != null) {
             return CompletableFuture.completedFuture(PledgeResponse.ofError(unverifiable));
         }
+        if (exceedsDepth(request.getTerms().getCondition(), MAX_PARSABLE_CONDITION_DEPTH)) {
+            return CompletableFuture.completedFuture(PledgeResponse.ofError(ApiErrors.create(
+                    ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+                    "terms.condition is nested too deeply: it has more than " + MAX_PARSABLE_CONDITION_DEPTH
+                            + " levels; the request was not sent")));
+        }
         var pledge = new PendingPledge(request, System.nanoTime() + timeout.toNanos());
         if (pendingBytes.addAndGet(pledge.getHeapBytes()) > MAX_PENDING_BYTES) {
             completeAsUnknown(
@@ -96,6 +106,19 @@ public final class PledgeStream implements AutoCloseable {
             LockSupport.unpark(thread);
         }
         return pledge.response;
+    }
+
+    private static boolean exceedsDepth(Condition condition, int maxDepth) {
+        if (maxDepth == 0) {
+            return true;
+        }
+        List<Condition> children = switch (condition.getKindCase()) {
+            case ALL_OF -> condition.getAllOf().getConditionsList();
+            case ANY_OF -> condition.getAnyOf().getConditionsList();
+            case AT_LEAST -> condition.getAtLeast().getConditionsList();
+            default -> List.of();
+        };
+        return !children.isEmpty() && children.stream().anyMatch(child -> exceedsDepth(child, maxDepth - 1));
     }
 
     /** Returns how many times a pledge was queued again, after a failover or a retryable error. */
@@ -126,9 +149,9 @@ public final class PledgeStream implements AutoCloseable {
             closed = true;
             if (session != null) {
                 session.call.cancel("the stream was closed");
-                unsent.addAll(session.inFlight.values());
+                session.inFlight.values().forEach(unsent::addLast);
             }
-            failAll(unsent);
+            unsent.removeWhile(_ -> true, pledge -> completeAsUnknown(pledge, CallErrors.createClosedError()));
             failAll(backingOff);
             failAll(submitted);
         }
@@ -159,13 +182,13 @@ public final class PledgeStream implements AutoCloseable {
 
     /** Checks only the head of each queue. Their order is close enough to that of expiry. */
     private void expirePledges(long nowNanos) {
-        while (!unsent.isEmpty() && unsent.getFirst().isExpired(nowNanos)) {
-            expire(unsent.removeFirst());
-        }
+        unsent.removeWhile(pledge -> pledge.isExpired(nowNanos), this::expire);
         if (session != null) {
             var inFlight = session.inFlight.sequencedValues();
             while (!inFlight.isEmpty() && inFlight.getFirst().isExpired(nowNanos)) {
-                expire(inFlight.removeFirst());
+                var expired = session.inFlight.pollFirstEntry();
+                session.expiredHomeIdsByIndex.put(expired.getKey(), expired.getValue().homeId);
+                expire(expired.getValue());
             }
         }
     }
@@ -182,7 +205,7 @@ public final class PledgeStream implements AutoCloseable {
     }
 
     private boolean hasSendablePledges(long nowNanos) {
-        return !unsent.isEmpty() && nowNanos - reconnectAtNanos >= 0 && (session == null || session.call.isReady());
+        return unsent.findSendable() != null && nowNanos - reconnectAtNanos >= 0 && (session == null || session.call.isReady());
     }
 
     private void expire(PendingPledge pledge) {
@@ -202,6 +225,11 @@ public final class PledgeStream implements AutoCloseable {
         resendCount.incrementAndGet();
         pledge.resendAtNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Backoff.drawDelayMillis(pledge.sendCount));
         backingOff.add(pledge);
+    }
+
+    private void requeuePledges(List<PendingPledge> pledges) {
+        resendCount.addAndGet(pledges.size());
+        pledges.reversed().forEach(unsent::addFirst);
     }
 
     private void failAll(Queue<PendingPledge> pledges) {
@@ -233,6 +261,9 @@ public final class PledgeStream implements AutoCloseable {
         final ReplicaChannel channel;
         final ReplicaChannel.Call<PledgeBatch, PledgeResultBatch> call;
         final LinkedHashMap<Long, PendingPledge> inFlight = new LinkedHashMap<>();
+        /** The pledges that have timed out here, but still count against the replica's limit. */
+        final Map<Long, String> expiredHomeIdsByIndex = new HashMap<>();
+
         long nextIndex;
         /** When the replica began to answer nothing but UNAVAILABLE. */
         @Nullable
@@ -247,15 +278,18 @@ public final class PledgeStream implements AutoCloseable {
         int sendBatch() {
             var batch = PledgeBatch.newBuilder();
             int batchBytes = 0;
-            do {
-                PendingPledge pledge = unsent.removeFirst();
+            for (PendingPledge pledge = unsent.findSendable();
+                    pledge != null && batch.getPledgesCount() < MAX_BATCH_PLEDGES;
+                    pledge = unsent.findSendable()) {
+                batchBytes += pledge.request.getSerializedSize();
+                if (batchBytes > MAX_BATCH_BYTES && batch.getPledgesCount() > 0) {
+                    break;
+                }
+                unsent.markSent();
                 pledge.sendCount++;
                 inFlight.put(nextIndex++, pledge);
                 batch.addPledges(pledge.request);
-                batchBytes += pledge.request.getSerializedSize();
-            } while (!unsent.isEmpty()
-                    && batch.getPledgesCount() < MAX_BATCH_PLEDGES
-                    && batchBytes + unsent.getFirst().request.getSerializedSize() <= MAX_BATCH_BYTES);
+            }
             call.send(batch.build());
             return batch.getPledgesCount();
         }
@@ -288,6 +322,10 @@ public final class PledgeStream implements AutoCloseable {
             for (PledgeResult result : batch.getResultsList()) {
                 serving |= result.getError().getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE;
                 PendingPledge pledge = inFlight.remove(result.getIndex());
+                String homeId = pledge != null ? pledge.homeId : expiredHomeIdsByIndex.remove(result.getIndex());
+                if (homeId != null) {
+                    unsent.recordResult(homeId);
+                }
                 if (pledge != null) {
                     handleResult(pledge, toResponse(result, batch), nowNanos);
                 }
@@ -349,24 +387,29 @@ public final class PledgeStream implements AutoCloseable {
         private void handleClose(ApiError error) {
             session = null;
             List<PendingPledge> unanswered = new ArrayList<>(inFlight.values());
+            unsent.resetInFlightCounts();
             if (error.getRetryable()) {
                 pool.reportFailure(channel);
-                resendCount.addAndGet(unanswered.size());
-                unanswered.reversed().forEach(unsent::addFirst);
+                requeuePledges(unanswered);
                 unsent.forEach(pledge -> pledge.lastError = error);
+            } else if (error.getCode() == ErrorCode.ERROR_CODE_TOO_LARGE) {
+                // The error follows the results of all earlier batches, and an oversized pledge is alone in its batch.
+                if (!unanswered.isEmpty()) {
+                    completeAsUnknown(unanswered.removeFirst(), error);
+                }
+                requeuePledges(unanswered);
             } else {
                 // The call as a whole was refused, so its unanswered pledges may or may not have executed.
                 for (PendingPledge pledge : unanswered) {
                     completeAsUnknown(pledge, error);
                 }
-                while (error.getCode() != ErrorCode.ERROR_CODE_TOO_LARGE && !unsent.isEmpty()) {
-                    PendingPledge pledge = unsent.removeFirst();
+                unsent.removeWhile(_ -> true, pledge -> {
                     if (pledge.sendCount == 0) {
                         fail(pledge, error, 0);
                     } else {
                         completeAsUnknown(pledge, error);
                     }
-                }
+                });
             }
             reconnectAtNanos =
                     System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Backoff.drawDelayMillis(++sessionFailureCount));

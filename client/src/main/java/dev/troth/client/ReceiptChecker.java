@@ -9,6 +9,7 @@ import dev.troth.proto.Escrow;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Receipt;
@@ -32,11 +33,14 @@ final class ReceiptChecker {
     private static final int MAX_CACHED_BATCH_COUNT = 256;
 
     private final Federation federation;
+    private final @Nullable String organizationId;
     private final Set<String> homeIds;
     /** The receipts of one streamed response share their BatchProof instances, so signatures are verified once. */
     private final Map<BatchProof, VerifiedBatch> verifiedBatches = Collections.synchronizedMap(new IdentityHashMap<>());
 
-    ReceiptChecker(Federation federation) {
+    /** @param organizationId the client's own organization, or null if its settings do not identify it */
+    ReceiptChecker(Federation federation, @Nullable String organizationId) {
+        this.organizationId = organizationId;
         this.federation = federation;
         this.homeIds = federation.getOrganizationsList().stream()
                 .map(Organization::getId)
@@ -48,7 +52,38 @@ final class ReceiptChecker {
     }
 
     void checkAcceptance(SubmitPledgeRequest request, @Nullable Receipt receipt) {
-        VerifiedMessage verified = verifyFromHome(request.getRoundId(), receipt);
+        checkAnswer(request, verifyFromHome(request.getRoundId(), receipt));
+    }
+
+    /** Checks the receipt against {@code request}, and against the id, round and terms that {@code pledge} reports. */
+    void checkPledge(SubmitPledgeRequest request, Pledge pledge) {
+        String roundId = request.getRoundId();
+        VerifiedMessage verified = verifyFromHome(roundId, pledge.hasReceipt() ? pledge.getReceipt() : null);
+        checkAnswer(request, verified);
+        if (!pledge.getId().equals(Identifiers.join(verified.receiver(), request.getName()))
+                || !pledge.getRoundId().equals(roundId)
+                || !normalize(pledge.getTerms()).equals(normalize(request.getTerms()))) {
+            throw createError(roundId, "it does not certify the reported id, round_id and terms");
+        }
+    }
+
+    /** Checks the outcome of the round that the client's own organization opened as {@code name}. */
+    void checkOwnOutcome(String name, Round round) {
+        checkOutcome(round.getId(), round);
+        if (!Identifiers.getName(round.getId()).equals(name) || isForeign(Identifiers.getOrganizationId(round.getId()))) {
+            throw createError(name, "it is about round " + round.getId());
+        }
+    }
+
+    private boolean isForeign(String otherId) {
+        return organizationId != null && !organizationId.equals(otherId);
+    }
+
+    private void checkAnswer(SubmitPledgeRequest request, VerifiedMessage verified) {
+        if (isForeign(verified.receiver())) {
+            throw createError(
+                    request.getRoundId(), "it is about a pledge of " + verified.receiver() + ", not of " + organizationId);
+        }
         PledgeAnswer answer = verified.message().getPledgeAnswer();
         // The terms name the resource, and with it the organization in which the pledge's name is unique.
         if (!answer.hasNumber()
@@ -67,7 +102,7 @@ final class ReceiptChecker {
                 .setShortfallKw(round.getShortfallKw())
                 .setDecidedAtMillis(round.getDecidedAtMillis())
                 .build();
-        if (!verified.message().getOutcome().getSummary().equals(reported)) {
+        if (!round.getId().equals(roundId) || !verified.message().getOutcome().getSummary().equals(reported)) {
             throw createError(roundId, "it does not certify the reported outcome");
         }
     }

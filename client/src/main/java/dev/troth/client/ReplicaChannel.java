@@ -1,9 +1,11 @@
 package dev.troth.client;
 
+import com.google.protobuf.MessageLite;
 import dev.troth.proto.TrothGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -34,14 +36,20 @@ final class ReplicaChannel {
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
     private final String url;
+    private final SslContext sslContext;
+    private final EventLoop eventLoop;
     private final ManagedChannel channel;
     private final Set<Call<?, ?>> openCalls = ConcurrentHashMap.newKeySet();
     private final CallOptions watchedCallOptions = CallOptions.DEFAULT.withStreamTracerFactory(new ProgressTracers());
     private volatile long lastProgressNanos = System.nanoTime();
+    private volatile long lastResponseNanos = System.nanoTime();
+    private volatile Duration probeLatency = Duration.ZERO;
 
     /** {@code uri} is a result of {@link #parseUrl}. */
     ReplicaChannel(URI uri, SslContext sslContext, EventLoop eventLoop) {
         this.url = uri.toString();
+        this.sslContext = sslContext;
+        this.eventLoop = eventLoop;
         this.channel = NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort())
                 .sslContext(sslContext)
                 .eventLoopGroup(eventLoop)
@@ -59,6 +67,11 @@ final class ReplicaChannel {
             throw new IllegalArgumentException("url=" + url + " must have the form https://host:port");
         }
         return uri;
+    }
+
+    /** Returns a channel to the same URL that has a connection of its own. */
+    ReplicaChannel createCopy() {
+        return new ReplicaChannel(URI.create(url), sslContext, eventLoop);
     }
 
     String getUrl() {
@@ -82,7 +95,7 @@ final class ReplicaChannel {
     private <Q, R> Call<Q, R> startWatchedCall(
             MethodDescriptor<Q, R> method, CallOptions options, String token, Listener<R> listener) {
         if (openCalls.isEmpty()) {
-            recordProgress();
+            lastProgressNanos = System.nanoTime();
         }
         var call = new Call<>(channel.newCall(method, options), listener);
         call.start(token, true);
@@ -98,7 +111,27 @@ final class ReplicaChannel {
     }
 
     void recordProgress() {
-        lastProgressNanos = System.nanoTime();
+        long nowNanos = System.nanoTime();
+        lastProgressNanos = nowNanos;
+        lastResponseNanos = nowNanos;
+    }
+
+    boolean hasRespondedSince(long timeNanos) {
+        return lastResponseNanos - timeNanos > 0;
+    }
+
+    void recordProbeLatency(Duration latency) {
+        probeLatency = latency;
+        recordProgress();
+    }
+
+    Duration getProbeLatency() {
+        return probeLatency;
+    }
+
+    /** Returns how many bytes the replica may have to receive before it has a whole request to answer. */
+    long estimateUploadBytes() {
+        return openCalls.stream().mapToLong(call -> call.maxRequestBytes).sum();
     }
 
     long getLastProgressNanos() {
@@ -120,7 +153,9 @@ final class ReplicaChannel {
 
     /** Drops a connection that may be half-open. The next call connects again. */
     void dropConnection() {
-        channel.enterIdle();
+        if (channel.getState(false) != ConnectivityState.IDLE) {
+            channel.enterIdle();
+        }
     }
 
     void close() {
@@ -161,6 +196,7 @@ final class ReplicaChannel {
         private final ClientCall<Q, R> delegate;
         private final Listener<R> listener;
         private boolean cancelled;
+        private volatile int maxRequestBytes;
 
         private Call(ClientCall<Q, R> delegate, Listener<R> listener) {
             this.delegate = delegate;
@@ -180,13 +216,16 @@ final class ReplicaChannel {
 
         synchronized void send(Q request) {
             if (!cancelled) {
+                if (request instanceof MessageLite message && message.getSerializedSize() > maxRequestBytes) {
+                    maxRequestBytes = message.getSerializedSize();
+                }
                 delegate.sendMessage(request);
             }
         }
 
         synchronized void sendLast(Q request) {
             if (!cancelled) {
-                delegate.sendMessage(request);
+                send(request);
                 delegate.halfClose();
             }
         }

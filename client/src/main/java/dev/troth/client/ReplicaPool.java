@@ -1,38 +1,37 @@
 package dev.troth.client;
 
-import dev.troth.proto.GetStatusRequest;
-import dev.troth.proto.ReplicaStatus;
-import dev.troth.proto.TrothGrpc;
-import io.grpc.CallOptions;
-import io.grpc.Metadata;
-import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Chooses the replica that takes new calls, and detects one that has stopped answering.
  *
  * <p>A slow call proves nothing: long polls and pledges to a distant home are slow by design. So when a replica with
- * open calls is silent, the pool probes its status. It abandons the replica only if that probe fails and another
+ * open calls is silent, the pool runs a {@link SilenceCheck}. It abandons the replica only if that fails and another
  * replica answers ready. When all replicas are slow, calls stay where they are and add no retries to the overload.
  */
 final class ReplicaPool implements AutoCloseable {
     private static final long CHECK_INTERVAL_MILLIS = 50;
-    private static final Duration ALTERNATIVE_PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+    /** A firewall can silently discard an idle connection, so unused ones are closed. */
+    private static final Duration STANDBY_IDLE_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final int MAX_BACKOFF_FACTOR = 16;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
     private static final ScheduledThreadPoolExecutor TIMER = createTimer();
 
@@ -43,10 +42,18 @@ final class ReplicaPool implements AutoCloseable {
     private final List<ReplicaChannel> channels;
     private final AtomicReference<ReplicaChannel> current;
     private final Set<ReplicaChannel> channelsUnderCheck = ConcurrentHashMap.newKeySet();
+    private final Set<ReplicaChannel> channelsUnderRecoveryCheck = ConcurrentHashMap.newKeySet();
+    /** The replicas that failed a probe and have not answered one since. */
+    private final Set<ReplicaChannel> abandonedChannels = ConcurrentHashMap.newKeySet();
+
     private final String token;
     private final Duration failoverTimeout;
     private final Future<?> periodicCheck;
     private volatile boolean closed;
+
+    // Guarded by this. The factor doubles with each failover that no response follows.
+    private int backoffFactor = 1;
+    private long lastFailoverNanos = System.nanoTime();
 
     ReplicaPool(List<URI> urls, SslContext sslContext, String token, Duration failoverTimeout) {
         this.channels = urls.stream()
@@ -93,9 +100,14 @@ final class ReplicaPool implements AutoCloseable {
         return closed;
     }
 
-    /** Moves new calls to the next replica, unless another failure has already moved them. */
+    /** Moves new calls to the next replica that is not abandoned, unless another failure has already moved them. */
     void reportFailure(ReplicaChannel failed) {
-        current.compareAndSet(failed, getSuccessor(failed));
+        ReplicaChannel next = getSuccessor(failed);
+        while (!next.equals(failed) && abandonedChannels.contains(next)) {
+            startExclusiveTask(next, channelsUnderRecoveryCheck, this::checkRecovery);
+            next = getSuccessor(next);
+        }
+        current.compareAndSet(failed, next);
     }
 
     private ReplicaChannel getSuccessor(ReplicaChannel channel) {
@@ -103,70 +115,81 @@ final class ReplicaPool implements AutoCloseable {
     }
 
     private void checkSilentReplicas() {
-        if (channels.size() == 1) {
-            return;
-        }
         long nowNanos = System.nanoTime();
         for (ReplicaChannel channel : channels) {
-            boolean silent = nowNanos - channel.getLastProgressNanos() > failoverTimeout.toNanos() / 3;
-            if (silent && channel.hasOpenCalls() && channelsUnderCheck.add(channel)) {
-                var _ = checkReplica(channel).whenComplete((_, _) -> channelsUnderCheck.remove(channel));
-            }
-        }
-    }
-
-    private CompletableFuture<Void> checkReplica(ReplicaChannel suspect) {
-        long lastProgressNanos = suspect.getLastProgressNanos();
-        // The TLS handshake of a possible failover overlaps the probe.
-        getSuccessor(suspect).connect();
-        return probe(suspect, failoverTimeout.multipliedBy(2).dividedBy(3)).thenCompose(ready -> {
-            if (ready) {
-                suspect.recordProgress();
-                return CompletableFuture.completedFuture(null);
-            }
-            List<CompletableFuture<Void>> probes = new ArrayList<>();
-            for (ReplicaChannel alternative : channels) {
-                if (!alternative.equals(suspect)) {
-                    probes.add(probe(alternative, ALTERNATIVE_PROBE_TIMEOUT).thenAccept(alternativeReady -> {
-                        if (alternativeReady) {
-                            failOver(suspect, lastProgressNanos, alternative);
-                        }
-                    }));
+            long silenceNanos = nowNanos - channel.getLastProgressNanos();
+            if (channel.hasOpenCalls()) {
+                if (silenceNanos > failoverTimeout.toNanos() / 3) {
+                    startExclusiveTask(channel, channelsUnderCheck, this::checkReplica);
                 }
+            } else if (silenceNanos > STANDBY_IDLE_TIMEOUT.toNanos()
+                    && !channel.equals(getCurrent())
+                    && channelsUnderCheck.isEmpty()) {
+                channel.dropConnection();
             }
-            return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new));
-        });
-    }
-
-    private synchronized void failOver(ReplicaChannel suspect, long lastProgressNanos, ReplicaChannel alternative) {
-        if (suspect.getLastProgressNanos() == lastProgressNanos) {
-            // Recording progress makes the probes of the other alternatives do nothing.
-            suspect.recordProgress();
-            current.compareAndSet(suspect, alternative);
-            suspect.cancelOpenCalls("the replica failed a status probe");
-            suspect.dropConnection();
         }
     }
 
-    private CompletableFuture<Boolean> probe(ReplicaChannel channel, Duration timeout) {
-        var ready = new CompletableFuture<Boolean>();
-        var listener = new ReplicaChannel.Listener<ReplicaStatus>() {
-            @Override
-            public void onMessage(ReplicaStatus status) {
-                ready.complete(status.getReady());
-            }
+    private static void startExclusiveTask(
+            ReplicaChannel channel, Set<ReplicaChannel> busyChannels, Consumer<ReplicaChannel> task) {
+        if (busyChannels.add(channel)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    task.accept(channel);
+                } finally {
+                    busyChannels.remove(channel);
+                }
+            });
+        }
+    }
 
-            @Override
-            public void onClose(Status status, Metadata trailers) {
-                // A definite refusal, such as that of a revoked token, also shows that the replica is serving.
-                var error = trailers.get(CallErrors.ERROR_TRAILER);
-                ready.complete(error != null && !error.getRetryable());
+    private void checkReplica(ReplicaChannel suspect) {
+        try (var check = new SilenceCheck(channels, suspect, token, failoverTimeout, updateBackoffFactor())) {
+            pollUntil(check::pollProbes);
+            ReplicaChannel replacement = check.getReplacement();
+            if (replacement != null) {
+                failOver(suspect, replacement);
             }
-        };
-        channel.startProbe(
-                        TrothGrpc.getGetStatusMethod(), CallOptions.DEFAULT.withDeadlineAfter(timeout), token, listener)
-                .sendLast(GetStatusRequest.getDefaultInstance());
-        return ready;
+        }
+    }
+
+    /** Any answer, and a refused connection, shows that calls to {@code abandoned} no longer hang. */
+    private void checkRecovery(ReplicaChannel abandoned) {
+        long deadlineNanos = System.nanoTime() + SilenceCheck.NEW_CONNECTION_TIMEOUT.plus(failoverTimeout).toNanos();
+        ReplicaChannel copy = abandoned.createCopy();
+        try (var probe = new ReplicaProbe(copy, token)) {
+            probe.sendRequestIfDue();
+            pollUntil(() -> probe.isReady() || probe.hasFailed() || System.nanoTime() - deadlineNanos >= 0);
+            if (probe.isReady() || probe.hasFailed()) {
+                abandonedChannels.remove(abandoned);
+            }
+        } finally {
+            copy.close();
+        }
+    }
+
+    private void pollUntil(BooleanSupplier condition) {
+        while (!closed && !condition.getAsBoolean()) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    private synchronized int updateBackoffFactor() {
+        if (channels.stream().anyMatch(channel -> channel.hasRespondedSince(lastFailoverNanos))) {
+            backoffFactor = 1;
+        }
+        return backoffFactor;
+    }
+
+    private synchronized void failOver(ReplicaChannel suspect, ReplicaChannel replacement) {
+        lastFailoverNanos = System.nanoTime();
+        backoffFactor = Math.min(2 * backoffFactor, MAX_BACKOFF_FACTOR);
+        abandonedChannels.add(suspect);
+        abandonedChannels.remove(replacement);
+        current.compareAndSet(suspect, replacement);
+        // In this order, no call can start on the old connection and escape the cancellation.
+        suspect.dropConnection();
+        suspect.cancelOpenCalls("the replica failed a status probe");
     }
 
     @Override

@@ -22,16 +22,27 @@ public final class RoundFeed {
 
     /**
      * Waits up to {@code wait} for an update, and passes one page to {@code listener} on this thread. If the request or
-     * the listener throws, the cursor is unchanged.
+     * the listener throws, the cursor stays before that page.
      *
      * @return whether more updates may be ready
      */
     public boolean poll(Duration wait, Consumer<RoundUpdate> listener) {
+        // Each replica resolves these starts to its own present, so a long poll that fails over would skip updates.
+        if (getCursor().isEmpty() || getCursor().equals("now")) {
+            ListRoundUpdatesResponse page = readPage(Duration.ZERO, listener);
+            if (page.getUpdatesCount() > 0 || page.getHasMore() || wait.isZero()) {
+                return page.getHasMore();
+            }
+        }
+        return readPage(wait, listener).getHasMore();
+    }
+
+    private ListRoundUpdatesResponse readPage(Duration wait, Consumer<RoundUpdate> listener) {
         ListRoundUpdatesResponse page = TrothClient.await(
                 client.listRoundUpdates(request.setWaitMillis(wait.toMillis()).build()));
         page.getUpdatesList().forEach(listener);
         request.setAfter(page.getNextCursor());
-        return page.getHasMore();
+        return page;
     }
 
     /** Returns the position after the last page that was handled. It is valid at every replica of the organization. */

@@ -44,6 +44,7 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.TrothGrpc;
 import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.TokenSecrets;
 import io.grpc.MethodDescriptor;
@@ -150,7 +151,9 @@ public final class TrothClient implements AutoCloseable {
     }
 
     public CompletableFuture<Round> openRound(OpenRoundRequest request) {
-        return write(TrothGrpc.getOpenRoundMethod(), request, FinalRefusals.CREATION);
+        return write(TrothGrpc.getOpenRoundMethod(), request, FinalRefusals.CREATION)
+                .thenCompose(round -> reportFailureAsUnknown(
+                        verifyOutcome(round.getId(), round, checker -> checker.checkOwnOutcome(request.getName(), round))));
     }
 
     public CompletableFuture<Round> cancelRound(CancelRoundRequest request) {
@@ -238,18 +241,13 @@ public final class TrothClient implements AutoCloseable {
     /** Completes with the home's answer or, if the timeout elapses first, with {@code change_pending} set. */
     public CompletableFuture<Pledge> withdrawPledge(WithdrawPledgeRequest request) {
         return write(
-                TrothGrpc.getWithdrawPledgeMethod(), request, FinalRefusals.ROUND_CHANGE, Pledge::getChangePending);
+                TrothGrpc.getWithdrawPledgeMethod(), request, FinalRefusals.ROUND_CHANGE, Pledge::getChangePending)
+                .thenCompose(pledge -> reportFailureAsUnknown(verifyReportedTerms(request.getRoundId(), request.getName(), pledge)));
     }
 
     public CompletableFuture<Pledge> getPledge(GetPledgeRequest request) {
         return read(TrothGrpc.getGetPledgeMethod(), request)
-                .thenCompose(pledge -> verifyPledge(
-                        SubmitPledgeRequest.newBuilder()
-                                .setRoundId(request.getRoundId())
-                                .setName(request.getName())
-                                .setTerms(pledge.getTerms())
-                                .build(),
-                        pledge));
+                .thenCompose(pledge -> verifyReportedTerms(request.getRoundId(), request.getName(), pledge));
     }
 
     public CompletableFuture<ListEffectsResponse> listEffects(ListEffectsRequest request) {
@@ -280,7 +278,14 @@ public final class TrothClient implements AutoCloseable {
                         TrothGrpc.getCreateTokenMethod(),
                         request.toBuilder().setSecret(secret).build(),
                         FinalRefusals.CREATION)
-                .thenApply(created -> created.toBuilder().setSecret(secret).build());
+                .thenApply(created -> {
+                    if (created.getRevoked()) {
+                        throw ApiErrors.createException(
+                                ErrorCode.ERROR_CODE_ID_CONFLICT,
+                                "token name=" + request.getName() + " is revoked; use another name and secret");
+                    }
+                    return created.toBuilder().setSecret(secret).build();
+                });
     }
 
     public CompletableFuture<Token> revokeToken(RevokeTokenRequest request) {
@@ -344,15 +349,24 @@ public final class TrothClient implements AutoCloseable {
 
     private CompletableFuture<Pledge> verifyPledge(SubmitPledgeRequest request, Pledge pledge) {
         return pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED
-                ? verifyAcceptance(request, pledge.hasReceipt() ? pledge.getReceipt() : null)
+                ? homeKeys.verify(request.getRoundId(), this::getFederation, checker -> checker.checkPledge(request, pledge))
                         .thenApply(_ -> pledge)
                 : CompletableFuture.completedFuture(pledge);
     }
 
-    /** An agent gets no receipt that would show it other agents' terms. */
+    private CompletableFuture<Pledge> verifyReportedTerms(String roundId, String name, Pledge pledge) {
+        var request = SubmitPledgeRequest.newBuilder().setRoundId(roundId).setName(name);
+        return verifyPledge(request.setTerms(pledge.getTerms()).build(), pledge);
+    }
+
     private CompletableFuture<Round> verifyOutcome(String roundId, Round round) {
+        return verifyOutcome(roundId, round, checker -> checker.checkOutcome(roundId, round));
+    }
+
+    /** An agent gets no receipt that would show it other agents' terms. */
+    private CompletableFuture<Round> verifyOutcome(String roundId, Round round, Consumer<ReceiptChecker> check) {
         return isDecided(round) && (round.hasReceipt() || !round.getReceiptWithheld())
-                ? homeKeys.verify(roundId, this::getFederation, checker -> checker.checkOutcome(roundId, round))
+                ? homeKeys.verify(roundId, this::getFederation, check)
                         .thenApply(_ -> round)
                 : CompletableFuture.completedFuture(round);
     }

@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.troth.proto.Federation;
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.handler.ssl.SslContext;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +81,8 @@ public final class TrothClientBuilder {
     }
 
     /**
-     * Sets how long a replica may be silent before its calls move to another. Default: 480 ms. Two thirds of it must
-     * exceed the round-trip time to the replicas.
+     * Sets how long a replica may be silent before its calls move to another. Default: 480 ms. The client extends it
+     * on a slow link.
      */
     public TrothClientBuilder setFailoverTimeout(Duration failoverTimeout) {
         this.failoverTimeout = requirePositive("failoverTimeout", failoverTimeout);
@@ -96,9 +96,10 @@ public final class TrothClientBuilder {
         }
         // Every argument is validated before the pool opens its selector.
         List<URI> parsedUrls = urls.stream().map(ReplicaChannel::parseUrl).toList();
+        var trust = OrganizationTrust.resolveTrust(federation, caCertificate, urls);
         var pool =
-                new ReplicaPool(parsedUrls, createSslContext(caCertificate), requireValidToken(token), failoverTimeout);
-        return new TrothClient(pool, token, timeout, new HomeKeys(keySource, federation));
+                new ReplicaPool(parsedUrls, createSslContext(trust.authorities()), requireValidToken(token), failoverTimeout);
+        return new TrothClient(pool, token, timeout, new HomeKeys(keySource, federation, trust.organizationId()));
     }
 
     static String requireValidToken(String token) {
@@ -108,10 +109,10 @@ public final class TrothClientBuilder {
         return token;
     }
 
-    private static SslContext createSslContext(byte[] caCertificate) {
+    private static SslContext createSslContext(List<X509Certificate> authorities) {
         try {
             return GrpcSslContexts.forClient()
-                    .trustManager(new ByteArrayInputStream(caCertificate))
+                    .trustManager(authorities)
                     .build();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot initialize TLS with the CA certificate", e);

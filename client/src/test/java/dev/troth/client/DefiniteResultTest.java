@@ -199,12 +199,15 @@ class DefiniteResultTest extends TwoReplicaFixture {
         }
     }
 
-    private static Pledge certifyAcceptance(FakeHome signer, SubmitPledgeRequest request) {
+    static Pledge certifyAcceptance(FakeHome signer, SubmitPledgeRequest request) {
         var answer = PledgeAnswer.newBuilder()
                 .setName(request.getName())
                 .setTerms(request.getTerms())
                 .setNumber(1);
         return FakeReplica.ACCEPTED.toBuilder()
+                .setId("org-01:" + request.getName())
+                .setRoundId(request.getRoundId())
+                .setTerms(request.getTerms())
                 .setReceipt(signer.certify(answer.build()))
                 .build();
     }

@@ -6,10 +6,14 @@ import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetFederationRequest;
+import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.ListRoundUpdatesRequest;
+import dev.troth.proto.ListRoundUpdatesResponse;
+import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeBatch;
@@ -42,18 +46,25 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A scripted gRPC server on loopback. While it is paused it receives requests and answers none. */
 final class FakeReplica extends TrothGrpc.TrothImplBase {
+    /** A streamed pledge to this round gets no result. */
+    static final String UNANSWERED_ROUND_ID = "paused:peak";
+
     static final Pledge ACCEPTED =
             Pledge.newBuilder().setStatus(PledgeStatus.PLEDGE_STATUS_ACCEPTED).build();
 
     final Queue<SubmitPledgeRequest> receivedPledges = new ConcurrentLinkedQueue<>();
     final Queue<String> receivedSecrets = new ConcurrentLinkedQueue<>();
+    final Queue<ListRoundUpdatesRequest> receivedFeedRequests = new ConcurrentLinkedQueue<>();
     final Queue<Long> receivedWaitMillis = new ConcurrentLinkedQueue<>();
     volatile boolean paused;
+    volatile BooleanSupplier ready = () -> true;
+    volatile boolean tokenRevoked;
     /** Answers a pledge, or throws {@link ApiException}, or a {@link StatusRuntimeException} as a proxy would. */
     volatile Function<SubmitPledgeRequest, Pledge> pledgeHandler = _ -> ACCEPTED;
 
@@ -89,7 +100,7 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
 
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<ReplicaStatus> response) {
-        answer(response, () -> ReplicaStatus.newBuilder().setReady(true).build());
+        answer(response, () -> ReplicaStatus.newBuilder().setReady(ready.getAsBoolean()).build());
     }
 
     @Override
@@ -109,6 +120,24 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     }
 
     @Override
+    public void openRound(OpenRoundRequest request, StreamObserver<Round> response) {
+        answer(response, roundHandler);
+    }
+
+    @Override
+    public void getPledge(GetPledgeRequest request, StreamObserver<Pledge> response) {
+        var submission = SubmitPledgeRequest.newBuilder().setRoundId(request.getRoundId()).setName(request.getName());
+        answer(response, () -> pledgeHandler.apply(submission.build()));
+    }
+
+    /** Serves an empty feed. */
+    @Override
+    public void listRoundUpdates(ListRoundUpdatesRequest request, StreamObserver<ListRoundUpdatesResponse> response) {
+        receivedFeedRequests.add(request);
+        answer(response, ListRoundUpdatesResponse.newBuilder().setNextCursor("end")::build);
+    }
+
+    @Override
     public void getFederation(GetFederationRequest request, StreamObserver<Federation> response) {
         answer(response, federationHandler);
     }
@@ -116,7 +145,7 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     @Override
     public void createToken(CreateTokenRequest request, StreamObserver<Token> response) {
         receivedSecrets.add(request.getSecret());
-        answer(response, () -> Token.newBuilder().setName(request.getName()).build());
+        answer(response, () -> Token.newBuilder().setName(request.getName()).setRevoked(tokenRevoked).build());
     }
 
     /** Serves an endless feed in which the effect after cursor N has id N + 1. */
@@ -155,7 +184,12 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
                 receivedPledges.addAll(batch.getPledgesList());
                 var results = PledgeResultBatch.newBuilder();
                 try {
-                    batch.getPledgesList().forEach(request -> results.addResults(0, execute(request, results)));
+                    batch.getPledgesList().forEach(request -> {
+                        PledgeResult result = execute(request, results);
+                        if (!request.getRoundId().equals(UNANSWERED_ROUND_ID)) {
+                            results.addResults(0, result);
+                        }
+                    });
                 } catch (StatusRuntimeException e) {
                     response.onError(e);
                     return;

@@ -35,7 +35,7 @@ class ReceiptCheckerTest {
             .build();
 
     private final FakeHome home = new FakeHome();
-    private final ReceiptChecker checker = new ReceiptChecker(home.createFederation());
+    private final ReceiptChecker checker = new ReceiptChecker(home.createFederation(), null);
 
     @Test
     void acceptsTheAnswerToTheSamePledge() {
@@ -77,6 +77,7 @@ class ReceiptCheckerTest {
                 .setStatus(RoundStatus.ROUND_STATUS_FINALIZED)
                 .setCommittedKw(800);
         Round.Builder round = Round.newBuilder()
+                .setId("org-01:peak")
                 .setStatus(RoundStatus.ROUND_STATUS_FINALIZED)
                 .setCommittedKw(800)
                 .setReceipt(home.certify(StreamMessage.newBuilder()

@@ -6,6 +6,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -17,14 +19,19 @@ final class ThrottledProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
+    private final Set<Socket> forwardedSockets = ConcurrentHashMap.newKeySet();
+    /** Precedes each chunk of a response. */
+    volatile Duration responseDelay = Duration.ZERO;
+
     ThrottledProxy(String serverUrl) throws IOException {
         int serverPort = URI.create(serverUrl).getPort();
         var _ = executor.submit(() -> {
             while (true) {
                 Socket client = listener.accept();
                 Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
-                var _ = executor.submit(() -> copyBytes(client, server));
-                var _ = executor.submit(() -> copyBytes(server, client));
+                forwardedSockets.addAll(Set.of(client, server));
+                var _ = executor.submit(() -> copyBytes(client, server, false));
+                var _ = executor.submit(() -> copyBytes(server, client, true));
             }
         });
     }
@@ -33,12 +40,20 @@ final class ThrottledProxy implements AutoCloseable {
         return "https://127.0.0.1:" + listener.getLocalPort();
     }
 
-    private static void copyBytes(Socket source, Socket destination) {
+    /** Silently discards the traffic of the existing connections, as a firewall does after a restart. */
+    void discardConnections() {
+        forwardedSockets.clear();
+    }
+
+    private void copyBytes(Socket source, Socket destination, boolean isResponse) {
         byte[] chunk = new byte[CHUNK_BYTES];
         try (source;
                 destination) {
             for (int byteCount; (byteCount = source.getInputStream().read(chunk)) >= 0; ) {
-                destination.getOutputStream().write(chunk, 0, byteCount);
+                Thread.sleep(isResponse ? responseDelay : Duration.ZERO);
+                if (forwardedSockets.contains(source)) {
+                    destination.getOutputStream().write(chunk, 0, byteCount);
+                }
                 Thread.sleep(CHUNK_INTERVAL);
             }
         } catch (IOException | InterruptedException _) {

@@ -37,7 +37,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class TrothClientTest extends TwoReplicaFixture {
@@ -67,6 +66,7 @@ class TrothClientTest extends TwoReplicaFixture {
 
     @Test
     void failsOverFromPausedReplicaWithTheSameRequest() {
+        enableFailover();
         await(client.getStatus());
         first.paused = true;
 
@@ -76,6 +76,7 @@ class TrothClientTest extends TwoReplicaFixture {
 
     @Test
     void retriesLongPollWithRemainingWait() {
+        enableFailover();
         await(client.getStatus());
         first.paused = true;
 
@@ -87,8 +88,15 @@ class TrothClientTest extends TwoReplicaFixture {
 
     @Test
     void keepsSlowCallOnReplicaThatAnswersProbes() {
+        var probes = new Semaphore(0);
+        first.ready = () -> {
+            probes.release();
+            return true;
+        };
         first.pledgeHandler = _ -> {
-            LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+            // A probe follows each third of the failover timeout.
+            probes.drainPermits();
+            probes.acquireUninterruptibly(5);
             return FakeReplica.ACCEPTED;
         };
         try (var tolerant =
@@ -122,7 +130,7 @@ class TrothClientTest extends TwoReplicaFixture {
     void sendsNoRetriesWhileAllReplicasAreSilent() {
         first.paused = true;
         second.paused = true;
-        try (var shortTimeout = newBuilder().setTimeout(Duration.ofSeconds(3)).build()) {
+        try (var shortTimeout = newBuilder().setFailoverTimeout(FAILOVER_TIMEOUT).setTimeout(Duration.ofSeconds(3)).build()) {
             ApiError error = catchError(shortTimeout.submitPledge(createPledge(1)));
 
             assertThat(error.getRetryable()).isTrue();
@@ -167,6 +175,7 @@ class TrothClientTest extends TwoReplicaFixture {
 
     @Test
     void registersTheSameSecretOnEveryAttempt() {
+        enableFailover();
         await(client.getStatus());
         first.paused = true;
 
@@ -196,6 +205,7 @@ class TrothClientTest extends TwoReplicaFixture {
 
     @Test
     void resubscribesToOutcomesAndReportsTheGap() throws InterruptedException {
+        enableFailover();
         var events = new LinkedBlockingQueue<String>();
         try (var _ = await(client.watchOutcomes(new OutcomeSubscription.Listener() {
             @Override
@@ -259,6 +269,7 @@ class TrothClientTest extends TwoReplicaFixture {
 
     @Test
     void streamMatchesEachResultToItsPledgeAcrossAPause() {
+        enableFailover();
         first.pledgeHandler = second.pledgeHandler = request -> {
             if (request.getName().equals("p5000")) {
                 first.paused = true;

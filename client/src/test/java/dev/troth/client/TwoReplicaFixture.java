@@ -8,6 +8,7 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiException;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.Timeout;
 /** A client of two scripted replicas. Their responses have no receipts unless a test adds them. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class TwoReplicaFixture {
+    static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(480);
+
     X509Bundle authority;
     FakeReplica first;
     FakeReplica second;
@@ -46,10 +49,19 @@ abstract class TwoReplicaFixture {
         return newDefaultBuilder().disableReceiptVerification();
     }
 
+    /** Replaces {@link #client} with one that leaves a silent replica. Only {@code first} answers until it is paused. */
+    void enableFailover() {
+        second.ready = () -> first.paused;
+        client.close();
+        client = newBuilder().setFailoverTimeout(FAILOVER_TIMEOUT).build();
+    }
+
+    /** Its client never takes a slow machine for a silent replica. */
     TrothClientBuilder newDefaultBuilder() {
         return TrothClient.newBuilder()
                 .setUrls(List.of(first.getUrl(), second.getUrl()))
                 .setCaCertificate(authority.getCertificatePEM())
+                .setFailoverTimeout(Duration.ofHours(1))
                 .setToken("secret");
     }
 

@@ -1,0 +1,121 @@
+package dev.troth.client;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Determines whether a silent channel is slow, has a dead connection, or leads to a failed replica.
+ *
+ * <p>A probe on the channel itself queues behind its uploads. If that probe is late, every replica is probed on a new
+ * connection, so that the suspect and its alternatives are compared under equal conditions. One thread polls a check.
+ */
+final class SilenceCheck implements AutoCloseable {
+    /** Covers the TCP handshake, the TLS handshake and a request at a round-trip time of 1 s. */
+    static final Duration NEW_CONNECTION_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final int STALL_TIMEOUT_FACTOR = 4;
+    private static final long MIN_UPLOAD_BYTES_PER_SECOND = 16_000;
+
+    private final List<ReplicaChannel> channels;
+    private final ReplicaChannel suspect;
+    private final String token;
+    private final Duration failoverTimeout;
+    private final int backoffFactor;
+    private final long startNanos = System.nanoTime();
+    private final ReplicaProbe channelProbe;
+    private List<ReplicaChannel> newChannels = List.of();
+    private List<ReplicaProbe> newProbes = List.of();
+    private Duration comparisonStart = Duration.ZERO;
+    private @Nullable ReplicaChannel replacement;
+
+    /** @param backoffFactor multiplies the timeouts after which the calls of {@code suspect} are cancelled */
+    SilenceCheck(
+            List<ReplicaChannel> channels,
+            ReplicaChannel suspect,
+            String token,
+            Duration failoverTimeout,
+            int backoffFactor) {
+        this.channels = channels;
+        this.suspect = suspect;
+        this.token = token;
+        this.failoverTimeout = failoverTimeout;
+        this.backoffFactor = backoffFactor;
+        this.channelProbe = new ReplicaProbe(suspect, token);
+    }
+
+    /** Sends the probes that are due, and returns whether the check has ended. */
+    boolean pollProbes() {
+        channelProbe.sendRequestIfDue();
+        if (channelProbe.isReady()) {
+            suspect.recordProbeLatency(channelProbe.getLatency());
+        }
+        if (suspect.hasRespondedSince(startNanos)) {
+            return true;
+        }
+        Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+        if (newProbes.isEmpty()) {
+            Duration probeTimeout =
+                    Collections.min(List.of(getProbeTimeout(suspect.getProbeLatency()), getStallTimeout()));
+            if (!channelProbe.hasFailed() && elapsed.compareTo(probeTimeout) < 0) {
+                return false;
+            }
+            comparisonStart = elapsed;
+            // The TLS handshake of a possible failover overlaps the probes.
+            channels.forEach(ReplicaChannel::connect);
+            newChannels = channels.stream().map(ReplicaChannel::createCopy).toList();
+            newProbes = newChannels.stream()
+                    .map(channel -> new ReplicaProbe(channel, token))
+                    .toList();
+        }
+        newProbes.forEach(ReplicaProbe::sendRequestIfDue);
+        return compareReplicas(elapsed.minus(comparisonStart));
+    }
+
+    /** Returns the channel that takes over: the suspect itself if only its connection is dead, or null for no change. */
+    @Nullable
+    ReplicaChannel getReplacement() {
+        return replacement;
+    }
+
+    private boolean compareReplicas(Duration elapsed) {
+        ReplicaProbe suspectProbe = newProbes.get(channels.indexOf(suspect));
+        if (suspectProbe.isReady() && !channelProbe.hasFailed()) {
+            Duration timeout = getStallTimeout()
+                    .plus(suspectProbe.getLatency())
+                    .plusSeconds(suspect.estimateUploadBytes() / MIN_UPLOAD_BYTES_PER_SECOND);
+            return replaceAfterTimeout(suspect, elapsed, timeout);
+        }
+        for (int index = 0; index < channels.size(); index++) {
+            ReplicaProbe probe = newProbes.get(index);
+            if (probe.isReady() && !probe.equals(suspectProbe)) {
+                boolean failed = channelProbe.hasFailed() || suspectProbe.hasFailed();
+                return replaceAfterTimeout(
+                        channels.get(index), elapsed, failed ? Duration.ZERO : getProbeTimeout(probe.getLatency()));
+            }
+        }
+        return elapsed.compareTo(NEW_CONNECTION_TIMEOUT.plus(failoverTimeout)) >= 0;
+    }
+
+    private boolean replaceAfterTimeout(ReplicaChannel candidate, Duration elapsed, Duration timeout) {
+        if (elapsed.compareTo(timeout.multipliedBy(backoffFactor)) >= 0) {
+            replacement = candidate;
+        }
+        return replacement != null;
+    }
+
+    private Duration getProbeTimeout(Duration expectedLatency) {
+        return Collections.max(List.of(failoverTimeout.dividedBy(3), expectedLatency.multipliedBy(2)));
+    }
+
+    private Duration getStallTimeout() {
+        return failoverTimeout.multipliedBy(STALL_TIMEOUT_FACTOR);
+    }
+
+    @Override
+    public void close() {
+        channelProbe.close();
+        newChannels.forEach(ReplicaChannel::close);
+    }
+}
