@@ -34,12 +34,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -51,6 +54,10 @@ import java.util.concurrent.locks.LockSupport;
 public final class BatteryAgent {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
     private static final Duration FEED_WAIT = Duration.ofSeconds(10);
+    /** The client retries OVERLOADED until its timeout, during which the request's thread serves no other round. */
+    private static final Duration PLEDGE_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final String CURSOR_PATTERN = "[!-~]{0,256}";
 
     private BatteryAgent() {}
 
@@ -65,20 +72,31 @@ public final class BatteryAgent {
                 .filter(organization -> organization.getId().equals(Identifiers.getOrganizationId(args[1])))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(args[0] + " does not list the owner of " + args[1]));
-        try (TrothClient client = TrothClient.newBuilder()
+        var builder = TrothClient.newBuilder()
                 .setUrls(owner.getKeySet().getMembersList().stream().map(Member::getUrl).toList())
                 .setCaCertificate(owner.getCaCertificate())
                 .setToken(token)
-                .setFederation(federation)
-                .build()) {
-            Resource battery = await(client.getResource(
-                    GetResourceRequest.newBuilder().setName(Identifiers.getName(args[1])).build()));
-            Thread.startVirtualThread(new Pledger(client, battery)::run);
+                .setFederation(federation);
+        try (TrothClient client = builder.build();
+                TrothClient pledgeClient = builder.setTimeout(PLEDGE_TIMEOUT).build()) {
+            Resource battery = fetchResource(client, args[1]);
+            Thread.startVirtualThread(new Pledger(pledgeClient, battery)::run);
             new Dispatcher(client, battery.getId(), Path.of(args[2])).run();
         } catch (ApiException e) {
             System.err.println("BatteryAgent: " + e.getMessage());
             System.exit(1);
         }
+    }
+
+    private static Resource fetchResource(TrothClient client, String resourceId) {
+        return await(client.getResource(
+                GetResourceRequest.newBuilder().setName(Identifiers.getName(resourceId)).build()));
+    }
+
+    private record Attempt(int failureCount, long priority, RoundUpdate round) {
+        /** Sorts new rounds ahead of retries, and the newest round first. */
+        static final Comparator<Attempt> ORDER =
+                Comparator.comparingInt(Attempt::failureCount).thenComparingLong(Attempt::priority);
     }
 
     /** Pledges on threads of its own, so that no number of rounds and no unreachable home delays an effect. */
@@ -90,6 +108,8 @@ public final class BatteryAgent {
         private final Resource battery;
         private final Map<String, Executor> executorsByHome = new ConcurrentHashMap<>();
         private final Set<String> openRoundIds = ConcurrentHashMap.newKeySet();
+        private final Map<String, Queue<Attempt>> attemptsByHome = new ConcurrentHashMap<>();
+        private long nextPriority;
 
         Pledger(TrothClient client, Resource battery) {
             this.client = client;
@@ -118,17 +138,23 @@ public final class BatteryAgent {
             if (round.getStatus() != RoundStatus.ROUND_STATUS_OPEN) {
                 openRoundIds.remove(round.getId());
             } else if (openRoundIds.add(round.getId())) {
-                enqueuePledge(round);
+                enqueuePledge(new Attempt(0, nextPriority--, round));
             }
         }
 
-        private void enqueuePledge(RoundUpdate round) {
-            getExecutor(Identifiers.getOrganizationId(round.getId())).execute(() -> {
-                if (openRoundIds.contains(round.getId()) && !submitPledge(round)) {
-                    LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
-                    enqueuePledge(round);
-                }
-            });
+        private void enqueuePledge(Attempt attempt) {
+            String homeId = Identifiers.getOrganizationId(attempt.round().getId());
+            Queue<Attempt> attempts =
+                    attemptsByHome.computeIfAbsent(homeId, _ -> new PriorityBlockingQueue<>(1, Attempt.ORDER));
+            attempts.add(attempt);
+            getExecutor(homeId).execute(() -> runAttempt(attempts.remove()));
+        }
+
+        private void runAttempt(Attempt attempt) {
+            if (openRoundIds.contains(attempt.round().getId()) && !submitPledge(attempt.round())) {
+                LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+                enqueuePledge(new Attempt(attempt.failureCount() + 1, attempt.priority(), attempt.round()));
+            }
         }
 
         private Executor getExecutor(String homeId) {
@@ -136,20 +162,23 @@ public final class BatteryAgent {
                     homeId, _ -> Executors.newFixedThreadPool(MAX_REQUESTS_PER_HOME, Thread.ofVirtual().factory()));
         }
 
-        /** Returns whether the answer is definite. */
-        private boolean submitPledge(RoundUpdate round) {
+        private SubmitPledgeRequest prepareRequest(RoundUpdate round) {
             byte[] identity = (battery.getId() + " " + round.getId()).getBytes(StandardCharsets.UTF_8);
-            SubmitPledgeRequest request = SubmitPledgeRequest.newBuilder()
+            return SubmitPledgeRequest.newBuilder()
                     .setRoundId(round.getId())
                     .setName(UUID.nameUUIDFromBytes(identity).toString())
                     .setTerms(PledgeTerms.newBuilder()
                             .setResource(battery.getId())
-                            .setKw(battery.getTerms().getCapacityKw())
+                            .setKw(fetchResource(client, battery.getId()).getTerms().getCapacityKw())
                             .setEscrow(Escrow.ESCROW_SHARED)
                             .setCondition(Condition.newBuilder().setTotalAtLeastKw(round.getTerms().getTargetKw())))
                     .build();
+        }
+
+        /** Returns whether the answer is definite. */
+        private boolean submitPledge(RoundUpdate round) {
             try {
-                PledgeStatus status = await(client.submitPledge(request)).getStatus();
+                PledgeStatus status = await(client.submitPledge(prepareRequest(round))).getStatus();
                 System.out.println(round.getId() + ": " + status);
                 return status != PledgeStatus.PLEDGE_STATUS_PENDING;
             } catch (ApiException e) {
@@ -174,6 +203,10 @@ public final class BatteryAgent {
         void run() throws IOException, InterruptedException {
             String cursor =
                     Files.exists(cursorFile) ? Files.readString(cursorFile, StandardCharsets.ISO_8859_1).strip() : "";
+            if (!cursor.matches(CURSOR_PATTERN)) {
+                System.err.println("reading the feed from its start: cursorFile=" + cursorFile + " is corrupt");
+                cursor = "";
+            }
             while (true) {
                 try {
                     cursor = handlePage(cursor);
@@ -238,7 +271,17 @@ public final class BatteryAgent {
             var request = GetPledgeRequest.newBuilder()
                     .setRoundId(effect.getRoundId())
                     .setName(Identifiers.getName(effect.getId()));
-            EffectResponse response = await(client.getPledge(request.build())).getEffectResponse();
+            EffectResponse response;
+            try {
+                response = await(client.getPledge(request.build())).getEffectResponse();
+            } catch (ApiException e) {
+                if (e.getError().getRetryable() || e.getError().getCode() != ErrorCode.ERROR_CODE_INTERNAL) {
+                    throw e;
+                }
+                System.err.println(
+                        "effect " + effect.getId() + ": ended, and its pledge cannot be verified: " + e.getMessage());
+                return;
+            }
             if (response == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED) {
                 System.out.println("effect " + effect.getId() + ": missed");
                 declineEffect(effect.getId(), "the window ended before the agent saw the effect");

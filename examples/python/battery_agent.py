@@ -8,24 +8,39 @@ of making a second one, and the cursor is stored only after the effects before i
 
 import argparse
 import hashlib
+import itertools
 import logging
 import os
+import re
 import threading
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
+from queue import PriorityQueue
+from typing import NamedTuple
 
-from troth import ApiError, Client, EffectFeed, Federation, RoundFeed, TrothError
+from troth import ApiError, Client, EffectFeed, Federation, RoundFeed, TrothError, VerificationError
 from troth.models import Effect, EffectNotice, PledgeTerms, Resource, RoundUpdate
 
 RETRY_INTERVAL_SECONDS = 1.0
 FEED_WAIT_SECONDS = 10.0
 # This bounds the retries to an unreachable home, however many of its rounds are open.
 MAX_REQUESTS_PER_HOME = 4
+# The client retries OVERLOADED until its timeout, during which the request's thread serves no other round.
+PLEDGE_TIMEOUT_SECONDS = 3.0
+CURSOR_PATTERN = re.compile(r"[!-~]{0,256}")
 
 logger = logging.getLogger("battery_agent")
+
+
+class Attempt(NamedTuple):
+    """Sorts new rounds ahead of retries, and the newest round first."""
+
+    failure_count: int
+    priority: int
+    round_id: str
 
 
 class Pledger:
@@ -38,6 +53,8 @@ class Pledger:
         self._executors_by_home: dict[str, ThreadPoolExecutor] = defaultdict(
             lambda: ThreadPoolExecutor(MAX_REQUESTS_PER_HOME)
         )
+        self._attempts_by_home: dict[str, PriorityQueue[Attempt]] = defaultdict(PriorityQueue)
+        self._priorities = itertools.count(step=-1)
         self._open_round_ids: set[str] = set()
 
     def run(self) -> None:
@@ -58,23 +75,28 @@ class Pledger:
             self._open_round_ids.discard(update["id"])
         elif update["id"] not in self._open_round_ids:
             self._open_round_ids.add(update["id"])
-            self._enqueue_pledge(update["id"])
+            self._enqueue_pledge(Attempt(0, next(self._priorities), update["id"]))
 
-    def _enqueue_pledge(self, round_id: str) -> None:
+    def _enqueue_pledge(self, attempt: Attempt) -> None:
         if not self._stopped.is_set():
-            self._executors_by_home[round_id.partition(":")[0]].submit(self._pledge_if_open, round_id)
+            home_id = attempt.round_id.partition(":")[0]
+            self._attempts_by_home[home_id].put(attempt)
+            self._executors_by_home[home_id].submit(self._run_next_attempt, home_id)
 
-    def _pledge_if_open(self, round_id: str) -> None:
+    def _run_next_attempt(self, home_id: str) -> None:
+        attempt = self._attempts_by_home[home_id].get()
+        round_id = attempt.round_id
         if round_id in self._open_round_ids and not self._stopped.is_set() and not self._submit_pledge(round_id):
             self._stopped.wait(RETRY_INTERVAL_SECONDS)
-            self._enqueue_pledge(round_id)
+            self._enqueue_pledge(attempt._replace(failure_count=attempt.failure_count + 1))
 
     def _submit_pledge(self, round_id: str) -> bool:
         """Returns whether the result is definite."""
         resource_id = self._resource["id"]
         name = hashlib.sha256(f"{resource_id} {round_id}".encode()).hexdigest()[:32]
-        terms: PledgeTerms = {"resource": resource_id, "kw": self._resource.get("capacity_kw", 0), "escrow": "SHARED"}
         try:
+            capacity_kw = self._client.get_resource(resource_id.partition(":")[2]).get("capacity_kw", 0)
+            terms: PledgeTerms = {"resource": resource_id, "kw": capacity_kw, "escrow": "SHARED"}
             status = self._client.submit_pledge(round_id, name, terms)["status"]
         except ApiError as error:
             logger.warning("pledge to %s: %s", round_id, error)
@@ -90,6 +112,9 @@ class Dispatcher:
         self._client = client
         self._cursor_file = cursor_file
         cursor = cursor_file.read_text(errors="replace").strip() if cursor_file.exists() else ""
+        if not CURSOR_PATTERN.fullmatch(cursor):
+            logger.warning("reading the feed from its start: cursor_file=%s is corrupt", cursor_file)
+            cursor = ""
         self._feed = EffectFeed(client, resource_id, cursor)
 
     def run(self) -> None:
@@ -127,7 +152,12 @@ class Dispatcher:
 
     def _decline_if_unanswered(self, effect: Effect) -> None:
         """Tells the round that an effect was missed. An answered one is a repeat from a lost cursor."""
-        if "effect_response" not in self._client.get_pledge(effect["round_id"], effect["id"].partition(":")[2]):
+        try:
+            pledge = self._client.get_pledge(effect["round_id"], effect["id"].partition(":")[2])
+        except VerificationError as error:
+            logger.error("effect %s: ended, and its pledge cannot be verified: %s", effect["id"], error)
+            return
+        if "effect_response" not in pledge:
             logger.warning("effect %s: missed", effect["id"])
             self._client.respond_to_effect(effect["id"], "DECLINED", "the window ended before the agent saw the effect")
 
@@ -164,9 +194,9 @@ def cancel_discharge(effect_id: str) -> None:
     logger.info("effect %s: cancel the discharge", effect_id)
 
 
-def run_agent(client: Client, resource_id: str, cursor_file: Path) -> None:
+def run_agent(client: Client, pledge_client: Client, resource_id: str, cursor_file: Path) -> None:
     stopped = threading.Event()
-    pledger = Pledger(client, client.get_resource(resource_id.partition(":")[2]), stopped)
+    pledger = Pledger(pledge_client, client.get_resource(resource_id.partition(":")[2]), stopped)
     threading.Thread(target=pledger.run, daemon=True).start()
     try:
         Dispatcher(client, resource_id, cursor_file).run()
@@ -188,8 +218,10 @@ def main() -> None:
 
     organization_id = arguments.resource_id.partition(":")[0]
     try:
-        client = Client(Federation.load(arguments.federation_file), organization_id, os.environ["TROTH_TOKEN"])
-        run_agent(client, arguments.resource_id, arguments.cursor_file)
+        federation, token = Federation.load(arguments.federation_file), os.environ["TROTH_TOKEN"]
+        client = Client(federation, organization_id, token)
+        pledge_client = Client(federation, organization_id, token, timeout=PLEDGE_TIMEOUT_SECONDS)
+        run_agent(client, pledge_client, arguments.resource_id, arguments.cursor_file)
     except (TrothError, OSError, ValueError) as error:
         parser.exit(1, f"{parser.prog}: {error}\n")
 

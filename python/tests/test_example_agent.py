@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from troth import ApiError, Client, UnknownResultError
+from troth import ApiError, Client, UnknownResultError, VerificationError
 
 TIMEOUT_SECONDS = 60
 CURRENT_WINDOW = {"start": "2000-01-01T00:00:00Z", "end": "2999-01-01T00:00:00Z"}
@@ -63,7 +63,7 @@ class ExampleAgentTest(unittest.TestCase):
     def run_agent(self, pages: Any) -> None:
         self.client.list_effects.side_effect = pages
         with self.assertRaisesRegex(ApiError, "the script has ended"):
-            agent.run_agent(self.client, "own:battery", self.cursor_file)
+            agent.run_agent(self.client, self.client, "own:battery", self.cursor_file)
 
     def test_handles_effects_while_round_feed_does_not_answer(self) -> None:
         self.run_agent([create_page("1"), create_page("2", create_effect("a")), END_OF_SCRIPT])
@@ -106,6 +106,39 @@ class ExampleAgentTest(unittest.TestCase):
         self.client.submit_pledge.side_effect = submit_pledge
         self.run_agent(list_effects)
         self.assertEqual(self.client.submit_pledge.call_count, 3)
+
+    def test_serves_new_round_ahead_of_refused_ones_with_current_capacity(self) -> None:
+        executor = self.enterContext(mock.patch.object(agent, "ThreadPoolExecutor")).return_value
+        self.enterContext(mock.patch.object(agent, "RETRY_INTERVAL_SECONDS", 0))
+        self.client.submit_pledge.side_effect = UnknownResultError("OVERLOADED")
+        pledger = agent.Pledger(self.client, self.client.get_resource("battery"), threading.Event())
+
+        def run_task(index: int) -> None:
+            function, *arguments = executor.submit.call_args_list[index].args
+            function(*arguments)
+
+        for index in range(100):
+            pledger._handle_update({"id": f"home:{index}", "status": "OPEN"})
+        run_task(0)
+        self.client.get_resource.return_value = {"capacity_kw": 39}
+        pledger._handle_update({"id": "home:urgent", "status": "OPEN"})
+        run_task(1)
+
+        round_id, _, terms = self.client.submit_pledge.call_args.args
+        self.assertEqual((round_id, terms["kw"]), ("home:urgent", 39))
+
+    def test_discards_corrupt_cursor(self) -> None:
+        for content in (bytes(4096), b"x" * 4096, b"\xff"):
+            with self.subTest(content=content[:4]):
+                self.cursor_file.write_bytes(content)
+                self.run_agent([END_OF_SCRIPT])
+                self.assertEqual(self.client.list_effects.call_args.args[1], "")
+
+    def test_reports_unverifiable_ended_effect_and_continues(self) -> None:
+        self.client.get_pledge.side_effect = VerificationError("unknown home")
+        self.run_agent([create_page("1", create_effect("old", ENDED_WINDOW), create_effect("a")), END_OF_SCRIPT])
+        self.assertEqual(self.actions, ["ACKNOWLEDGED own:a", "schedule own:a"])
+        self.assertIn("own:old", agent.logger.error.call_args.args)
 
     def test_keeps_cursor_until_effect_is_handled(self) -> None:
         self.client.respond_to_effect.side_effect = UnknownResultError("timeout")

@@ -6,9 +6,10 @@ import pickle
 import ssl
 import unittest
 from collections.abc import Callable
+from typing import cast
 from unittest import mock
 
-from troth import ApiError, Client, Federation, UnknownResultError, VerificationError
+from troth import ApiError, Client, Federation, RoundFeed, UnknownResultError, VerificationError
 from troth.models import PledgeTerms
 
 Reply = tuple[int, bytes]
@@ -69,6 +70,46 @@ class ResultTest(unittest.TestCase):
             call()
         self.assertEqual(raised.exception.retryable, isinstance(raised.exception, UnknownResultError))
         return type(raised.exception)
+
+    def test_repeat_leaves_replica_that_used_whole_timeout(self) -> None:
+        clock = self.enterContext(mock.patch("time.monotonic", return_value=0))
+
+        def exceed_timeout() -> None:
+            clock.return_value += 1
+            raise TimeoutError
+
+        self.connection.connect.side_effect = exceed_timeout
+        federation = Federation({"organizations": [{"id": "org-01"}]})
+        client = Client(federation, "org-01", "secret", urls=["https://a.test:1", "https://b.test:1"], timeout=1)
+        with mock.patch.object(http.client, "HTTPSConnection", return_value=self.connection) as constructor:
+            for _ in range(2):
+                self.assertRaises(UnknownResultError, client.submit_pledge, "org-01:r", "p", TERMS)
+        self.assertEqual([call.args[0] for call in constructor.call_args_list], ["a.test:1", "b.test:1"])
+
+    def test_verifies_outcome_of_repeated_open(self) -> None:
+        self.set_replies((200, b'{"id": "org-01:r", "status": "ABORTED"}'))
+        self.assertRaisesRegex(UnknownResultError, "no receipt", self.client.open_round, "r", {})
+
+    def test_refuses_secret_of_revoked_token(self) -> None:
+        self.set_replies((200, b'{"name": "t", "revoked": true}'))
+        self.assertRaisesRegex(ApiError, "ID_CONFLICT.*revoked", self.client.create_token, "t", "AGENT")
+
+    def test_accepts_tuple_of_conditions(self) -> None:
+        terms = {**TERMS, "condition": {"all_of": {"conditions": ({"total_at_least_kw": 1},)}}}
+        pledge = {"id": "org-01:p", "round_id": "org-01:r", "status": "ACCEPTED", **terms}
+        self.set_replies((200, json.dumps(pledge).encode()))
+        with mock.patch("troth.client.verify_pledge"):
+            self.assertEqual(self.client.submit_pledge("org-01:r", "p", cast(PledgeTerms, terms))["status"], "ACCEPTED")
+
+    def test_round_feed_waits_only_at_absolute_cursor(self) -> None:
+        self.set_replies((200, b'{"updates": [], "next_cursor": "end"}'))
+        for start in ("", "now"):
+            with self.subTest(start=start):
+                self.connection.request.reset_mock()
+                RoundFeed(self.client, cursor=start).poll(print, wait=60)
+                targets = [call.args[1] for call in self.connection.request.call_args_list]
+                self.assertNotIn("wait=", targets[0])
+                self.assertIn("after=end&wait=", targets[1])
 
     def test_never_takes_reply_of_proxy_for_result(self) -> None:
         client = self.create_client(timeout=0.05)

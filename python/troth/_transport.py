@@ -118,7 +118,8 @@ class Transport:
                         raise UnknownResultError(f"an earlier attempt may execute, but the last got {refusal}")
                     raise refusal
                 last_failure = f"{address}: HTTP {status} {body[:_MAX_QUOTED_BYTES]!r}"
-            index = (index + 1) % len(self._addresses)
+            # The next call starts there too, in case this one's timeout allows no further attempt.
+            self._preferred_index = index = (index + 1) % len(self._addresses)
             time.sleep(max(0, min(random.uniform(backoff / 2, backoff), deadline - time.monotonic())))
             backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
         message = f"{request.method} {request.target} timed out; last failure: {last_failure}"

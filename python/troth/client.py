@@ -99,16 +99,18 @@ class Client:
         """Registers a token and returns its secret. Supply `secret` to be able to repeat the call."""
         secret = secret or secrets.token_urlsafe(32)
         body = {"role": role, "subject": subject, "secret": secret}
-        self._send_request(Request("PUT", _build_target("tokens", name), "name", body, _CREATION_REFUSALS))
+        token = self._send_request(Request("PUT", _build_target("tokens", name), "name", body, _CREATION_REFUSALS))
+        if token.get("revoked"):
+            raise ApiError("ID_CONFLICT", f"token name={name} is revoked; use another name and secret", retryable=False)
         return secret
 
     def revoke_token(self, name: str) -> None:
         self._send_request(Request("DELETE", _build_target("tokens", name), "name"))
 
     def open_round(self, name: str, terms: RoundTerms) -> Round:
-        return cast(
-            Round, self._send_request(Request("PUT", _build_target("rounds", name), "id", terms, _CREATION_REFUSALS))
-        )
+        response = self._send_request(Request("PUT", _build_target("rounds", name), "id", terms, _CREATION_REFUSALS))
+        with _report_failure_as_unknown():
+            return self._verify_round(f"{self._organization_id}:{name}", response)
 
     def cancel_round(self, round_id: str) -> Round:
         target = _build_target("rounds", round_id, "cancel")

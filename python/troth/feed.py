@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from .client import Client
-from .models import Effect, EffectNotice, RoundFilter, RoundUpdate
+from .models import Effect, EffectNotice, RoundFilter, RoundUpdate, RoundUpdatePage
 
 
 class EffectFeed:
@@ -51,10 +51,18 @@ class RoundFeed:
     def poll(self, on_update: Callable[[RoundUpdate], object], wait: float = 0) -> bool:
         """Waits up to `wait` seconds for an update, passes one page to `on_update`, and returns whether more are ready.
 
-        If the request or the callback raises, `cursor` is unchanged.
+        If the request or the callback raises, `cursor` stays before that page.
         """
+        # Each replica resolves these starts to its own present, so a long poll that fails over would skip updates.
+        if self.cursor in ("", "now") and wait > 0:
+            page = self._read_page(on_update, 0)
+            if page["updates"] or page.get("has_more"):
+                return page.get("has_more", False)
+        return self._read_page(on_update, wait).get("has_more", False)
+
+    def _read_page(self, on_update: Callable[[RoundUpdate], object], wait: float) -> RoundUpdatePage:
         page = self._client.list_round_updates(self._round_filter, self.cursor, wait)
         for update in page["updates"]:
             on_update(update)
         self.cursor = page["next_cursor"]
-        return page.get("has_more", False)
+        return page

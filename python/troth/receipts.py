@@ -76,7 +76,7 @@ def normalize_terms(terms: PledgeTerms) -> dict[str, Any]:
 
 def _remove_defaults(node: Any) -> Any:
     """Returns a condition without the keys that the API reads as absent."""
-    if isinstance(node, list):
+    if isinstance(node, list | tuple):
         return [_remove_defaults(child) for child in node]
     if isinstance(node, dict):
         return {

@@ -2,8 +2,6 @@ package dev.troth.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.node.deployment.ConfigFiles;
-import dev.troth.proto.Federation;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
@@ -13,29 +11,17 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
-import dev.troth.proto.TrothGrpc;
-import io.grpc.Server;
 import io.grpc.Status;
-import io.grpc.netty.GrpcSslContexts;
-import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The Java example agent against a scripted replica that lists many open rounds of a home which it cannot reach. */
-@Timeout(value = 3, unit = TimeUnit.MINUTES)
-class LostHomeAgentTest extends TrothGrpc.TrothImplBase {
+class LostHomeAgentTest extends ScriptedAgentFixture {
     private static final int LOST_ROUND_COUNT = 5_000;
     private static final String HEALTHY_ROUND_ID = "own:round";
 
@@ -45,41 +31,12 @@ class LostHomeAgentTest extends TrothGrpc.TrothImplBase {
 
     @Test
     void retriesFewRoundsAtATimeAndServesOtherHomes(@TempDir Path directory) throws Exception {
-        X509Bundle identity = new CertificateBuilder()
-                .subject("CN=replica")
-                .addSanIpAddress("127.0.0.1")
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-        Server server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-                .sslContext(GrpcSslContexts.configure(SslContextBuilder.forServer(
-                                identity.getKeyPair().getPrivate(), identity.getCertificatePath()))
-                        .build())
-                .addService(this)
-                .build()
-                .start();
-        var federation = Federation.newBuilder();
-        federation.addOrganizationsBuilder().setId("lost");
-        federation
-                .addOrganizationsBuilder()
-                .setId("own")
-                .setCaCertificate(identity.getCertificatePEM())
-                .getKeySetBuilder()
-                .addMembersBuilder()
-                .setUrl("https://127.0.0.1:" + server.getPort());
-        Path federationFile = directory.resolve("federation.json");
-        ConfigFiles.writePublic(federationFile, federation);
-        Process agent = ExampleAgentTest.startAgent(
-                federationFile, "java", "own:battery", "secret", directory.resolve("cursor"));
-        try {
+        startAgent(directory);
             healthyAttempt.await();
             lostAttempts.await();
 
             // Four rounds share the attempts, and four more follow after each 30 s timeout.
             assertThat(attemptedLostRoundIds).hasSizeLessThanOrEqualTo(24);
-        } finally {
-            agent.destroyForcibly().waitFor();
-            server.shutdownNow().awaitTermination();
-        }
     }
 
     @Override

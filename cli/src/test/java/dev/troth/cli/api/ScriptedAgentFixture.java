@@ -1,0 +1,59 @@
+package dev.troth.cli.api;
+
+
+import dev.troth.node.deployment.ConfigFiles;
+import dev.troth.proto.Federation;
+import dev.troth.proto.TrothGrpc;
+import io.grpc.Server;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs the Java example agent against a replica that the subclass scripts. The federation has "own" and "lost". */
+@Timeout(value = 3, unit = TimeUnit.MINUTES)
+abstract class ScriptedAgentFixture extends TrothGrpc.TrothImplBase {
+    private Server server;
+    private Process agent;
+
+    void startAgent(Path directory) throws Exception {
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=replica")
+                .addSanIpAddress("127.0.0.1")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                .sslContext(GrpcSslContexts.configure(SslContextBuilder.forServer(
+                                identity.getKeyPair().getPrivate(), identity.getCertificatePath()))
+                        .build())
+                .addService(this)
+                .build()
+                .start();
+        var federation = Federation.newBuilder();
+        federation.addOrganizationsBuilder().setId("lost");
+        federation
+                .addOrganizationsBuilder()
+                .setId("own")
+                .setCaCertificate(identity.getCertificatePEM())
+                .getKeySetBuilder()
+                .addMembersBuilder()
+                .setUrl("https://127.0.0.1:" + server.getPort());
+        Path federationFile = directory.resolve("federation.json");
+        ConfigFiles.writePublic(federationFile, federation);
+        agent = ExampleAgentTest.startAgent(
+                federationFile, "java", "own:battery", "secret", directory.resolve("cursor"));
+    }
+
+    @AfterEach
+    void stopAgent() throws InterruptedException {
+        agent.destroyForcibly().waitFor();
+        server.shutdownNow().awaitTermination();
+    }
+}
