@@ -205,7 +205,9 @@ public final class PledgeStream implements AutoCloseable {
     }
 
     private boolean hasSendablePledges(long nowNanos) {
-        return unsent.findSendable() != null && nowNanos - reconnectAtNanos >= 0 && (session == null || session.call.isReady());
+        return unsent.findSendable() != null
+                && nowNanos - reconnectAtNanos >= 0
+                && (session == null || session.call.isReady());
     }
 
     private void expire(PendingPledge pledge) {

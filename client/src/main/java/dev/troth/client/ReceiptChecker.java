@@ -70,7 +70,8 @@ final class ReceiptChecker {
     /** Checks the outcome of the round that the client's own organization opened as {@code name}. */
     void checkOwnOutcome(String name, Round round) {
         checkOutcome(round.getId(), round);
-        if (!Identifiers.getName(round.getId()).equals(name) || isForeign(Identifiers.getOrganizationId(round.getId()))) {
+        if (!Identifiers.getName(round.getId()).equals(name)
+                || isForeign(Identifiers.getOrganizationId(round.getId()))) {
             throw createError(name, "it is about round " + round.getId());
         }
     }
@@ -82,7 +83,8 @@ final class ReceiptChecker {
     private void checkAnswer(SubmitPledgeRequest request, VerifiedMessage verified) {
         if (isForeign(verified.receiver())) {
             throw createError(
-                    request.getRoundId(), "it is about a pledge of " + verified.receiver() + ", not of " + organizationId);
+                    request.getRoundId(),
+                    "it is about a pledge of " + verified.receiver() + ", not of " + organizationId);
         }
         PledgeAnswer answer = verified.message().getPledgeAnswer();
         // The terms name the resource, and with it the organization in which the pledge's name is unique.
@@ -102,7 +104,8 @@ final class ReceiptChecker {
                 .setShortfallKw(round.getShortfallKw())
                 .setDecidedAtMillis(round.getDecidedAtMillis())
                 .build();
-        if (!round.getId().equals(roundId) || !verified.message().getOutcome().getSummary().equals(reported)) {
+        if (!round.getId().equals(roundId)
+                || !verified.message().getOutcome().getSummary().equals(reported)) {
             throw createError(roundId, "it does not certify the reported outcome");
         }
     }

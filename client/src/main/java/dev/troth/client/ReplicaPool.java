@@ -155,7 +155,8 @@ final class ReplicaPool implements AutoCloseable {
 
     /** Any answer, and a refused connection, shows that calls to {@code abandoned} no longer hang. */
     private void checkRecovery(ReplicaChannel abandoned) {
-        long deadlineNanos = System.nanoTime() + SilenceCheck.NEW_CONNECTION_TIMEOUT.plus(failoverTimeout).toNanos();
+        long deadlineNanos = System.nanoTime()
+                + SilenceCheck.NEW_CONNECTION_TIMEOUT.plus(failoverTimeout).toNanos();
         ReplicaChannel copy = abandoned.createCopy();
         try (var probe = new ReplicaProbe(copy, token)) {
             probe.sendRequestIfDue();

@@ -152,8 +152,8 @@ public final class TrothClient implements AutoCloseable {
 
     public CompletableFuture<Round> openRound(OpenRoundRequest request) {
         return write(TrothGrpc.getOpenRoundMethod(), request, FinalRefusals.CREATION)
-                .thenCompose(round -> reportFailureAsUnknown(
-                        verifyOutcome(round.getId(), round, checker -> checker.checkOwnOutcome(request.getName(), round))));
+                .thenCompose(round -> reportFailureAsUnknown(verifyOutcome(
+                        round.getId(), round, checker -> checker.checkOwnOutcome(request.getName(), round))));
     }
 
     public CompletableFuture<Round> cancelRound(CancelRoundRequest request) {
@@ -240,9 +240,9 @@ public final class TrothClient implements AutoCloseable {
 
     /** Completes with the home's answer or, if the timeout elapses first, with {@code change_pending} set. */
     public CompletableFuture<Pledge> withdrawPledge(WithdrawPledgeRequest request) {
-        return write(
-                TrothGrpc.getWithdrawPledgeMethod(), request, FinalRefusals.ROUND_CHANGE, Pledge::getChangePending)
-                .thenCompose(pledge -> reportFailureAsUnknown(verifyReportedTerms(request.getRoundId(), request.getName(), pledge)));
+        return write(TrothGrpc.getWithdrawPledgeMethod(), request, FinalRefusals.ROUND_CHANGE, Pledge::getChangePending)
+                .thenCompose(pledge ->
+                        reportFailureAsUnknown(verifyReportedTerms(request.getRoundId(), request.getName(), pledge)));
     }
 
     public CompletableFuture<Pledge> getPledge(GetPledgeRequest request) {
@@ -349,7 +349,10 @@ public final class TrothClient implements AutoCloseable {
 
     private CompletableFuture<Pledge> verifyPledge(SubmitPledgeRequest request, Pledge pledge) {
         return pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED
-                ? homeKeys.verify(request.getRoundId(), this::getFederation, checker -> checker.checkPledge(request, pledge))
+                ? homeKeys.verify(
+                                request.getRoundId(),
+                                this::getFederation,
+                                checker -> checker.checkPledge(request, pledge))
                         .thenApply(_ -> pledge)
                 : CompletableFuture.completedFuture(pledge);
     }
@@ -366,8 +369,7 @@ public final class TrothClient implements AutoCloseable {
     /** An agent gets no receipt that would show it other agents' terms. */
     private CompletableFuture<Round> verifyOutcome(String roundId, Round round, Consumer<ReceiptChecker> check) {
         return isDecided(round) && (round.hasReceipt() || !round.getReceiptWithheld())
-                ? homeKeys.verify(roundId, this::getFederation, check)
-                        .thenApply(_ -> round)
+                ? homeKeys.verify(roundId, this::getFederation, check).thenApply(_ -> round)
                 : CompletableFuture.completedFuture(round);
     }
 

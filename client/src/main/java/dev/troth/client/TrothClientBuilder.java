@@ -97,8 +97,8 @@ public final class TrothClientBuilder {
         // Every argument is validated before the pool opens its selector.
         List<URI> parsedUrls = urls.stream().map(ReplicaChannel::parseUrl).toList();
         var trust = OrganizationTrust.resolveTrust(federation, caCertificate, urls);
-        var pool =
-                new ReplicaPool(parsedUrls, createSslContext(trust.authorities()), requireValidToken(token), failoverTimeout);
+        var pool = new ReplicaPool(
+                parsedUrls, createSslContext(trust.authorities()), requireValidToken(token), failoverTimeout);
         return new TrothClient(pool, token, timeout, new HomeKeys(keySource, federation, trust.organizationId()));
     }
 
@@ -111,9 +111,7 @@ public final class TrothClientBuilder {
 
     private static SslContext createSslContext(List<X509Certificate> authorities) {
         try {
-            return GrpcSslContexts.forClient()
-                    .trustManager(authorities)
-                    .build();
+            return GrpcSslContexts.forClient().trustManager(authorities).build();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot initialize TLS with the CA certificate", e);
         }

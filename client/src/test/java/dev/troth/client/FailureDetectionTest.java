@@ -94,7 +94,10 @@ class FailureDetectionTest extends TwoReplicaFixture {
     }
 
     private TrothClient createClient(Duration failoverTimeout, String... urls) {
-        return newBuilder().setUrls(List.of(urls)).setFailoverTimeout(failoverTimeout).build();
+        return newBuilder()
+                .setUrls(List.of(urls))
+                .setFailoverTimeout(failoverTimeout)
+                .build();
     }
 
     private void refuseAttempts(int count) {

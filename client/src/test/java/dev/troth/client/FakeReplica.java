@@ -100,7 +100,9 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
 
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<ReplicaStatus> response) {
-        answer(response, () -> ReplicaStatus.newBuilder().setReady(ready.getAsBoolean()).build());
+        answer(
+                response,
+                () -> ReplicaStatus.newBuilder().setReady(ready.getAsBoolean()).build());
     }
 
     @Override
@@ -126,7 +128,9 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
 
     @Override
     public void getPledge(GetPledgeRequest request, StreamObserver<Pledge> response) {
-        var submission = SubmitPledgeRequest.newBuilder().setRoundId(request.getRoundId()).setName(request.getName());
+        var submission = SubmitPledgeRequest.newBuilder()
+                .setRoundId(request.getRoundId())
+                .setName(request.getName());
         answer(response, () -> pledgeHandler.apply(submission.build()));
     }
 
@@ -145,7 +149,12 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     @Override
     public void createToken(CreateTokenRequest request, StreamObserver<Token> response) {
         receivedSecrets.add(request.getSecret());
-        answer(response, () -> Token.newBuilder().setName(request.getName()).setRevoked(tokenRevoked).build());
+        answer(
+                response,
+                () -> Token.newBuilder()
+                        .setName(request.getName())
+                        .setRevoked(tokenRevoked)
+                        .build());
     }
 
     /** Serves an endless feed in which the effect after cursor N has id N + 1. */

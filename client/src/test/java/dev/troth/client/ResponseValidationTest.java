@@ -41,7 +41,8 @@ class ResponseValidationTest extends TwoReplicaFixture {
     void verifiesTheOutcomeOfARepeatedOpen() {
         first.roundHandler = Round.newBuilder().setId("org-01:peak").setStatus(RoundStatus.ROUND_STATUS_ABORTED)::build;
         try (var verifying = newBuilder().setFederation(home.createFederation()).build()) {
-            assertThatThrownBy(() -> await(verifying.openRound(OpenRoundRequest.newBuilder().setName("peak").build())))
+            assertThatThrownBy(() -> await(verifying.openRound(
+                            OpenRoundRequest.newBuilder().setName("peak").build())))
                     .isInstanceOf(UnknownResultException.class)
                     .hasMessageContaining("missing");
         }
@@ -51,7 +52,8 @@ class ResponseValidationTest extends TwoReplicaFixture {
     void rejectsAnotherOrganizationsPledgeOfTheSameName() {
         first.pledgeHandler = request -> certifyAcceptance(home, request);
         var request = GetPledgeRequest.newBuilder().setRoundId("org-01:peak").setName("p1");
-        try (var verifying = newBuilder().setFederation(createFederation().build()).build()) {
+        try (var verifying =
+                newBuilder().setFederation(createFederation().build()).build()) {
             assertThat(catchError(verifying.getPledge(request.build())).getMessage())
                     .contains("a pledge of org-01, not of org-02");
         }
@@ -75,15 +77,21 @@ class ResponseValidationTest extends TwoReplicaFixture {
     void refusesToReturnTheSecretOfARevokedToken() {
         first.tokenRevoked = true;
 
-        assertThat(catchError(client.createToken(CreateTokenRequest.getDefaultInstance())).getCode())
+        assertThat(catchError(client.createToken(CreateTokenRequest.getDefaultInstance()))
+                        .getCode())
                 .isEqualTo(ErrorCode.ERROR_CODE_ID_CONFLICT);
     }
 
     /** Returns a federation in which the fixture's replicas belong to org-02. */
     private Federation.Builder createFederation() {
         Federation.Builder federation = home.createFederation().toBuilder();
-        federation.addOrganizationsBuilder().setId("org-02").setCaCertificate(authority.getCertificatePEM())
-                .getKeySetBuilder().addMembersBuilder().setUrl(first.getUrl());
+        federation
+                .addOrganizationsBuilder()
+                .setId("org-02")
+                .setCaCertificate(authority.getCertificatePEM())
+                .getKeySetBuilder()
+                .addMembersBuilder()
+                .setUrl(first.getUrl());
         return federation;
     }
 }

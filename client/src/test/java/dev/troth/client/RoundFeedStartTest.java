@@ -12,7 +12,8 @@ class RoundFeedStartTest extends TwoReplicaFixture {
     @ParameterizedTest
     @ValueSource(strings = {"", "now"})
     void waitsOnlyAtAnAbsoluteCursor(String start) {
-        var feed = new RoundFeed(client, ListRoundUpdatesRequest.newBuilder().setAfter(start).build());
+        var feed = new RoundFeed(
+                client, ListRoundUpdatesRequest.newBuilder().setAfter(start).build());
 
         feed.poll(Duration.ofMinutes(1), _ -> {});
 

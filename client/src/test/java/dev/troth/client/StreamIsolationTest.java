@@ -17,10 +17,13 @@ class StreamIsolationTest extends TwoReplicaFixture {
     void leavesCapacityForHealthyHomes() {
         try (PledgeStream stream = client.openPledgeStream()) {
             for (int index = 0; index < 2 * SendQueue.MAX_IN_FLIGHT_COUNT; index++) {
-                var _ = stream.submit(createPledge(index).toBuilder().setRoundId(FakeReplica.UNANSWERED_ROUND_ID).build());
+                var _ = stream.submit(createPledge(index).toBuilder()
+                        .setRoundId(FakeReplica.UNANSWERED_ROUND_ID)
+                        .build());
             }
             for (int index = 0; index < 40; index++) {
-                assertThat(stream.submit(createPledge(index)).join().isAccepted()).isTrue();
+                assertThat(stream.submit(createPledge(index)).join().isAccepted())
+                        .isTrue();
             }
 
             assertThat(first.receivedPledges.size()).isLessThan(SendQueue.MAX_IN_FLIGHT_COUNT);
@@ -30,14 +33,23 @@ class StreamIsolationTest extends TwoReplicaFixture {
     @ParameterizedTest
     @CsvSource({"48, false", "49, true", "60, true", "100000, true"})
     void refusesOnlyThePledgeThatCannotBeParsed(int depth, boolean expectedRefusal) {
-        Condition condition = Condition.newBuilder().setAllOf(ConditionList.getDefaultInstance()).build();
+        Condition condition = Condition.newBuilder()
+                .setAllOf(ConditionList.getDefaultInstance())
+                .build();
         for (int level = 1; level < depth; level++) {
-            condition = Condition.newBuilder().setAllOf(ConditionList.newBuilder().addConditions(condition)).build();
+            condition = Condition.newBuilder()
+                    .setAllOf(ConditionList.newBuilder().addConditions(condition))
+                    .build();
         }
         try (PledgeStream stream = client.openPledgeStream()) {
-            var nested = stream.submit(createPledge(-1).toBuilder().setTerms(PledgeTerms.newBuilder().setCondition(condition)).build());
+            var nested = stream.submit(createPledge(-1).toBuilder()
+                    .setTerms(PledgeTerms.newBuilder().setCondition(condition))
+                    .build());
 
-            assertThat(submitPledges(stream, 5000).stream().filter(response -> response.join().isAccepted()).count()).isEqualTo(5000);
+            assertThat(submitPledges(stream, 5000).stream()
+                            .filter(response -> response.join().isAccepted())
+                            .count())
+                    .isEqualTo(5000);
             assertThat(nested.join().isRefused()).isEqualTo(expectedRefusal);
         }
     }
@@ -54,7 +66,10 @@ class StreamIsolationTest extends TwoReplicaFixture {
         try (PledgeStream stream = client.openPledgeStream()) {
             var refused = stream.submit(oversized);
 
-            assertThat(submitPledges(stream, 5000).stream().filter(response -> response.join().isAccepted()).count()).isEqualTo(5000);
+            assertThat(submitPledges(stream, 5000).stream()
+                            .filter(response -> response.join().isAccepted())
+                            .count())
+                    .isEqualTo(5000);
             assertThat(refused.join().error().getMessage()).contains("too large");
         }
     }

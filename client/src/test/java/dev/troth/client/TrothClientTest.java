@@ -130,7 +130,10 @@ class TrothClientTest extends TwoReplicaFixture {
     void sendsNoRetriesWhileAllReplicasAreSilent() {
         first.paused = true;
         second.paused = true;
-        try (var shortTimeout = newBuilder().setFailoverTimeout(FAILOVER_TIMEOUT).setTimeout(Duration.ofSeconds(3)).build()) {
+        try (var shortTimeout = newBuilder()
+                .setFailoverTimeout(FAILOVER_TIMEOUT)
+                .setTimeout(Duration.ofSeconds(3))
+                .build()) {
             ApiError error = catchError(shortTimeout.submitPledge(createPledge(1)));
 
             assertThat(error.getRetryable()).isTrue();

@@ -57,7 +57,8 @@ class AgentRecoveryTest extends ScriptedAgentFixture {
             sendResponse(response, page.setNextCursor("listed").build());
         } else if (request.getAfter().equals("listed")) {
             page.addUpdatesBuilder().setId(NEW_ROUND_ID).setStatus(RoundStatus.ROUND_STATUS_OPEN);
-            var _ = overloaded.thenRun(() -> sendResponse(response, page.setNextCursor("end").build()));
+            var _ = overloaded.thenRun(
+                    () -> sendResponse(response, page.setNextCursor("end").build()));
         }
     }
 
@@ -83,7 +84,11 @@ class AgentRecoveryTest extends ScriptedAgentFixture {
 
     @Override
     public void getPledge(GetPledgeRequest request, StreamObserver<Pledge> response) {
-        sendResponse(response, Pledge.newBuilder().setStatus(PledgeStatus.PLEDGE_STATUS_ACCEPTED).build());
+        sendResponse(
+                response,
+                Pledge.newBuilder()
+                        .setStatus(PledgeStatus.PLEDGE_STATUS_ACCEPTED)
+                        .build());
     }
 
     @Override

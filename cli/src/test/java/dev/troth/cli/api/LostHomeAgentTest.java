@@ -32,11 +32,11 @@ class LostHomeAgentTest extends ScriptedAgentFixture {
     @Test
     void retriesFewRoundsAtATimeAndServesOtherHomes(@TempDir Path directory) throws Exception {
         startAgent(directory);
-            healthyAttempt.await();
-            lostAttempts.await();
+        healthyAttempt.await();
+        lostAttempts.await();
 
-            // Four rounds share the attempts, and four more follow after each 30 s timeout.
-            assertThat(attemptedLostRoundIds).hasSizeLessThanOrEqualTo(24);
+        // Four rounds share the attempts, and four more follow after each 30 s timeout.
+        assertThat(attemptedLostRoundIds).hasSizeLessThanOrEqualTo(24);
     }
 
     @Override

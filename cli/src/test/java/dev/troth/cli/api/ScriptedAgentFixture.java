@@ -1,6 +1,5 @@
 package dev.troth.cli.api;
 
-
 import dev.troth.node.deployment.ConfigFiles;
 import dev.troth.proto.Federation;
 import dev.troth.proto.TrothGrpc;
