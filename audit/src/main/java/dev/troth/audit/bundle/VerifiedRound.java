@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record VerifiedRound(String roundId, List<CertifiedEvent> events, int certificateCount) {
     /**
+     * An event with the header of its block.
+     *
      * @param causeHeader the sender's header that certifies the message that caused the event, or else {@code header}. It
      *     is of the block that sent the message, or of a later one.
      */
