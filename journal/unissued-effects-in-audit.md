@@ -18,9 +18,10 @@ not a violation.
 
 A bundle has no event for an issued effect, so `EffectEvidence` derives it from the order of the owner's messages. An expiry in a version 1
 round may have no message at all. It follows from the time in `Applied` and the rules version of the owner's header that certifies it. That header
-can be of a later block than the message, so the expiry is certain only if the two times are equal.
+can be of a later block than the message, so the expiry is certain only if the two times are equal. The first version also called such an effect
+declined if its owner ran version 3, which reports it so. The run on real processes showed that, and it is now named as expired.
 
-The state is `UNKNOWN` where the bundle cannot decide: that case, a deferred effect of a version 1 round, whose activation has no answer, and an
+The state is `UNKNOWN` where the bundle cannot decide: with a later header, for a deferred effect of a version 1 round, whose activation has no answer, and for an
 effect that a version 3 owner may have withheld because of its own declines.
 
 ## Test

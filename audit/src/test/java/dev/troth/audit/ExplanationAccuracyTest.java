@@ -84,6 +84,19 @@ class ExplanationAccuracyTest {
     }
 
     @Test
+    void namesTheExpiryOfAnUpgradedOwnerInAVersion1Round() throws Exception {
+        for (Rules ownerRules : List.of(Rules.VERSION_2, Rules.VERSION_3)) {
+            ScriptedHistory history = DeliveryHistory.run(Rules.VERSION_1, organization -> {
+                if (organization.getId().equals("b")) {
+                    organization.rules = ownerRules;
+                }
+            });
+            assertThat(explainRound(history, "a:too-late").getPledges(0).getReason())
+                    .endsWith("its effect expired, and was never issued");
+        }
+    }
+
+    @Test
     void explainsCapacityThatNoRoundTook() throws Exception {
         ScriptedHistory history = new ScriptedHistory(Rules.NEWEST, _ -> {}) {};
         history.organizations.forEach(organization -> organization.start(history.getFederation(), history.timeMillis));

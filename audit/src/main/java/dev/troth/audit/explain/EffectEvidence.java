@@ -143,7 +143,10 @@ final class EffectEvidence {
             if (deferred.get(number)) {
                 continue;
             }
-            if (mayExpire) {
+            if (mayExpire && declined.get(number) && !roundRules.has(Feature.ANNOUNCED_DECLINES)) {
+                // Such a round takes no decline before its outcome, so the report stands for the expiry.
+                findings.put(number, Finding.EXPIRED);
+            } else if (mayExpire) {
                 findings.putIfAbsent(number, isCertain ? Finding.EXPIRED : Finding.MAY_HAVE_EXPIRED);
             } else {
                 recordDueEffect(number, ownerHeader);
