@@ -36,7 +36,7 @@ final class StallDetector {
     }
 
     void onTick(Subscription active) {
-        if (active.stalledMillis > 2 * STALL_TIMEOUT_MILLIS << backoffExponent) {
+        if (active.stalledMillis > 2 * (STALL_TIMEOUT_MILLIS << backoffExponent)) {
             // No other replica has taken over, so those that failed earlier get another attempt.
             failedReplicaIds.clear();
         }
