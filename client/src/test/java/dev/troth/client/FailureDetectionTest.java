@@ -19,7 +19,7 @@ class FailureDetectionTest extends TwoReplicaFixture {
     @Test
     void keepsSendingALargeRequestThatDelaysProbes() throws IOException {
         try (var link = new ThrottledProxy(first.getUrl());
-                var remote = createClient(Duration.ofSeconds(4), link.getUrl(), second.getUrl())) {
+                var remote = createClient(Duration.ofSeconds(2), link.getUrl(), second.getUrl())) {
             await(remote.submitPledge(
                     createPledge(1).toBuilder().setName("x".repeat(2_400_000)).build()));
         }
