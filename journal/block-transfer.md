@@ -11,7 +11,8 @@ again after 500 ms whether or not the response was still arriving.
 **Fix.** The client accepts a page of blocks of any size. Between replicas, a request bounds the response's bytes, and a larger block comes in
 chunks. The bound starts at 16 KiB, and doubles while a response takes less than 250 ms, or one round trip, beyond the round trip. The timeout is four
 times the last duration, and doubles after each expiry. A late response is used, but allows no new request. Earlier releases ignore the new
-fields and send whole blocks; by the code, they echo the request, so its timeout still adapts.
+fields and send whole blocks; they echo the request, so its timeout still adapts. With real processes, a replica repaired and rebuilt itself from
+releases 0.1.0 and 0.2.0, and each of those rebuilt itself from two new replicas.
 
 Simulated repair of 4.9 MB, and fetch of 2.4 MB for execution (`BlockTransferTest`, seed 1):
 

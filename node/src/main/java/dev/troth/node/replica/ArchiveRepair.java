@@ -5,6 +5,7 @@ import dev.troth.ledger.archive.ArchivedBlocks;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.ledger.archive.HeightRange;
+import dev.troth.ledger.archive.SpareBlocks;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ArchivedBlock;
@@ -13,8 +14,10 @@ import dev.troth.proto.TransferPurpose;
 import dev.troth.proto.TransferResponse;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,7 @@ final class ArchiveRepair {
     private final BlockArchive archive;
     private final SerialExecutor executor;
     private final BlockTransferClient transfers;
+    private volatile boolean hasQueuedSpares;
 
     // Confined to the executor.
     private long requestedHeight;
@@ -101,26 +105,51 @@ final class ArchiveRepair {
     void onResponse(TransferResponse response) {
         executor.execute(() -> {
             long firstHeight = response.getRequest().getFirstHeight();
-            List<ArchivedBlock> copies = new ArrayList<>();
-            for (ArchivedBlock copy : response.getBlocksList()) {
-                long height = firstHeight + copies.size();
-                if (!archive.isDamaged(height) || !isValidCopy(height, copy)) {
-                    break;
-                }
-                copies.add(copy);
-            }
-            if (!copies.isEmpty()) {
-                archive.repairAll(firstHeight, copies);
-                for (int index = 0; index < copies.size(); index++) {
-                    LOGGER.info("Repaired an archived block from another replica: height={}", firstHeight + index);
-                }
-            }
+            repairRun(firstHeight, response.getBlocksList(), "another replica");
             if (!archive.isDamaged(firstHeight)) {
                 continueRepair();
             } else if (firstHeight == requestedHeight && !response.hasChunk()) {
                 emptyResponseCount++;
             }
         });
+    }
+
+    /** Reads copies of damaged blocks on the calling thread, unless its previous ones still wait to be written. */
+    void repairFromSpares(SpareBlocks spares, long maxBytes) {
+        if (hasQueuedSpares) {
+            return;
+        }
+        Map<Long, ArchivedBlock> copies = spares.readBlocks(archive::isDamaged, maxBytes);
+        hasQueuedSpares = true;
+        executor.execute(() -> {
+            for (long firstHeight : copies.keySet()) {
+                if (archive.isDamaged(firstHeight)) {
+                    repairRun(
+                            firstHeight,
+                            LongStream.iterate(firstHeight, copies::containsKey, height -> height + 1)
+                                    .mapToObj(height -> Objects.requireNonNull(copies.get(height)))
+                                    .toList(),
+                            "its spare copy");
+                }
+            }
+            hasQueuedSpares = false;
+        });
+    }
+
+    /** Stores {@code blocks} up to the first that is invalid or not needed. */
+    private void repairRun(long firstHeight, List<ArchivedBlock> blocks, String source) {
+        int count = 0;
+        while (count < blocks.size()
+                && archive.isDamaged(firstHeight + count)
+                && isValidCopy(firstHeight + count, blocks.get(count))) {
+            count++;
+        }
+        if (count > 0) {
+            archive.repairAll(firstHeight, blocks.subList(0, count));
+        }
+        for (int index = 0; index < count; index++) {
+            LOGGER.info("Repaired an archived block from {}: height={}", source, firstHeight + index);
+        }
     }
 
     private void continueRepair() {

@@ -213,6 +213,7 @@ public final class Replica implements ReplicaService {
         history.start();
         repair.start();
         scrubber.start();
+        SpareBlockCopier.start(environment, history, repair, peers::getMemberStatuses, readiness::isCaughtUp);
         clock.start();
         progress.start();
         peers.start();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.archive.SpareBlocks;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.proto.ArchivedBlock;
@@ -141,6 +142,38 @@ class ArchiveDurabilityTest extends TwoOrganizationScenario {
         waitUntilReady(participant);
 
         assertThat(leader.getStatus().getCertifiedHeight()).isGreaterThanOrEqualTo(height);
+    }
+
+    @Test
+    void aBlockThatAMemberHasMissedSurvivesAFlippedBitAndALostDisk() {
+        SimulatedReplica leader = participant.findLeader();
+        SimulatedReplica lagging = participant.getReplicas().stream()
+                .filter(replica -> !replica.equals(leader) && !replica.equals(follower))
+                .findFirst()
+                .orElseThrow();
+        assertThat(storage.openDisk(SpareBlocks.DIRECTORY_NAME).listFiles()).isEmpty();
+        Runnable restartLagging = lagging.beginOutage(SimulatedMachine::crash);
+        long position;
+        try (DiskFile file = openDisk().open(SEGMENT_NAME)) {
+            position = file.getSize() + 100;
+        }
+        for (int index = 0; index < 3; index++) {
+            appendBlocks(70);
+            simulation.runFor(ofSeconds(3));
+        }
+        long height = participant.getCertifiedHeight();
+
+        storage.corruptByte(DIRECTORY_NAME, SEGMENT_NAME, position);
+        Runnable restartLeader = leader.beginOutage(SimulatedMachine::crash);
+        leader.getMachine().getStorage().erase();
+        follower.beginOutage(SimulatedMachine::losePower).run();
+        restartLeader.run();
+        restartLagging.run();
+        waitUntilReady(participant);
+
+        assertStoredOnDevice(height);
+        simulation.runFor(ofSeconds(5));
+        assertThat(storage.openDisk(SpareBlocks.DIRECTORY_NAME).listFiles()).isEmpty();
     }
 
     @Test

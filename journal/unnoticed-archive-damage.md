@@ -1,0 +1,32 @@
+# Unnoticed archive damage and one lost disk destroyed a block
+
+**Found by** two simulation seeds, after which the schedule was narrowed (see [simulation](simulation.md)). A model that reviewed the caveats and
+tests reported it again, with a second part: a scrub read through the page cache, so it could pass a damaged device.
+
+**Symptom.** One replica of three was cut off and never received a block. A bit of it flipped in the second's archive, and the third lost its disk.
+The organization stopped.
+
+**Cause.** While a member is absent, a block has two copies. Once the Raft log has dropped it, each is a single record.
+
+**Fix.** A scrub reads from the device. Each replica also writes a second copy of the blocks that a member has not reported to `spare-blocks`: at
+once if the member is silent, and after 2 s if it lags. A repair uses those copies, and they are deleted when every member has the blocks.
+
+| Option (reasoning; the last was built) | Verdict |
+| --- | --- |
+| Wait for all members | One crash would stop the organization |
+| Keep the Raft log until every member has archived it | A snapshot includes the blocks that the log keeps, so it would grow without bound |
+| Write each record twice in the archive | The space is never returned, and the two can share a sector |
+| **Temporary copies in their own directory** | Chosen |
+
+**Tests.** `ArchiveDurabilityTest.aBlockThatAMemberHasMissedSurvivesAFlippedBitAndALostDisk` and `aScrubRepairsDamageThatThePageCacheHides` fail
+without their fixes; `SpareBlocksTest` covers the files. With real processes, beside each of releases 0.1.0 and 0.2.0, the copies appeared while
+a member was down and were gone 5 s after it was ready.
+
+With one replica's archive damaged at any time, outside the budget of lost disks, seeds 1 to 400 passed. They also passed without the copies, so
+the case is rare in random schedules, and only the scripted test shows the fix.
+
+**Cost.** While a member is down or behind, the others write each block once more, and sync four more times a second, on a separate executor.
+That was not benchmarked. The copies stop at about 1 GiB, so that a dead member does not fill the disks.
+
+**What remains.** Beyond that size, or if the whole archive directory and the copies are lost together, two of three disks have lost a block that the
+third never had. No design that serves with a bare majority survives the loss of both disks.
