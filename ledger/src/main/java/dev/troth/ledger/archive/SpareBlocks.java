@@ -90,7 +90,9 @@ public final class SpareBlocks {
         long readBytes = 0;
         for (long firstHeight : fileSizes.keySet()) {
             Segment segment = getSegment(firstHeight);
-            long[] heights = LongStream.rangeClosed(firstHeight, segment.getLastHeight()).filter(heightFilter).toArray();
+            long[] heights = LongStream.rangeClosed(firstHeight, segment.getLastHeight())
+                    .filter(heightFilter)
+                    .toArray();
             if (heights.length == 0 || readBytes >= maxBytes) {
                 continue;
             }

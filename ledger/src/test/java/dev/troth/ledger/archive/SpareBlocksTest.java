@@ -30,7 +30,8 @@ class SpareBlocksTest {
         assertThat(spares.getLastHeight()).isEqualTo(4);
         spares.appendAll(5, blocks.subList(4, 9));
 
-        assertThat(spares.readBlocks(_ -> true, Long.MAX_VALUE).values()).containsExactlyElementsOf(blocks.subList(2, 9));
+        assertThat(spares.readBlocks(_ -> true, Long.MAX_VALUE).values())
+                .containsExactlyElementsOf(blocks.subList(2, 9));
         assertThat(spares.readBlocks(height -> height > 6, 1)).containsOnlyKeys(7L);
     }
 

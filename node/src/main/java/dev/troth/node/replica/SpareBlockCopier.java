@@ -73,7 +73,10 @@ final class SpareBlockCopier {
         List<MemberStatus> members = memberStatuses.get();
         Sample latest = new Sample(
                 history.getCertifiedHeight(),
-                members.stream().mapToLong(MemberStatus::getCertifiedHeight).min().orElse(0));
+                members.stream()
+                        .mapToLong(MemberStatus::getCertifiedHeight)
+                        .min()
+                        .orElse(0));
         samples.addLast(latest);
         Sample oldest = samples.size() > LAG_TICK_COUNT ? samples.removeFirst() : samples.getFirst();
         coveredHeight = Math.max(coveredHeight, skipsBlocks ? latest.certifiedHeight() : latest.minMemberHeight());

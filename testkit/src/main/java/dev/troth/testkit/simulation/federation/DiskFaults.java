@@ -120,9 +120,10 @@ record DiskFaults(
                 replicas.forEach(replica -> replica.getMachine().getStorage().setFailingSyncs(_ -> false));
     }
 
+    /** One replica's archive is damaged at any time, whatever else is lost, and no scrub follows. */
     private @Nullable Runnable corruptArchive(SimulatedOrganization organization) {
         SimulatedReplica replica = victims.drawReplica(organization);
-        if (!budget.allowsLoss(organization)) {
+        if (!replica.equals(organization.findUnreliableReplica()) && !budget.allowsLoss(organization)) {
             return null;
         }
         recordArchiveLoss(organization, replica);
@@ -146,18 +147,18 @@ record DiskFaults(
     }
 
     /**
-     * A block may be on a bare majority only, so its damaged copy counts as lost until every replica has the block and a
-     * scrub has repaired the archive. One replica gets no scrub, so its damage stays unnoticed through later faults.
+     * Damage on a second replica could hit the last copy of a block, so it counts as a loss until every replica has the
+     * block and a scrub has repaired the archive.
      */
     private void recordArchiveLoss(SimulatedOrganization organization, SimulatedReplica damaged) {
-        long height = organization.getCertifiedHeight();
-        var awaitsScrub = new AtomicBoolean(!damaged.equals(organization.findUnreliableReplica()));
-        if (awaitsScrub.get()) {
-            context.schedule(
-                    choices.drawDuration(100, 8_000),
-                    () -> scrubUntilIntact(
-                            damaged, context.getSimulation().getWallMillis(), () -> awaitsScrub.set(false)));
+        if (damaged.equals(organization.findUnreliableReplica())) {
+            return;
         }
+        long height = organization.getCertifiedHeight();
+        var awaitsScrub = new AtomicBoolean(true);
+        context.schedule(
+                choices.drawDuration(100, 8_000),
+                () -> scrubUntilIntact(damaged, context.getSimulation().getWallMillis(), () -> awaitsScrub.set(false)));
         budget.recordLoss(
                 damaged,
                 () -> !awaitsScrub.get()
