@@ -13,6 +13,7 @@ import dev.troth.proto.ForwardedBatches;
 import dev.troth.proto.RefusedBatches;
 import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,7 +36,10 @@ import org.jspecify.annotations.Nullable;
  * which completes the results outside the lock.
  */
 final class CommandRouter {
-    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(3);
+    /** Twice what a command needs: forwarding, a clock sample, the commit and the signatures. */
+    private static final int TIMEOUT_ROUND_TRIP_COUNT = 8;
+
     private static final long MAX_PENDING_BYTES = 32 << 20;
     private static final long MAX_FORWARD_BYTES = 1 << 20;
     private static final long NOT_FORWARDED = -1;
@@ -67,14 +71,14 @@ final class CommandRouter {
     private static final class Request {
         final long number;
         final ByteString batch;
-        final long deadlineNanos;
+        final long startNanos;
         final CompletableFuture<List<CommandResult>> result;
         long forwardedTerm = NOT_FORWARDED;
 
-        Request(long number, ByteString batch, long deadlineNanos, CompletableFuture<List<CommandResult>> result) {
+        Request(long number, ByteString batch, long startNanos, CompletableFuture<List<CommandResult>> result) {
             this.number = number;
             this.batch = batch;
-            this.deadlineNanos = deadlineNanos;
+            this.startNanos = startNanos;
             this.result = result;
         }
     }
@@ -140,12 +144,13 @@ final class CommandRouter {
         }
     }
 
-    void expireRequests() {
-        for (Request expired; (expired = findExpiredRequest()) != null; ) {
+    void expireRequests(Duration roundTrip) {
+        Duration timeout = Collections.max(List.of(MIN_TIMEOUT, roundTrip.multipliedBy(TIMEOUT_ROUND_TRIP_COUNT)));
+        for (Request expired; (expired = findExpiredRequest(timeout)) != null; ) {
             failRequest(
                     expired.number,
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
-                    "the command was not certified within " + TIMEOUT.toSeconds() + " s and may still take effect"
+                    "the command was not certified within " + timeout.toSeconds() + " s and may still take effect"
                             + (isLeaderKnown() ? "" : "; this replica knows of no leader"));
         }
     }
@@ -156,7 +161,7 @@ final class CommandRouter {
             return false;
         }
         long nowNanos = nanoClock.getAsLong();
-        Request request = new Request(number, batch, nowNanos + TIMEOUT.toNanos(), result);
+        Request request = new Request(number, batch, nowNanos, result);
         pendingBytes += batch.size();
         requests.put(number, request);
         unforwardedRequests.add(request);
@@ -184,9 +189,9 @@ final class CommandRouter {
         forwardRequests();
     }
 
-    private synchronized @Nullable Request findExpiredRequest() {
+    private synchronized @Nullable Request findExpiredRequest(Duration timeout) {
         Request oldest = requests.isEmpty() ? null : requests.firstEntry().getValue();
-        return oldest != null && nanoClock.getAsLong() - oldest.deadlineNanos >= 0 ? oldest : null;
+        return oldest != null && nanoClock.getAsLong() - oldest.startNanos >= timeout.toNanos() ? oldest : null;
     }
 
     private synchronized boolean isLeaderKnown() {

@@ -393,7 +393,7 @@ public final class Replica implements ReplicaService {
     }
 
     private void onTick() {
-        router.expireRequests();
+        router.expireRequests(links.getMaxRoundTrip(links.getConnectedReplicaIds()));
         waiters.expireWaiters();
         readiness.probeLeader();
         certificates.onTick();

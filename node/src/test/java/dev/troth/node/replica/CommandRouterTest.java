@@ -72,11 +72,24 @@ class CommandRouterTest {
         nowNanos += Duration.ofSeconds(3).toNanos();
         submitCommands(1, 100);
 
-        router.expireRequests();
+        router.expireRequests(Duration.ZERO);
         router.onLeaderChanged(1, "other");
 
         assertThat(expired.exceptionNow()).hasMessageContaining("knows of no leader");
         assertThat(forwardedNumbers).containsExactly(List.of(1L));
+    }
+
+    @Test
+    void aCommandsTimeoutGrowsWithTheRoundTrip() {
+        CompletableFuture<?> result = submitCommands(1, 100).getFirst();
+
+        nowNanos += Duration.ofSeconds(4).toNanos();
+        router.expireRequests(Duration.ofSeconds(1));
+        assertThat(result).isNotDone();
+
+        nowNanos += Duration.ofSeconds(4).toNanos();
+        router.expireRequests(Duration.ofSeconds(1));
+        assertThat(result.exceptionNow()).hasMessageContaining("within 8 s");
     }
 
     /** Submits the commands 0.1 ms apart. */
