@@ -14,7 +14,7 @@ old file looks like a current one. So the adapter counts only for events that it
 the derived number, which makes the change from one to the other safe. Steps of more than 1 remain after a restart and for
 repeats: there the rule conflicts with a right dispatch, and the dispatch wins.
 
-One reported case has no fix in the adapter. OpenLEADR's default `on_update_event` answers a modification with the earlier answer,
+One reported case has no fix that keeps the documented ids. OpenLEADR's default `on_update_event` answers a modification with the earlier answer,
 without calling the application. On the wire that is an ordinary `optIn` to the new number. Only a new id for each overlap would
 reach the handler, and that cancels running events ([openadr-events.md](openadr-events.md)).
 
