@@ -1,0 +1,85 @@
+package dev.troth.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Passes only while the launcher lets the JVM use a damaged start-up cache. Most damage crashes the JVM in a way that depends on
+ * the cache's layout, so this test damages one string constant of a stub main class.
+ */
+@Tag("known-issue")
+class StartupCacheKnownIssueTest {
+    private static final String CACHE_TRACE_PREFIX = "+ command_cache=";
+
+    @TempDir
+    Path installation;
+
+    @Test
+    void runsWithTheContentsOfADamagedCache() throws Exception {
+        installStubRelease();
+        Path cache = runLauncher("").stream()
+                .filter(line -> line.startsWith(CACHE_TRACE_PREFIX))
+                .map(line -> Path.of(line.substring(CACHE_TRACE_PREFIX.length())))
+                .findFirst()
+                .orElseThrow();
+        assertThat(runLauncher("-XX:AOTCacheOutput=" + cache)).contains("original-constant");
+
+        assertThat(cache.toFile().setWritable(true)).isTrue();
+        Files.writeString(
+                cache,
+                Files.readString(cache, ISO_8859_1).replace("original-constant", "modified-constant"),
+                ISO_8859_1);
+
+        // Expected failure: the cache should be ignored, and the output should be original-constant.
+        assertThat(runLauncher("")).contains("modified-constant");
+    }
+
+    private void installStubRelease() throws IOException {
+        Path libraries = Files.createDirectories(installation.resolve("lib/current"));
+        Files.copy(ManualRunner.REPOSITORY.resolve("troth"), installation.resolve("troth"));
+        Files.copy(
+                ManualRunner.REPOSITORY.resolve("node/src/main/resources/dev/troth/node/deployment/common.options"),
+                libraries.resolve("common.options"));
+        Path source = Files.writeString(installation.resolve("Main.java"), """
+                package dev.troth.cli;
+                public class Main {
+                    public static void main(String[] arguments) {
+                        System.out.println("original-constant");
+                    }
+                }
+                """);
+        String classes = installation.resolve("classes").toString();
+        runTool("javac", "-proc:none", "-d", classes, source.toString());
+        runTool("jar", "-cf", libraries.resolve("troth-cli.jar").toString(), "-C", classes, ".");
+    }
+
+    private static void runTool(String name, String... arguments) {
+        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+                .isZero();
+    }
+
+    /** Returns the program's output and the shell's trace. */
+    private List<String> runLauncher(String javaOptions) throws Exception {
+        var builder = new ProcessBuilder(
+                        "bash", "-x", installation.resolve("troth").toString(), "--version")
+                .directory(installation.toFile())
+                .redirectErrorStream(true);
+        builder.environment().keySet().retainAll(List.of("PATH"));
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        builder.environment().put("TROTH_JAVA_OPTIONS", javaOptions);
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as("%s", output).isZero();
+        return output.lines().toList();
+    }
+}
