@@ -1,0 +1,23 @@
+# What the fixes after 0.2.0 cost
+
+Release 0.2.0 (82e59ab) and 02fe4d2 ran alternately, three times each, on an otherwise idle 32-core AMD EPYC machine. Each had three
+organizations of three replicas, without start-up caches:
+
+```sh
+troth bench steady --grid --seconds 10 --warmup 3 --organizations 3 --replicas 3
+troth bench stampede --warmup 3 --organizations 3 --replicas 3
+```
+
+| | 0.2.0 | 02fe4d2 |
+| --- | --- | --- |
+| Steady: acknowledgement p50, ms | 16.6, 16.9, 14.2 | 19.4, 17.1, 15.1 |
+| Steady: acknowledgement p99, ms | 45.2, 42.0, 38.4 | 52.8, 44.3, 37.0 |
+| Steady: deadline to effect p99, ms | 37.4, 38.0, 43.0 | 47.7, 37.8, 34.6 |
+| Steady: CPU s per 1,000 pledges | 18.7, 18.5, 16.9 | 19.9, 19.2, 17.8 |
+| Stampede: acknowledgement p99, ms | 42.8, 37.3, 32.4 | 39.9, 36.1, 39.2 |
+| Stampede: deadline to effect p99, ms | 58.6, 57.3, 36.3 | 59.0, 49.9, 35.2 |
+| Stampede: late pledges of 3,000 | 5, 4, 3 | 5, 7, 3 |
+| Stampede: CPU s per 1,000 pledges | 8.4, 8.1, 7.4 | 8.6, 8.1, 7.9 |
+
+Steady CPU rose by 4 to 7% in each pair. The latencies' ranges overlap. The history checker passed every run. I did not attribute the CPU
+to single fixes. These short runs say nothing about contended rounds, failover, saturation or sixty organizations.
