@@ -1,22 +1,31 @@
 package dev.troth.node.replica;
 
 import dev.troth.ledger.archive.SpareBlocks;
+import dev.troth.ledger.disk.Disk;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.MemberStatus;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a second local copy of the blocks that a member has missed, until it has them. Such a block is on a bare majority,
  * where one lost disk and one damaged record would otherwise destroy it. Runs on its own executor.
  */
 final class SpareBlockCopier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpareBlockCopier.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
     /** A healthy member reports a block, and makes it durable, within this many ticks. */
@@ -30,12 +39,16 @@ final class SpareBlockCopier {
 
     private record Sample(long certifiedHeight, long minMemberHeight) {}
 
-    private final SpareBlocks spares;
-    private final ArchivedHistory history;
+    private final Supplier<Disk> diskOpener;
+    private final LongSupplier certifiedHeight;
+    private final LongFunction<@Nullable ArchivedBlock> blockReader;
     private final ArchiveRepair repair;
     private final Supplier<List<MemberStatus>> memberStatuses;
     private final BooleanSupplier isCaughtUp;
     private final Deque<Sample> samples = new ArrayDeque<>();
+
+    private SpareBlocks spares;
+    private boolean directoryMissing;
 
     /** The blocks up to this height are copied, or need no copy. */
     private long coveredHeight;
@@ -43,14 +56,18 @@ final class SpareBlockCopier {
     /** The blocks that a starting replica fetches were committed without it, and can be the whole history. */
     private boolean skipsBlocks;
 
-    private SpareBlockCopier(
-            SpareBlocks spares,
-            ArchivedHistory history,
+    /** {@code diskOpener} creates the directory if it does not exist. */
+    SpareBlockCopier(
+            Supplier<Disk> diskOpener,
+            LongSupplier certifiedHeight,
+            LongFunction<@Nullable ArchivedBlock> blockReader,
             ArchiveRepair repair,
             Supplier<List<MemberStatus>> memberStatuses,
             BooleanSupplier isCaughtUp) {
-        this.spares = spares;
-        this.history = history;
+        this.diskOpener = diskOpener;
+        this.spares = new SpareBlocks(diskOpener.get());
+        this.certifiedHeight = certifiedHeight;
+        this.blockReader = blockReader;
         this.repair = repair;
         this.memberStatuses = memberStatuses;
         this.isCaughtUp = isCaughtUp;
@@ -64,15 +81,37 @@ final class SpareBlockCopier {
             ArchiveRepair repair,
             Supplier<List<MemberStatus>> memberStatuses,
             BooleanSupplier isCaughtUp) {
-        var spares = new SpareBlocks(environment.openDisk(SpareBlocks.DIRECTORY_NAME));
-        var copier = new SpareBlockCopier(spares, history, repair, memberStatuses, isCaughtUp);
+        var copier = new SpareBlockCopier(
+                () -> environment.openDisk(SpareBlocks.DIRECTORY_NAME),
+                history::getCertifiedHeight,
+                history::findBlock,
+                repair,
+                memberStatuses,
+                isCaughtUp);
         environment.createExecutor("spare-blocks").repeat(TICK_INTERVAL, copier::onTick);
     }
 
-    private void onTick() {
+    void onTick() {
+        try {
+            if (directoryMissing) {
+                spares = new SpareBlocks(diskOpener.get());
+                directoryMissing = false;
+            }
+            updateCopies();
+        } catch (UncheckedIOException exception) {
+            if (!(exception.getCause() instanceof NoSuchFileException)) {
+                throw exception;
+            }
+            // Reopening now could recreate a data directory that was moved, which halts the replica within a tick.
+            directoryMissing = true;
+            LOGGER.warn("Creating a deleted directory again: name={}", SpareBlocks.DIRECTORY_NAME);
+        }
+    }
+
+    private void updateCopies() {
         List<MemberStatus> members = memberStatuses.get();
         Sample latest = new Sample(
-                history.getCertifiedHeight(),
+                certifiedHeight.getAsLong(),
                 members.stream()
                         .mapToLong(MemberStatus::getCertifiedHeight)
                         .min()
@@ -95,7 +134,7 @@ final class SpareBlockCopier {
         long maxBytes = Math.min(MAX_STEP_BYTES, MAX_SIZE_BYTES - spares.getSizeBytes());
         long maxCount = Math.min(MAX_STEP_BLOCK_COUNT, lastHeight - coveredHeight);
         for (long bytes = 0; bytes < maxBytes && blocks.size() < maxCount; ) {
-            ArchivedBlock block = history.findBlock(coveredHeight + 1 + blocks.size());
+            ArchivedBlock block = blockReader.apply(coveredHeight + 1 + blocks.size());
             if (block == null) {
                 break;
             }

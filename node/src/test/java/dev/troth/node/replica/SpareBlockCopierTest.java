@@ -1,0 +1,80 @@
+package dev.troth.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.archive.SpareBlocks;
+import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.MemberStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpareBlockCopierTest {
+    private static final MemberStatus SILENT_MEMBER =
+            MemberStatus.newBuilder().setCertifiedHeight(1).build();
+
+    private Path spareDirectory;
+    private BlockArchive archive;
+    private SpareBlockCopier copier;
+    private long certifiedHeight = 1;
+
+    @BeforeEach
+    void startCopier(@TempDir Path dataDirectory) {
+        spareDirectory = dataDirectory.resolve(SpareBlocks.DIRECTORY_NAME);
+        archive = BlockArchive.open(new LocalDisk(dataDirectory.resolve(BlockArchive.DIRECTORY_NAME)));
+        copier = new SpareBlockCopier(
+                () -> new LocalDisk(spareDirectory),
+                () -> certifiedHeight,
+                SpareBlockCopierTest::createBlock,
+                new ArchiveRepair(archive, null, null),
+                () -> List.of(SILENT_MEMBER),
+                () -> true);
+        copier.onTick();
+    }
+
+    @AfterEach
+    void closeArchive() {
+        archive.close();
+    }
+
+    @Test
+    void recreatesADeletedDirectoryAtTheNextTick() throws IOException {
+        Files.delete(spareDirectory);
+        certifiedHeight = 3;
+
+        copier.onTick();
+        assertThat(spareDirectory).doesNotExist();
+        copier.onTick();
+
+        var spares = new SpareBlocks(new LocalDisk(spareDirectory));
+        assertThat(spares.readBlocks(_ -> true, Long.MAX_VALUE).values())
+                .containsExactly(createBlock(2), createBlock(3));
+    }
+
+    @Test
+    void propagatesOtherIoErrors() throws IOException {
+        Files.delete(spareDirectory);
+        Files.createFile(spareDirectory);
+        certifiedHeight = 3;
+
+        assertThatThrownBy(copier::onTick).isInstanceOf(UncheckedIOException.class);
+    }
+
+    private static ArchivedBlock createBlock(long height) {
+        BlockHeader header = BlockHeader.newBuilder().setHeight(height).build();
+        return ArchivedBlock.newBuilder()
+                .setCertificate(Certificate.newBuilder().setHeader(header.toByteString()))
+                .build();
+    }
+}
