@@ -82,10 +82,13 @@ public final class SigningKey {
         return Signatures.sign(signer, Signatures.DISK_INTACT_CONTEXT.concat(ByteString.copyFromUtf8(reason)));
     }
 
-    /** Sets both signatures of {@code request}; releases before 0.3.0 know only the first. */
+    /**
+     * Sets the signatures of {@code request}. Releases 0.1.0 and 0.2.0 know only the untimed one, and would apply a {@code bootstrap}
+     * request that has it as a disk declaration.
+     */
     public synchronized DeclareDiskIntactRequest signDeclaration(DeclareDiskIntactRequest request) {
         return request.toBuilder()
-                .setSignature(signDiskIntact(request.getReason()))
+                .setSignature(request.getBootstrap() ? ByteString.EMPTY : signDiskIntact(request.getReason()))
                 .setTimedSignature(Signatures.sign(signer, encodeTimedDeclaration(request)))
                 .build();
     }
