@@ -20,6 +20,9 @@ start, which the halt checks without regard to terms. It also makes an archive t
 `LostLogTest.replicaExecutesNoFetchedBlockBeyondItsRaftLog` has the schedule of the test that it replaces, which asserted that the replica ran
 ahead and then halted.
 
+That left the halt itself without a test, as a model that reviewed the fix noticed.
+`LostLogTest.leaderHaltsWhenItsRaftLogEndsBeforeAnArchiveThatItHasNotExecuted` now reaches it through false declarations for two old disks.
+
 ## Cost
 
 A replica that catches up executes its last blocks when its log has them, and not earlier.

@@ -19,7 +19,8 @@ class SigningKeyTest {
                 .setBootstrap(bootstrap)
                 .build());
 
-        assertThat(SigningKey.isValidTimedDeclaration(key.getPublicKey(), request)).isTrue();
+        assertThat(SigningKey.isValidTimedDeclaration(key.getPublicKey(), request))
+                .isTrue();
         assertThat(SigningKey.isValidDiskIntact(key.getPublicKey(), request.getReason(), request.getSignature()))
                 .isEqualTo(!bootstrap);
     }

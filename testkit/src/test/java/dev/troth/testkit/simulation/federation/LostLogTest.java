@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.troth.ledger.InvariantViolation;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ScrubArchiveRequest;
@@ -47,6 +48,52 @@ class LostLogTest extends TwoOrganizationScenario {
                     service -> service.declareDiskIntact(ADMIN, declaration),
                     ErrorCode.ERROR_CODE_INVALID_STATE);
         }
+    }
+
+    /** False declarations for two old disks end the wait that would otherwise prevent this election. */
+    @Test
+    void leaderHaltsWhenItsRaftLogEndsBeforeAnArchiveThatItHasNotExecuted() {
+        assumeTrue(getProfile() == Profile.VARIED, "only this profile can stall the proposer without Raft");
+        SimulatedReplica restored = getReplica(0);
+        List<SimulatedReplica> rolledBack = List.of(getReplica(1), getReplica(2));
+        List<Runnable> rollbacks = rolledBack.stream()
+                .map(replica -> replica.getMachine().getStorage())
+                .<Runnable>map(storage -> {
+                    SimulatedStorage.Snapshot snapshot = storage.takeSnapshot();
+                    return () -> storage.restoreSnapshot(snapshot);
+                })
+                .toList();
+        produceBlocks(20);
+        simulation.runFor(ofSeconds(3));
+        long archivedHeight = participant.getCertifiedHeight();
+        List<Runnable> restarts = participant.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList();
+        rollbacks.forEach(Runnable::run);
+        DiskFaults.deleteFiles(restored.getMachine().getStorage(), "raft");
+        restored.getMachine().getStorage().eraseStateStore();
+        restarts.forEach(Runnable::run);
+        restored.getMachine().stallThreads("fold"::equals, Duration.ofMinutes(2));
+        // No other leader proposes a block, so the Raft log stays behind the archive.
+        rolledBack.forEach(replica -> replica.getMachine().stallThreads("propose"::equals, Duration.ofMinutes(2)));
+        simulation.runFor(ofSeconds(2));
+
+        for (SimulatedReplica replica : rolledBack) {
+            var _ = send(
+                    replica,
+                    service -> service.declareDiskIntact(ADMIN, replica.signDiskIntact("a false declaration")));
+        }
+
+        assertThatThrownBy(() -> {
+                    simulation.runFor(ofSeconds(5));
+                    for (int electionCount = 0; electionCount < 40; electionCount++) {
+                        replaceLeader();
+                    }
+                })
+                .rootCause()
+                .isInstanceOf(InvariantViolation.class)
+                .hasMessageContaining("The Raft log ends at height=")
+                .hasMessageContaining("archived height=" + archivedHeight + ":");
     }
 
     /** Otherwise it could later lead with a log that ends before blocks of a term that it never saw. */
