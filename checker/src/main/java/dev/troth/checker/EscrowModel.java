@@ -265,13 +265,16 @@ final class EscrowModel {
         pledge.disposition = resolved.getDisposition();
         pledge.committedKw = resolved.getCommittedKw();
         pledge.deferred = resolved.getDetail().getDeferred();
-        if (pledge.committedKw > pledge.claimedKw) {
+        // A replacement that was declined with its predecessor claims only the kW above the predecessor's claim.
+        long escrowKw = pledge.claimedKw
+                + (pledge.isCancelled() && pledge.predecessor != null ? pledge.predecessor.claimedKw : 0);
+        if (pledge.committedKw > escrowKw) {
             violations.add(
                     NO_DOUBLE_COUNT,
                     "%s committed %d kW with %d kW in escrow",
                     getId(name),
                     pledge.committedKw,
-                    pledge.claimedKw);
+                    escrowKw);
         }
         if (pledge.precommitted && pledge.committedKw != pledge.kw) {
             violations.add(

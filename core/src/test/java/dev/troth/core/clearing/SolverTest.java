@@ -157,9 +157,19 @@ class SolverTest {
         return Solver.compile(RoundTerms.getDefaultInstance(), Rules.VERSION_1, pledges);
     }
 
+    /** Also asserts that every rules version selects the same amounts. */
     private static long[] selectAmounts(List<Candidate> pledges, long targetKw, long capKw, BitSet confirmed) {
+        long[] amounts = selectAmounts(pledges, targetKw, capKw, confirmed, Rules.NEWEST);
+        assertThat(Rules.values())
+                .allSatisfy(rules -> assertThat(selectAmounts(pledges, targetKw, capKw, confirmed, rules))
+                        .isEqualTo(amounts));
+        return amounts;
+    }
+
+    private static long[] selectAmounts(
+            List<Candidate> pledges, long targetKw, long capKw, BitSet confirmed, Rules blockRules) {
         Selection selection =
-                compileCapped(pledges, targetKw, capKw).select(selectAll(pledges.size()), confirmed, Rules.VERSION_1);
+                compileCapped(pledges, targetKw, capKw).select(selectAll(pledges.size()), confirmed, blockRules);
         return IntStream.range(0, pledges.size())
                 .mapToLong(selection::getCalledKw)
                 .toArray();
