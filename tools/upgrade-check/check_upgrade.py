@@ -34,6 +34,12 @@ def report_step(text: str) -> None:
     print(f"{time.monotonic() - START_TIME:5.0f} s  {text}", flush=True)
 
 
+def normalize_verdict(output: str) -> str:
+    """Returns the first line of `output`, with a bundle's last height worded as releases up to 0.2.0 word it."""
+    verdict = output.splitlines()[0].removesuffix("; later declines and notices may be missing")
+    return verdict.replace(", with every event before height ", " through height ")
+
+
 class UpgradeCheck:
     def __init__(self, old: Release, new: Release, directory: Path) -> None:
         self.old = old
@@ -151,7 +157,7 @@ class UpgradeCheck:
         """Returns the first line of each verdict on the old release's files. That of a replay has its last hashes."""
         commands = [("verify", file) for file in (self.bundle, *self.receipts)]
         return [
-            release.run_command("audit", *command, "--federation", self.federation_file).splitlines()[0]
+            normalize_verdict(release.run_command("audit", *command, "--federation", self.federation_file))
             for command in (*commands, ("replay", "--archive", self.backup / "archive"))
         ]
 
