@@ -12,3 +12,7 @@ A model that tested the clients found these.
 Following ISO 8601 for the first would have silently changed the windows of scripts that relied on the zone.
 
 `ArgumentParsingTest` and `CommandTest.sendsEveryRepeatedOptionAndRefusesAMinimumOfZero` show them. There is no other cost.
+
+The first check of a window compared offsets as text. A model that tested it found that `2027-02-01T14:00+00:00/14:30` was refused with
+`--time-zone UTC`, because Java prints that offset as `Z`. The offsets are now parsed and compared
+(`ArgumentParsingTest.acceptsEveryNotationOfTheZoneOffsetInAWindowStart`).

@@ -21,3 +21,5 @@ A bundle that is cut at a block boundary after its settlement still verifies. It
 that earlier time, so an offline verifier that rejects one rejects the other. Proving "no event up to height H" needs a certified head for
 every round in each header, which [audit.md](audit.md) rejected and which released logs lack. It was not attempted. An auditor who needs
 every decline exports the round from the home's archive, or runs `cross-check`.
+
+`TruncatedBundleTest.verifiesASettledBundleWithoutItsLaterDeclineAndNotice` is the expected failure.

@@ -19,6 +19,11 @@ written in place.
 
 `AuditCommandTest.keepsTheExistingBundleIfAWriteFails` runs the command under `ulimit -f`. `exportsThroughASymbolicLink` covers the link.
 
+A model that tested the fix found two regressions: the umask reduced a replaced file's mode from 664 to 644, and a dangling symbolic link
+was replaced instead of followed. The mode is now restored, and such a link is written through. `keepsThePermissionsOfAReplacedBundle` and
+`createsTheMissingTargetOfASymbolicLink` show them.
+
 ## Cost
 
 An export needs permission to create a file in the output's directory, and room for both copies until the rename.
+A replaced file gets the owner and group of a new file.

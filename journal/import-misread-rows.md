@@ -15,3 +15,7 @@ or one whose capacities are all in the thousands, passes that test too.
 
 `ResourceSheetTest.refusesAFileThatHasAnotherReading` shows them. The cost: a file whose rows end with a separator needs one after
 its header too.
+
+One form remains, which a model that tested the fix found. A row may omit its trailing empty cells, so `a,40,000` under
+`name,capacity_kw,notes` has as many cells as the header, and is read as 40 kW. Refusing three digits after a capacity would also refuse
+40 kW in zone `101`. `splitsAnUnquotedNumberInARowThatOmitsItsLastCell` is the expected failure.

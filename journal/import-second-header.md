@@ -7,3 +7,8 @@ A later header must now have the same known columns at the same indexes, or the 
 would read this file correctly, but a pasted second table is as likely a mistake, and splitting a file is easy.
 
 `ResourceSheetTest.refusesTheWholeFileForOneInvalidRow` has another unit and another order. There is no cost.
+
+That fix covered only headers with known titles. A model that tested it used `organization,name,kW` as the second header. The row was
+skipped as one of an organization named `organization`, and 500 kW became 500 MW again. A row whose capacity cell names a unit of power
+and has no digit is now refused too (`refusesAFileThatHasAnotherReading`). Validating the capacity of every skipped row would be
+stricter, but one organization's `n/a` would then block the imports of all others.

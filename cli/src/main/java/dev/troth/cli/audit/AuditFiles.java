@@ -12,6 +12,7 @@ import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -40,9 +41,15 @@ final class AuditFiles {
     static void writeFile(Path file, ByteString content) throws IOException {
         try {
             if (Files.isRegularFile(file)) {
-                ConfigFiles.replaceFile(file.toRealPath(), content, Files.getPosixFilePermissions(file));
-            } else if (Files.exists(file)) {
-                // A rename would replace the pipe or the device itself.
+                Path target = file.toRealPath();
+                var permissions = Files.getPosixFilePermissions(target);
+                ConfigFiles.replaceFile(target, content, permissions);
+                // The umask applies to the new file.
+                if (!Files.getPosixFilePermissions(target).equals(permissions)) {
+                    Files.setPosixFilePermissions(target, permissions);
+                }
+            } else if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+                // A rename would replace the pipe, the device or the dangling symbolic link itself.
                 Files.write(file, content.toByteArray());
             } else {
                 ConfigFiles.replaceFile(file, content, PosixFilePermissions.fromString("rw-rw-rw-"));

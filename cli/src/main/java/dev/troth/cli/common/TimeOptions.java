@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
@@ -83,9 +84,9 @@ public final class TimeOptions {
                 && LOCAL_TIME.matcher(parts[1]).matches()
                 && !parts[0].startsWith("+")
                 && !LOCAL_TIME.matcher(parts[0]).matches()
-                && !parts[0].endsWith(zone.getRules()
-                        .getOffset(Instant.ofEpochMilli(startMillis))
-                        .getId())) {
+                && !OffsetDateTime.parse(parts[0].replace(' ', 'T'))
+                        .getOffset()
+                        .equals(zone.getRules().getOffset(Instant.ofEpochMilli(startMillis)))) {
             throw InputErrors.create(
                     "%s=%s has an END without an offset, which may mean that of START or that of %s; give its offset, or a duration"
                             .formatted(option, text, zone));

@@ -30,6 +30,9 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
     private static final int MW_TO_KW_DIGITS = 3;
     private static final Pattern NUMBER = Pattern.compile("[0-9]+([., ][0-9]{3})*([.,][0-9]+)?");
     private static final Pattern SUM_NAME = Pattern.compile("(sub|grand)?totals?|sum");
+    private static final Pattern POWER_TITLE = Pattern.compile("\\D*([kmg]w|watt)\\D*");
+    private static final String SECOND_HEADER_ERROR =
+            "is a header with other columns or another unit than the first; import each table separately";
 
     static ResourceSheet read(Path file, String organizationId, @Nullable Character decimalMark) {
         try {
@@ -125,10 +128,15 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             }
             if (SheetHeader.isHeader(cells)) {
                 if (!header.hasSameColumns(new SheetHeader(cells))) {
-                    throw new IllegalArgumentException(
-                            "is a header with other columns or another unit than the first; import each table separately");
+                    throw new IllegalArgumentException(SECOND_HEADER_ERROR);
                 }
                 return;
+            }
+            // A header with unknown titles would otherwise be skipped as a row of another organization.
+            if (POWER_TITLE
+                    .matcher(SheetHeader.normalize(header.getCapacityCell(cells)))
+                    .matches()) {
+                throw new IllegalArgumentException(SECOND_HEADER_ERROR);
             }
             header.requireAligned(cells);
             String name = Objects.requireNonNull(header.findCell(cells, Column.NAME));

@@ -11,6 +11,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -69,6 +70,25 @@ class AuditCommandTest {
         run("export", "a:evening-peak", "--archive", getArchive("a"), "--output", link);
         assertThat(link).isSymbolicLink();
         assertThat(target).hasSameBinaryContentAs(BUNDLE);
+    }
+
+    @Test
+    void createsTheMissingTargetOfASymbolicLink() throws IOException {
+        Path target = directory.resolve("target");
+        Path link = Files.createSymbolicLink(directory.resolve("link"), target);
+        run("export", "a:evening-peak", "--archive", getArchive("a"), "--output", link);
+        assertThat(link).isSymbolicLink();
+        assertThat(target).hasSameBinaryContentAs(BUNDLE);
+    }
+
+    @Test
+    void keepsThePermissionsOfAReplacedBundle() throws IOException {
+        Path output = Files.createFile(directory.resolve("round.bundle"));
+        var permissions = PosixFilePermissions.fromString("rw-rw-rw-");
+        Files.setPosixFilePermissions(output, permissions);
+        run("export", "a:evening-peak", "--archive", getArchive("a"), "--output", output);
+        assertThat(output).hasSameBinaryContentAs(BUNDLE);
+        assertThat(Files.getPosixFilePermissions(output)).isEqualTo(permissions);
     }
 
     @Test

@@ -109,6 +109,15 @@ class ArgumentParsingTest {
                 .isEqualTo("2027-01-10T22:00:00Z/2027-01-10T22:30:00Z");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Z", "z", "+00:00", "+00"})
+    void acceptsEveryNotationOfTheZoneOffsetInAWindowStart(String offset) {
+        var options = new TimeOptions(Instant.EPOCH, ZoneId.of("Europe/London"));
+
+        assertThat(Text.formatWindow(options.resolveWindow("--window", "2027-01-10T14:00" + offset + "/14:30")))
+                .isEqualTo("2027-01-10T14:00:00Z/2027-01-10T14:30:00Z");
+    }
+
     @Test
     void keepsControlCharactersOutOfTables() {
         var table = new Table("REASON");

@@ -10,6 +10,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,12 +114,29 @@ class ResourceSheetTest {
             delimiter = '|',
             value = {
                 "name,capacity_kw,notes/a,40,000,|row 2: has 4 cells",
+                "organization,name,capacity_mw/org-02,a,5/organization,name,kW/org-02,b,500|row 3: is a header",
+                "organization,name,capacity_mw/org-02,a,5/Owner,Site,Power (kW)/org-02,b,500|row 3: is a header",
                 "name,Capacity (万kW)/a,4|has no header row",
                 "battery,40/name,capacity_kw/plant,9|row 1: has a name and a capacity",
                 "name,capacity_kw,organization/org-02:a,1,org-01|contradicts organization"
             })
     void refusesAFileThatHasAnotherReading(String rows, String cause) {
         assertThatThrownBy(() -> parse(rows.replace('/', '\n'), null)).hasMessageContaining(cause);
+    }
+
+    @Test
+    void skipsRowsOfOtherOrganizationsWithoutValidatingTheirCapacity() {
+        String text = "organization,name,capacity_kw\norg-01,a,n/a\norg-01,b,40 MW\norg-01,c,\norg-02,d,1";
+
+        assertThat(parse(text, null).rows()).extracting(ResourceRow::name).containsExactly("d");
+    }
+
+    /** Expected failure: the row omits its empty last cell, so the unquoted 40,000 does not add a cell beyond the header. */
+    @Test
+    @Tag("known-issue")
+    void splitsAnUnquotedNumberInARowThatOmitsItsLastCell() {
+        assertThat(parse("name,capacity_kw,notes\na,40,000", null).rows())
+                .containsExactly(new ResourceRow("a", 40, null, null, null));
     }
 
     @Test

@@ -1,0 +1,63 @@
+package dev.troth.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.audit.bundle.BundleFormat;
+import dev.troth.audit.bundle.BundleVerifier;
+import dev.troth.audit.bundle.VerifiedRound;
+import dev.troth.audit.explain.RoundExplainer;
+import dev.troth.core.rules.Rules;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.AuditBundle;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.RoundExplanation;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+class TruncatedBundleTest extends ScriptedHistory {
+    private static final String ROUND_ID = "a:peak";
+
+    TruncatedBundleTest() {
+        super(Rules.NEWEST, _ -> {});
+    }
+
+    /** Expected failure: no header certifies a round's last event, so the verifier cannot detect the removed blocks. */
+    @Test
+    @Tag("known-issue")
+    void verifiesASettledBundleWithoutItsLaterDeclineAndNotice() throws Exception {
+        organizations.forEach(organization -> organization.start(getFederation(), timeMillis));
+        execute(a, createRound(ROUND_ID, 100, 10_000));
+        deliverMessages();
+        execute(b, createResource("plant"));
+        execute(
+                b,
+                createPledge(ROUND_ID, "declined", createTerms("b:plant", 70)),
+                createPledge(ROUND_ID, "delivered", createTerms("b:plant", 30)));
+        deliverMessages();
+        skipTo(10_000);
+        int settledBlockCount = BundleFormat.decode(exportRound(ROUND_ID)).getBlocksCount();
+        execute(b, DeliveryHistory.createDecline("b:declined"));
+        deliverMessages();
+
+        AuditBundle.Builder bundle = BundleFormat.decode(exportRound(ROUND_ID)).toBuilder();
+        RoundExplanation complete = explainSettledBundle(bundle.build());
+        assertThat(complete.getPledges(0).getEffectResponse()).isEqualTo(EffectResponse.EFFECT_RESPONSE_DECLINED);
+        assertThat(complete.getRemainingKw()).isEqualTo(30);
+
+        // A bundle lists its latest block first.
+        while (bundle.getBlocksCount() > settledBlockCount) {
+            bundle.removeBlocks(0);
+        }
+
+        RoundExplanation truncated = explainSettledBundle(bundle.build());
+        assertThat(truncated.getOutcome().getCommittedKw()).isEqualTo(100);
+        assertThat(truncated.getPledges(0).getEffectResponse()).isEqualTo(EffectResponse.EFFECT_RESPONSE_UNSPECIFIED);
+        assertThat(truncated.hasRemainingKw()).isFalse();
+    }
+
+    private RoundExplanation explainSettledBundle(AuditBundle bundle) throws VerificationException {
+        VerifiedRound round = BundleVerifier.verify(getFederation(), BundleFormat.encode(bundle));
+        assertThat(round.isSettled()).isTrue();
+        return RoundExplainer.explain(round);
+    }
+}
