@@ -35,7 +35,7 @@ class LostHomeAgentTest extends ScriptedAgentFixture {
         healthyAttempt.await();
         lostAttempts.await();
 
-        // Four rounds share the attempts, and four more follow after each 30 s timeout.
+        // Four rounds share the attempts, and four more follow after each 3 s timeout.
         assertThat(attemptedLostRoundIds).hasSizeLessThanOrEqualTo(24);
     }
 

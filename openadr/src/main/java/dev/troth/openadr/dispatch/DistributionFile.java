@@ -38,8 +38,12 @@ final class DistributionFile {
     private Contents storedContents = EMPTY;
 
     DistributionFile(Path directory, String resourceId) {
+        this(directory, Path.of(Identifiers.getName(resourceId) + ".json"));
+    }
+
+    private DistributionFile(Path directory, Path fileName) {
         this.directory = directory;
-        this.fileName = Identifiers.getName(resourceId) + ".json";
+        this.fileName = fileName.toString();
     }
 
     Contents readContents() {
@@ -47,14 +51,13 @@ final class DistributionFile {
         return storedContents;
     }
 
-    /** Returns a cancellation, not yet sent, of each event that this VEN got while it controlled another resource. */
-    List<Event> readEventsOfOtherResources(Set<String> certificateHashes) {
+    /** Returns the files of the other resources that list one of {@code certificateHashes}. */
+    List<DistributionFile> listFilesOfOtherResources(Set<String> certificateHashes) {
         try (Stream<Path> files = Files.list(directory)) {
             return files.filter(file -> file.toString().endsWith(".json") && !file.endsWith(fileName))
-                    .map(DistributionFile::readFile)
-                    .filter(other -> !Collections.disjoint(other.format().certificateHashes(), certificateHashes))
-                    .flatMap(other -> other.events().stream())
-                    .map(event -> new Event(event.id(), PastEvents.UNSENT_NUMBER, true, event.effects()))
+                    .filter(file ->
+                            !Collections.disjoint(readFile(file).format().certificateHashes(), certificateHashes))
+                    .map(file -> new DistributionFile(directory, file.getFileName()))
                     .toList();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list state_directory=" + directory, e);
@@ -80,10 +83,14 @@ final class DistributionFile {
         return EMPTY;
     }
 
-    /** Writes only if {@code contents} differ from the stored ones, so the next call repeats a failed write. */
-    void writeContents(Contents contents) {
+    /**
+     * Writes only if {@code contents} differ from the stored ones, so the next call repeats a failed write.
+     *
+     * @return whether the file holds {@code contents}
+     */
+    boolean writeContents(Contents contents) {
         if (contents.equals(storedContents)) {
-            return;
+            return true;
         }
         VenDistribution.Builder distribution = VenDistribution.newBuilder()
                 .setPosition(contents.position())
@@ -100,8 +107,10 @@ final class DistributionFile {
             disk.rename(temporaryName, fileName);
             disk.syncDirectory();
             storedContents = contents;
+            return true;
         } catch (IOException | UncheckedIOException e) {
             LOGGER.error("Cannot store the distribution: file={} {}", directory.resolve(fileName), e.toString());
+            return false;
         }
     }
 

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,6 +49,9 @@ public final class VenSession {
     private SignalFormat sentFormat;
     private String lastReadPosition = "";
     private Set<String> lastReadIds = Set.of();
+    /** The effects that the first read withheld. An earlier process cannot have sent one that was issued later. */
+    private final Set<String> initiallyWithheldIds = new HashSet<>();
+
     private Instant now = Instant.EPOCH;
     private boolean hasDerivedPastEvents;
     private volatile int maxEventCount;
@@ -74,9 +78,31 @@ public final class VenSession {
         }
         if (!sentFormat.certificateHashes().containsAll(format.certificateHashes())) {
             distributionFile
-                    .readEventsOfOtherResources(format.certificateHashes())
-                    .forEach(event -> lastDistribution.putIfAbsent(event.id(), event));
-            storeState();
+                    .listFilesOfOtherResources(format.certificateHashes())
+                    .forEach(this::importCancellations);
+        }
+    }
+
+    /**
+     * Cancels the events that the VEN got for the resource of {@code formerFile}. Its certificate hashes move to this
+     * session's file, so that a later change of resource is detected even if it restores the former one.
+     */
+    private void importCancellations(DistributionFile formerFile) {
+        DistributionFile.Contents former = formerFile.readContents();
+        for (Event event : former.events()) {
+            lastDistribution.putIfAbsent(
+                    event.id(), new Event(event.id(), PastEvents.UNSENT_NUMBER, true, event.effects()));
+        }
+        Set<String> ownHashes = new HashSet<>(sentFormat.certificateHashes());
+        ownHashes.addAll(format.certificateHashes());
+        // Empty settings match no configuration, so the next distribution raises every number.
+        sentFormat = new SignalFormat(format.product(), "", ownHashes);
+        if (storeState()) {
+            Set<String> formerHashes = new HashSet<>(former.format().certificateHashes());
+            formerHashes.removeAll(format.certificateHashes());
+            var formerFormat = new SignalFormat(former.format().product(), "", formerHashes);
+            formerFile.writeContents(new DistributionFile.Contents(
+                    former.events(), former.position(), formerFormat, former.pendingOptOuts()));
         }
     }
 
@@ -208,6 +234,7 @@ public final class VenSession {
         if (!hasDerivedPastEvents) {
             addPastEvents(snapshot, events);
             numbers.setExistingIds(lastReadIds);
+            log.listWithheldEffects().keySet().forEach(effect -> initiallyWithheldIds.add(effect.id()));
             hasDerivedPastEvents = true;
         }
         return events;
@@ -269,7 +296,8 @@ public final class VenSession {
         }
         String description = "effect_id=" + effect.id() + " cannot be sent to its OpenADR controller: " + cause;
         LOGGER.error("Withholding an effect that starts at {}: {}", effect.start(), description);
-        boolean mayBeHeld = log.isAnswered(effect.id())
+        boolean isAnswered = log.isAnswered(effect.id());
+        boolean mayBeHeld = (isAnswered && initiallyWithheldIds.contains(effect.id()))
                 || lastDistribution.values().stream()
                         .flatMap(sent -> sent.effects().stream())
                         .anyMatch(sent -> sent.id().equals(effect.id()));
@@ -277,7 +305,7 @@ public final class VenSession {
             // A distribution without the effect would cancel it.
             throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, description);
         }
-        if (!effect.start().isAfter(now)) {
+        if (!isAnswered && !effect.start().isAfter(now)) {
             log.recordResponse(
                     effect.id(), EffectResponse.EFFECT_RESPONSE_DECLINED, "the OpenADR adapter could not send it");
         }
@@ -293,8 +321,8 @@ public final class VenSession {
         }
     }
 
-    private void storeState() {
-        distributionFile.writeContents(new DistributionFile.Contents(
+    private boolean storeState() {
+        return distributionFile.writeContents(new DistributionFile.Contents(
                 List.copyOf(lastDistribution.values()), position, sentFormat, List.copyOf(pendingOptOuts)));
     }
 

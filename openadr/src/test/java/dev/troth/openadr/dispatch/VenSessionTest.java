@@ -356,6 +356,51 @@ class VenSessionTest {
     }
 
     @Test
+    void restoresTheEventsOfAResourceThatTheVenReturnsTo() {
+        VenSession moved = createSessionWithEffect("mill");
+        Event cancellation = moved.distributeEvents().getFirst();
+        recordOpt(moved, "a", cancellation.modificationNumber(), true);
+        log.time = NOW.plusSeconds(5);
+
+        List<Event> events = createSession().distributeEvents();
+
+        assertThat(events)
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("mill", true), tuple("a", false));
+        assertThat(events.getLast().modificationNumber()).isGreaterThan(cancellation.modificationNumber());
+    }
+
+    @Test
+    void cancelsTheEventsOfTheFirstResourceAfterTwoChangesWithoutAPoll() {
+        var _ = createSessionWithEffect("mill");
+
+        assertThat(createSessionWithEffect("kiln").distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("a", true), tuple("kiln", false));
+    }
+
+    @Test
+    void sendsTheOtherEventsWhenAnotherClientAcknowledgesAWithheldEffect() {
+        log.withheldEffects.put(
+                new CertifiedEffect("w", "new:round", 1, toInstant(20), toInstant(30), NOW, ""), "unknown home");
+        log.recordResponse("w", EFFECT_RESPONSE_ACKNOWLEDGED, "");
+        log.time = toInstant(20);
+
+        assertThat(session.distributeEvents()).extracting(Event::id).containsExactly("a");
+        assertThat(log.responses).isEqualTo(Map.of("w", EFFECT_RESPONSE_ACKNOWLEDGED));
+    }
+
+    @Test
+    void neverOmitsAnAcknowledgedWithheldEffectAfterFileIsLost() throws IOException {
+        Files.delete(stateDirectory.resolve("pump.json"));
+        log.withheldEffects.put(
+                new CertifiedEffect("w", "new:round", 1, toInstant(20), toInstant(30), NOW, ""), "unknown home");
+        log.recordResponse("w", EFFECT_RESPONSE_ACKNOWLEDGED, "");
+
+        assertThatThrownBy(createSession()::distributeEvents).hasMessageContaining("effect_id=w");
+    }
+
+    @Test
     void neverRevivesAnEndedEventForALateEffect() {
         log.addEffect("b", 10, 120, 180);
         log.time = toInstant(130);
@@ -441,6 +486,14 @@ class VenSessionTest {
 
     private static Reply recordOpt(VenSession recipient, String eventId, long modificationNumber, boolean optIn) {
         return recipient.recordOpts(List.of(new Opt(eventId, modificationNumber, optIn)));
+    }
+
+    /** Returns the same VEN's session for another resource, whose only effect has the id {@code resourceName}. */
+    private VenSession createSessionWithEffect(String resourceName) {
+        var otherLog = new InMemoryEffectLog();
+        otherLog.time = log.time;
+        otherLog.addEffect(resourceName, 1, 60, 120);
+        return new VenSession(otherLog, new DistributionFile(stateDirectory, "org-01:" + resourceName), format);
     }
 
     private VenSession createSession() {

@@ -1,0 +1,20 @@
+# An acknowledgement through the API blocked a controller's events
+
+A model that tested the adapter's fixes found it, by reading the code and then on real processes.
+
+## Symptom and cause
+
+The running adapter withheld an effect of another product, and another client acknowledged that effect. The controller then got
+HTTP 503, and missed the cancellation of an unrelated event. `VenSession` took any logged response as a sign that the controller
+might have the effect, which guards against a lost state file.
+
+## Fix
+
+A response counts as that sign only for an effect that the process's first read withheld. No earlier process can have sent a
+later one. The adapter leaves the other client's acknowledgement in place, and still logs the error.
+
+## Tests and cost
+
+`VenSessionTest.sendsTheOtherEventsWhenAnotherClientAcknowledgesAWithheldEffect` fails without the fix. After a restart that does not
+correct the cause, the adapter cannot tell who acknowledged the effect, and answers 503 until it ends or is declined:
+`neverOmitsAnAcknowledgedWithheldEffectAfterFileIsLost`.
