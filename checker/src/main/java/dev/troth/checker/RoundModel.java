@@ -84,6 +84,9 @@ final class RoundModel {
     /** Serialized, because offers are most of a round's memory and a decline may need them at any later time. */
     private final List<ByteString> offers = new ArrayList<>();
 
+    /** Empty unless the last event was {@code parked}. An attempt that directly follows it keeps these votes. */
+    private List<HomePledge> readyAtParking = List.of();
+
     private Map<String, Integer> indexesById = new HashMap<>();
     private @Nullable RoundSolver solver;
 
@@ -109,6 +112,8 @@ final class RoundModel {
         if (!version.includesVersion2() && VERSION_2_KINDS.contains(event.getKindCase())) {
             violations.add(RULES_VERSION, "version 1 round %s logged %s", id, event.getKindCase());
         }
+        List<HomePledge> unreleased = readyAtParking;
+        readyAtParking = List.of();
         switch (event.getKindCase()) {
             case OFFER_ANSWERED -> applyOfferAnswered(event.getOfferAnswered(), sender, timeMillis);
             case WITHDRAW_ANSWERED -> {
@@ -124,11 +129,14 @@ final class RoundModel {
                 setVotes(
                         event.getLocksReleased().getNumbersList(),
                         event.getLocksReleased().getRequeue() ? Vote.VOTE_ASKED : Vote.VOTE_IDLE);
-            case PARKED ->
-                pledges.stream()
+            case PARKED -> {
+                readyAtParking = pledges.stream()
                         .filter(pledge -> pledge.vote == Vote.VOTE_READY)
-                        .forEach(pledge -> pledge.vote = Vote.VOTE_IDLE);
+                        .toList();
+                readyAtParking.forEach(pledge -> pledge.vote = Vote.VOTE_IDLE);
+            }
             case ATTEMPT_STARTED -> {
+                unreleased.forEach(pledge -> pledge.vote = Vote.VOTE_READY);
                 graceStartMillis = timeMillis;
                 graceElapsed = false;
             }
