@@ -68,6 +68,7 @@ final class CatchUpWindow {
         return sequence < chunkSequence;
     }
 
+    /** With a higher commit index, MicroRaft would decrease the follower's commit index to {@code previousIndex}. */
     private static RaftEnvelope.Builder createEmptyAppend(
             AppendEntriesRequest request, int previousTerm, long previousIndex) {
         return RaftEnvelope.newBuilder()
@@ -76,6 +77,6 @@ final class CatchUpWindow {
                 .setAppend(RaftAppend.newBuilder()
                         .setPreviousLogTerm(previousTerm)
                         .setPreviousLogIndex(previousIndex)
-                        .setCommitIndex(request.getCommitIndex()));
+                        .setCommitIndex(Math.min(request.getCommitIndex(), previousIndex)));
     }
 }
