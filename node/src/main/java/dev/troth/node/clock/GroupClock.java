@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import dev.troth.node.group.GroupChannel;
-import dev.troth.node.group.GroupLinks;
+import dev.troth.node.group.GroupMesh;
 import dev.troth.node.group.GroupMessages;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
@@ -50,7 +50,7 @@ public final class GroupClock {
     private static final Duration MIN_DISAGREEMENT_DURATION = Duration.ofSeconds(2);
 
     private final Environment environment;
-    private final GroupLinks links;
+    private final GroupMesh links;
     private final SerialExecutor executor;
     private final String replicaId;
 
@@ -70,7 +70,7 @@ public final class GroupClock {
     private @Nullable Long disagreementStartNanos;
     private boolean disputed;
 
-    public GroupClock(Environment environment, GroupLinks links, String replicaId, KeySet members) {
+    public GroupClock(Environment environment, GroupMesh links, String replicaId, KeySet members) {
         this.environment = environment;
         this.links = links;
         this.executor = environment.createExecutor("clock");
@@ -205,11 +205,13 @@ public final class GroupClock {
             return false;
         }
         updateAnchor(request, now);
-        if (anchor == null || !isConfirmed(request, now, anchor.getMillis(now))) {
+        if (anchor == null
+                || !isConfirmed(request, now, anchor.getMillis(now))
+                || needsMoreSamples(request, now, anchor.getMillis(now))) {
             if (disagreementStartNanos == null) {
                 disagreementStartNanos = now.nanos();
             }
-            disputed = now.nanos() - disagreementStartNanos >= MIN_DISAGREEMENT_DURATION.toNanos();
+            disputed = isDisagreementPersistent(now);
             return false;
         }
         confirmationInstant = now;
@@ -259,6 +261,23 @@ public final class GroupClock {
         }
         return candidates.stream().allMatch(agrees::test)
                 || (candidates.stream().anyMatch(agrees::test) && supporterCount >= getMajority());
+    }
+
+    /**
+     * A suspension looks like a forward step of the wall clock, and a member whose clocks froze supports the old estimate.
+     * So after the local clocks have diverged, a later candidate is overruled only once every connected member has
+     * replied, or after {@link #MIN_DISAGREEMENT_DURATION}.
+     */
+    private boolean needsMoreSamples(Request request, LocalInstant now, long timeMillis) {
+        return (confirmationInstant == null || !now.isContinuousWith(confirmationInstant))
+                && !isAgreeing(findCandidates(request, now, timeMillis).getLast(), timeMillis)
+                && !request.samples().keySet().containsAll(links.getConnectedReplicaIds())
+                && !isDisagreementPersistent(now);
+    }
+
+    private boolean isDisagreementPersistent(LocalInstant now) {
+        return disagreementStartNanos != null
+                && now.nanos() - disagreementStartNanos >= MIN_DISAGREEMENT_DURATION.toNanos();
     }
 
     /** Returns the candidates in ascending order, or none if less than a majority has replied. */

@@ -220,7 +220,9 @@ final class BlockProposer {
         current.pacer.setUncertifiedCount(
                 Math.max(0, current.proposedHeight - certifiedHeight), lastCertified.timeNanos());
         boolean caughtUp = certifiedHeight >= current.inheritedHeight;
-        if ((!caughtUp || clock.isOutlier() || clock.isDisputed()) && nowNanos - current.nextHandoverNanos >= 0) {
+        // After a suspension, a correct wall clock differs from the estimate until that is confirmed again.
+        boolean outlier = clockMillis.isPresent() && clock.isOutlier();
+        if ((!caughtUp || outlier || clock.isDisputed()) && nowNanos - current.nextHandoverNanos >= 0) {
             current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
             log.transferLeadership();
         }

@@ -72,6 +72,39 @@ class ClockFaultTest extends TwoOrganizationScenario {
         assertRefused(leader, submit(ROUND_ID, "late", "org-1:plant"), ErrorCode.ERROR_CODE_DEADLINE_PASSED);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {20, 200})
+    void followerWhoseClocksFrozeConfirmsNoTimeBeforeTheOtherFollowerReplies(int delayMillis) {
+        SimulatedReplica leader = home.findLeader();
+        List<SimulatedMachine> followers = home.getMachines().stream()
+                .filter(machine -> !machine.equals(leader.getMachine()))
+                .toList();
+        call(leader, putResource("plant"));
+        openRound(ofSeconds(5));
+        simulation.getNetwork().setExtraDelay(followers.getLast(), ofMillis(delayMillis));
+
+        suspendMachines(home.getMachines(), ofSeconds(25));
+        followers.getFirst().setClockOffset(ofSeconds(-25));
+
+        assertRefused(leader, submit(ROUND_ID, "late", "org-1:plant"), ErrorCode.ERROR_CODE_DEADLINE_PASSED);
+    }
+
+    @Test
+    void stepOfTheLeaderBesideAMemberWithLateSamplesDoesNotStopBlockTime() {
+        SimulatedReplica leader = home.findLeader();
+        SimulatedMachine delayed = home.getMachines().stream()
+                .filter(machine -> !machine.equals(leader.getMachine()))
+                .findFirst()
+                .orElseThrow();
+        simulation.getNetwork().setExtraDelay(delayed, ofMillis(2200));
+        simulation.runFor(ofSeconds(10));
+
+        leader.getMachine().setClockOffset(ofHours(1));
+        simulation.runFor(ofSeconds(3));
+
+        assertWriteHasTrueTime(leader);
+    }
+
     /** Passes while the fault exists: the round should abort, since its only pledge is late. */
     @Test
     @Tag("known-issue")
@@ -88,6 +121,25 @@ class ClockFaultTest extends TwoOrganizationScenario {
         simulation.runFor(ofSeconds(10));
 
         assertThat(readRound().getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_FINALIZED);
+    }
+
+    /** Passes while the fault exists: the samples equal those of a forward step of the leader's wall clock. */
+    @Test
+    @Tag("known-issue")
+    void followerWhoseClocksFrozeBesideADeadMemberConfirmsALatePledge() {
+        SimulatedReplica leader = stopOneFollower();
+        SimulatedMachine follower = home.getMachines().stream()
+                .filter(machine -> !machine.equals(leader.getMachine()))
+                .toList()
+                .getLast();
+        call(leader, putResource("plant"));
+        openRound(ofSeconds(5));
+
+        suspendMachines(List.of(leader.getMachine(), follower), ofSeconds(25));
+        follower.setClockOffset(ofSeconds(-25));
+
+        assertThat(call(leader, submit(ROUND_ID, "late", "org-1:plant")).getStatus())
+                .isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
     }
 
     /** Passes while the fault exists: nothing tells this leader that time has passed, and nobody has replaced it. */
