@@ -66,6 +66,7 @@ public final class GroupClock {
     private @Nullable Anchor peerAnchor;
 
     private @Nullable LocalInstant confirmationInstant;
+    private Duration unconfirmedDuration = Duration.ZERO;
     private boolean confirmationAwaited;
     private @Nullable Long disagreementStartNanos;
     private boolean disputed;
@@ -131,6 +132,11 @@ public final class GroupClock {
         return disputed;
     }
 
+    /** Returns the sum of the sample intervals that began since the last confirmation, so a pause does not count. */
+    public synchronized Duration getUnconfirmedDuration() {
+        return unconfirmedDuration;
+    }
+
     private synchronized OptionalLong findConfirmedMillis() {
         LocalInstant now = LocalInstant.readClocks(environment);
         if (anchor != null
@@ -145,6 +151,9 @@ public final class GroupClock {
 
     private void samplePeriodically() {
         Duration interval = getTimeMillis().isEmpty() ? UNCONFIRMED_SAMPLE_INTERVAL : SAMPLE_INTERVAL;
+        synchronized (this) {
+            unconfirmedDuration = unconfirmedDuration.plus(interval);
+        }
         requestSamples(interval.dividedBy(2));
         executor.schedule(interval, this::samplePeriodically);
     }
@@ -215,6 +224,7 @@ public final class GroupClock {
             return false;
         }
         confirmationInstant = now;
+        unconfirmedDuration = Duration.ZERO;
         disagreementStartNanos = null;
         disputed = false;
         boolean awaited = confirmationAwaited;

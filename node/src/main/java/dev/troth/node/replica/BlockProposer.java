@@ -46,6 +46,9 @@ final class BlockProposer {
 
     private static final Duration HANDOVER_DELAY = Duration.ofSeconds(1);
 
+    /** By then, a follower that shares this leader's slow link has reported that it is unfit too. */
+    private static final Duration TIME_CONFIRMATION_TIMEOUT = Duration.ofSeconds(8);
+
     private final Environment environment;
     private final SerialExecutor executor;
     private final ReplicaConfig config;
@@ -222,7 +225,9 @@ final class BlockProposer {
         boolean caughtUp = certifiedHeight >= current.inheritedHeight;
         // After a suspension, a correct wall clock differs from the estimate until that is confirmed again.
         boolean outlier = clockMillis.isPresent() && clock.isOutlier();
-        if ((!caughtUp || outlier || clock.isDisputed()) && nowNanos - current.nextHandoverNanos >= 0) {
+        boolean unconfirmed =
+                clockMillis.isEmpty() && clock.getUnconfirmedDuration().compareTo(TIME_CONFIRMATION_TIMEOUT) >= 0;
+        if ((!caughtUp || outlier || unconfirmed || clock.isDisputed()) && nowNanos - current.nextHandoverNanos >= 0) {
             current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
             log.transferLeadership();
         }

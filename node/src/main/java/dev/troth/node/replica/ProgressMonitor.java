@@ -24,6 +24,9 @@ final class ProgressMonitor {
     /** A replica that lags or has stalled for this long is given no leadership. */
     private static final Duration MAX_FIT_DELAY = Duration.ofSeconds(1);
 
+    /** A replica whose clock samples all arrive too late could not propose. */
+    private static final Duration MAX_FIT_UNCONFIRMED_DURATION = Duration.ofSeconds(3);
+
     private final SerialExecutor executor;
     private final ReplicatedLog log;
     private final GroupClock clock;
@@ -121,6 +124,7 @@ final class ProgressMonitor {
                 height,
                 delay.compareTo(MAX_FIT_DELAY) < 0
                         && committedHeight - height <= Readiness.MAX_LAG_BLOCKS
+                        && clock.getUnconfirmedDuration().compareTo(MAX_FIT_UNCONFIRMED_DURATION) <= 0
                         && !clock.isOutlier()
                         && !clock.isDisputed());
     }

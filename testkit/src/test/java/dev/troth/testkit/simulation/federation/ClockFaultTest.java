@@ -8,6 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.troth.node.group.GroupChannel;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.PledgeStatus;
@@ -89,19 +90,36 @@ class ClockFaultTest extends TwoOrganizationScenario {
         assertRefused(leader, submit(ROUND_ID, "late", "org-1:plant"), ErrorCode.ERROR_CODE_DEADLINE_PASSED);
     }
 
-    @Test
-    void stepOfTheLeaderBesideAMemberWithLateSamplesDoesNotStopBlockTime() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 130, 260, 390, 1520, 3650})
+    void stepOfTheLeaderBesideAMemberWithLateSamplesDoesNotStopBlockTime(int stepDelayMillis) {
         SimulatedReplica leader = home.findLeader();
         SimulatedMachine delayed = home.getMachines().stream()
                 .filter(machine -> !machine.equals(leader.getMachine()))
                 .findFirst()
                 .orElseThrow();
         simulation.getNetwork().setExtraDelay(delayed, ofMillis(2200));
-        simulation.runFor(ofSeconds(10));
+        simulation.runFor(ofSeconds(10).plusMillis(stepDelayMillis));
 
         leader.getMachine().setClockOffset(ofHours(1));
         simulation.runFor(ofSeconds(3));
 
+        assertWriteHasTrueTime(leader);
+    }
+
+    @Test
+    void leaderWhoseSamplesArriveTooLateHandsOver() {
+        SimulatedReplica leader = home.findLeader();
+        simulation
+                .getNetwork()
+                .setFrameInterceptor((_, receiver, frame) ->
+                        receiver.equals(leader.getMachine()) && frame.byteAt(0) == GroupChannel.CLOCK.getCode()
+                                ? List.of()
+                                : List.of(frame));
+
+        simulation.runFor(ofSeconds(10));
+
+        assertThat(home.findLeader()).isNotEqualTo(leader);
         assertWriteHasTrueTime(leader);
     }
 
