@@ -35,6 +35,9 @@ final class GroupMonitor {
     private long groupHeight;
     private long tickCount;
     private boolean current;
+    /** The consecutive ticks at which this replica was current. */
+    private long currentTickCount;
+
     private volatile List<MemberStatus> memberStatuses = List.of();
 
     GroupMonitor(PeerContext context) {
@@ -59,10 +62,19 @@ final class GroupMonitor {
         long heardCount =
                 memberStatuses.stream().filter(MemberStatus::getReporting).count();
         current = heardCount >= KeySets.getQuorum(keySet) && context.getHeight() >= requiredHeight;
+        currentTickCount = current ? currentTickCount + 1 : 0;
     }
 
     boolean isCurrent() {
         return current;
+    }
+
+    /**
+     * Stricter than {@link #isCurrent}, which allows any lag for {@code MAX_LAG_TICKS} after a start or a partition,
+     * because the reports that it compares with precede that outage.
+     */
+    boolean isCaughtUp() {
+        return current && (currentTickCount > MAX_LAG_TICKS || context.getHeight() >= groupHeight);
     }
 
     /** Returns the members as of the last tick. Thread-safe. */

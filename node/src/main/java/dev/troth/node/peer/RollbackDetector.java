@@ -61,7 +61,7 @@ final class RollbackDetector {
             if (state == null || mayDescendFrom(header, state)) {
                 unresolvedConflicts.add(conflict);
             } else if (header.getHeight() > state.getHeight() || !isArchived(header.getHeight(), conflict.getFirst())) {
-                haltReplica(conflict);
+                repeatHalt(conflict, state);
             }
         }
     }
@@ -72,8 +72,16 @@ final class RollbackDetector {
             if (certificate.getHeader().equals(conflict.getFirst().getHeader())) {
                 unresolvedConflicts.remove(conflict);
             } else if (!mayDescendFrom(Certificates.getTrustedHeader(conflict.getFirst()), state)) {
-                haltReplica(conflict);
+                unresolvedConflicts.remove(conflict);
+                repeatHalt(conflict, state);
             }
+        }
+    }
+
+    /** Releases 0.1.0 and 0.2.0 also halted for retired keys, and stored that evidence without the suffix. */
+    private void repeatHalt(ConflictEvidence conflict, ChainState state) {
+        if (hasCurrentSigner(conflict.getFirst(), state.getKeySet())) {
+            haltReplica(conflict);
         }
     }
 

@@ -195,7 +195,7 @@ final class StreamServer {
                     .addEpochEnds(context.getInboxState(), request.getReceiver(), request.getReceiverKeyHistoryList());
             boolean isOwnStream = request.getSender().equals(context.getOrganizationId());
             // A replica that lags cannot tell which keys are retired.
-            if (isOwnStream && request.hasDisputedCertificate() && isCurrent()) {
+            if (isOwnStream && request.hasDisputedCertificate() && group.isCaughtUp()) {
                 rollbackDetector.submitCertificate(request.getReceiver(), request.getDisputedCertificate());
             }
             var streamId = new StreamId(request.getSender(), request.getReceiver());

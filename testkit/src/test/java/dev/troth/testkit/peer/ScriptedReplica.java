@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the real {@link PeerStreams} on a simulated machine, and feeds it the blocks of a {@link ScriptedGroup}. */
 final class ScriptedReplica implements GroupLinks, BlockHistory {
     private static final Duration STEP_INTERVAL = Duration.ofMillis(5);
-    private static final int CHECKPOINT_INTERVAL_BLOCKS = 50;
+    static final int CHECKPOINT_INTERVAL_BLOCKS = 50;
 
     final SimulatedMachine machine;
     final List<Throwable> haltCauses = new ArrayList<>();

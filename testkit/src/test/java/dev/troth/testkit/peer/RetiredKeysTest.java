@@ -1,0 +1,133 @@
+package dev.troth.testkit.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.disk.DiskFile;
+import dev.troth.node.runtime.Connection;
+import dev.troth.node.runtime.Network;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.PeerStatus;
+import dev.troth.proto.StreamRequest;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A restart must not make a replica take retired keys for current ones. */
+class RetiredKeysTest {
+    private final ScriptedFederation federation = new ScriptedFederation(3, 2);
+    private final ScriptedGroup sender = federation.groups.getFirst();
+    private final ScriptedGroup receiver = federation.groups.getLast();
+    private final ScriptedReplica follower = sender.replicas.getLast();
+
+    @BeforeEach
+    void recordHalts() {
+        follower.machine.setHaltHandler(follower.haltCauses::add);
+    }
+
+    @Test
+    void servesWithAnOlderReleasesEvidenceThatOnlyRetiredKeysSigned() {
+        sender.rotateKeys();
+
+        restartWithEvidenceOfAnOlderRelease();
+
+        assertThat(follower.haltCauses).isEmpty();
+        assertThat(sender.getPeerStatus(2, receiver).getConflictsList()).hasSize(1);
+    }
+
+    @Test
+    void haltsForAnOlderReleasesEvidenceWithOneCurrentSigner() {
+        sender.rotateFirstKey();
+
+        restartWithEvidenceOfAnOlderRelease();
+
+        assertThat(follower.haltCauses).hasSize(1);
+    }
+
+    @Test
+    void doesNotHaltForKeysThatWereRetiredWhileTheReplicaWasDown() {
+        advanceToCheckpoint();
+        follower.machine.crash();
+        sender.rotateKeys();
+        federation.awaitDeliveryMillis(sender, receiver);
+        follower.stalled = true;
+        follower.start();
+        Connection connection = connectToFollower();
+
+        repeatDisputeForOneSecond(connection);
+        follower.stalled = false;
+        repeatDisputeForOneSecond(connection);
+
+        assertThat(follower.haltCauses).isEmpty();
+        assertThat(sender.getPeerStatus(2, receiver).getConflictsList()).hasSize(1);
+    }
+
+    private void advanceToCheckpoint() {
+        for (int index = 0; index < ScriptedReplica.CHECKPOINT_INTERVAL_BLOCKS; index++) {
+            sender.sendMessage(receiver);
+        }
+        federation.runForMillis(500);
+    }
+
+    private void restartWithEvidenceOfAnOlderRelease() {
+        advanceToCheckpoint();
+        PeerStatus.Builder content = PeerStatus.newBuilder().setOrganizationId(receiver.id);
+        content.addConflictsBuilder()
+                .setDescription(receiver.id + " holds a certificate of " + sender.id
+                        + " for height 1 that contradicts this replica's block at height 1")
+                .setFirst(signConflictingFirstBlock())
+                .setSecond(sender.blocks.getFirst().certificate());
+        follower.machine.crash();
+        try (DiskFile file = follower.machine.start().openDisk("evidence").open("stored.conflict")) {
+            file.write(0, ByteBuffer.wrap(content.build().toByteArray()));
+        }
+        follower.machine.crash();
+        follower.start();
+        federation.runForMillis(500);
+    }
+
+    private Certificate signConflictingFirstBlock() {
+        ByteString header = sender.blocks.getFirst().sealed().getHeader().toBuilder()
+                .setTimeMillis(1)
+                .build()
+                .toByteString();
+        Certificate.Builder certificate = Certificate.newBuilder().setHeader(header);
+        for (int index = 0; index < 2; index++) {
+            certificate
+                    .addSignaturesBuilder()
+                    .setMemberIndex(index)
+                    .setSignature(sender.listKeys().get(index).signHeader(header));
+        }
+        return certificate.build();
+    }
+
+    private Connection connectToFollower() {
+        Network network = federation
+                .simulation
+                .addMachine(receiver.id, "replica-9", "reader:7000")
+                .start()
+                .getNetwork();
+        network.setFederation(federation.definition);
+        Connection.Listener listener = new Connection.Listener() {
+            @Override
+            public void onFrame(Connection connection, ByteString frame) {}
+
+            @Override
+            public void onClosed(Connection connection) {}
+        };
+        return network.connect(sender.id, follower.machine.getReplicaId(), follower.machine.getAddress(), listener);
+    }
+
+    private void repeatDisputeForOneSecond(Connection connection) {
+        ByteString request = StreamRequest.newBuilder()
+                .setSender(sender.id)
+                .setReceiver(receiver.id)
+                .setDisputedCertificate(signConflictingFirstBlock())
+                .build()
+                .toByteString();
+        for (int index = 0; index < 50; index++) {
+            connection.send(request);
+            federation.runForMillis(20);
+        }
+    }
+}
