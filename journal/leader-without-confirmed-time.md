@@ -11,4 +11,4 @@ A replica whose time has been unconfirmed for about 4 s now reports that it is u
 replicas that share one slow link from passing leadership to each other. The cost is that a leader's link that is congested for 8 s can cause
 an election. `ClockFaultTest` covers the choice of the successor at all six instants, and the handover.
 
-A distant leader whose samples take just under 2 s still stays, however close the other replicas are to each other.
+This rule does not cover a leader whose samples take just under 2 s. In two real runs at 1.8 s, the others replaced it all the same.
