@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Passes only while the group clock discards each sample whose round trip exceeds 2 s. */
+/** Passes only while a group whose round trips all exceed 2 s, the limit of a clock sample, certifies nothing. */
 @Tag("known-issue")
 class SlowLinkKnownIssueTest extends TwoOrganizationScenario {
 
@@ -26,10 +26,11 @@ class SlowLinkKnownIssueTest extends TwoOrganizationScenario {
     @Test
     void certifiesNoBlockIfEveryRoundTripExceedsTwoSeconds() {
         SimulatedReplica leader = participant.findLeader();
-        long term = leader.getStatus().getTerm();
         // The election timeouts follow a gradual increase.
         for (int millis = 50; millis <= 2_200; millis += 50) {
-            simulation.getNetwork().setExtraRoundTrip(leader.getMachine(), Duration.ofMillis(millis));
+            for (SimulatedReplica replica : participant.getReplicas()) {
+                simulation.getNetwork().setExtraRoundTrip(replica.getMachine(), Duration.ofMillis(millis));
+            }
             simulation.runFor(Duration.ofSeconds(2));
         }
         long height = leader.getStatus().getCertifiedHeight();
@@ -40,7 +41,9 @@ class SlowLinkKnownIssueTest extends TwoOrganizationScenario {
         // Expected failure: the put should succeed after a few round trips.
         assertThat(put).isCompletedExceptionally();
         assertThat(leader.getStatus().getCertifiedHeight()).isEqualTo(height);
-        assertThat(leader.getStatus().getTerm()).isEqualTo(term);
-        assertThat(participant.findLeader()).isEqualTo(leader);
+        // The delay is the only cause.
+        participant.getMachines().forEach(machine -> simulation.getNetwork().setExtraRoundTrip(machine, Duration.ZERO));
+        simulation.runFor(Duration.ofSeconds(60));
+        assertThat(call(leader, putResource("undelayed")).getId()).isEqualTo("org-2:undelayed");
     }
 }
