@@ -25,7 +25,7 @@ def format_time(epoch_seconds):
 
 @functools.cache
 def parse_time(text):
-    return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
+    return datetime.fromisoformat(text).timestamp()
 
 
 def get_error_code(entry):
@@ -114,7 +114,7 @@ class Recorder:
     """Appends JSON lines to a file, from any thread."""
 
     def __init__(self, path):
-        self._file = open(path, "a", encoding="utf-8", buffering=1)
+        self._file = path.open("a", encoding="utf-8", buffering=1)
         self._lock = threading.Lock()
 
     def append_entry(self, entry):

@@ -179,11 +179,12 @@ def check_settlement(history: History) -> Iterator[str]:
     issued_ids = {effect["id"] for effect in history.effects}
     for entry in history.get_successes(*PLEDGE_OPERATIONS, *RESPONSE_OPERATIONS):
         view, pledge_id = entry["response"], entry["pledge"]
-        if pledge_id in history.listed_pledges and any(
-            each["received_at"] < entry["sent_at"] for each in settlements[entry["round"]]
+        if (
+            pledge_id in history.listed_pledges
+            and any(each["received_at"] < entry["sent_at"] for each in settlements[entry["round"]])
+            and ("disposition" not in view or view.get("effect_issued", False) != (pledge_id in issued_ids))
         ):
-            if "disposition" not in view or view.get("effect_issued", False) != (pledge_id in issued_ids):
-                yield f"{pledge_id} had {select_fields(view, ('disposition', 'effect_issued'))} after its round settled"
+            yield f"{pledge_id} had {select_fields(view, ('disposition', 'effect_issued'))} after its round settled"
     for round_id, events in history.valid_bundles.items():
         earlier = bundles.select_events_before(events, "settled")
         numbers = set(bundles.get_deferred_numbers(events)) - bundles.get_undelivered_numbers(earlier)
