@@ -5,11 +5,11 @@ pledges", although the home might have accepted it, and the API took its decline
 
 **Cause.** A round lists only accepted pledges, and the console offered a decline only for those.
 
-**Fix.** At a participant, a search for a pledge's full name also reads that pledge. A pending one is listed, and can be declined.
+**Fix.** `GetRound` with `pending=true` lists the pending pledges instead of the accepted ones, with the same paging, agent filter and memory
+bound. The home answers in order, so they are the end of the round's offers. The console reads them first, so that one which is accepted between
+the two reads is not missed. Adding them to the usual list would change what released clients count. A first fix read a pending pledge only
+when a search named it, so the operator had to know the name.
 
-**Open.** The operator must know the name. Adding pending pledges to the round's list would change what released clients count. A second
-list needs its own paging, agent filter and memory bound, and was not built.
+**Test.** `ConsoleAccuracyTest.listsAndDeclinesAPendingPledge`.
 
-**Tests.** `ConsoleAccuracyTest.declinesAPendingPledgeThatASearchNames`. `omitsAPendingPledgeWithoutASearch` is the expected failure.
-
-**Cost.** One more read a second while such a search is entered.
+**Cost.** One parameter in the API, and one more read for each refresh of an undecided round at a participant.

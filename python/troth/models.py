@@ -142,6 +142,7 @@ class Pledge(PledgeTerms, total=False):
     condition_lost: bool
     effect_issued: bool
     other_product: bool
+    product: str
     late: bool
     receipt: Receipt
 

@@ -17,7 +17,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -195,22 +194,12 @@ class ConsoleAccuracyTest extends ConsoleScenario {
     }
 
     @Test
-    void declinesAPendingPledgeThatASearchNames() {
+    void listsAndDeclinesAPendingPledge() {
         runWithPendingPledge("unanswered", () -> {
             browser.waitForText("#pledges", "Pending", "Decline…");
             browser.clickControl("Decline…");
             browser.fillField("[name=reason]", "tripped\n");
             browser.waitForText("#pledges tbody", "Declined");
-        });
-    }
-
-    /** Expected failure: the API has no list of pending pledges. */
-    @Test
-    @Tag("known-issue")
-    void omitsAPendingPledgeWithoutASearch() {
-        runWithPendingPledge("unlisted", () -> {
-            browser.fillField("#pledges [type=search]", " ");
-            browser.waitForText("#pledges", "No accepted pledges of org-02.");
         });
     }
 
@@ -232,8 +221,6 @@ class ConsoleAccuracyTest extends ConsoleScenario {
                                 .setKw(1000))
                         .build());
                 browser.setFragment("#/rounds/" + roundId);
-                browser.waitForText("#pledges", "search for its full name");
-                browser.fillField("#pledges [type=search]", name);
                 browser.waitForText("#pledges tbody", "Pending");
                 freeze.close();
                 action.run();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -50,11 +51,29 @@ public final class ParticipationViews {
 
     /** Visits pages, and no pledge. Requires {@code firstIndex <= endIndex <= getOfferedCount(round)}. */
     public static PledgeRange capturePledges(Resources resources, Participation round, int firstIndex, int endIndex) {
-        return capturePledges(resources, round, firstIndex, endIndex, PledgeRange.MAX_LARGE_CHUNK_BYTES);
+        return capturePledges(
+                resources, round, firstIndex, endIndex, PledgeRange.MAX_LARGE_CHUNK_BYTES, PledgeState::wasAccepted);
+    }
+
+    /** As {@link #capturePledges}, for the pledges that the home has not answered. */
+    public static PledgeRange capturePendingPledges(
+            Resources resources, Participation round, int firstIndex, int endIndex) {
+        return capturePledges(
+                resources, round, firstIndex, endIndex, PledgeRange.MAX_LARGE_CHUNK_BYTES, PledgeState::isPending);
+    }
+
+    /** The home answers offers in order, so this is also the index of the first pending pledge. */
+    public static int getAnsweredCount(Participation round) {
+        return round.getPledges().getAnsweredCount();
     }
 
     private static PledgeRange capturePledges(
-            Resources resources, Participation round, int firstIndex, int endIndex, long maxLargeBytes) {
+            Resources resources,
+            Participation round,
+            int firstIndex,
+            int endIndex,
+            long maxLargeBytes,
+            Predicate<PledgeState> statusFilter) {
         String roundId = round.getId();
         IntFunction<String> resourceIds = resources.captureIds();
         List<Supplier<PledgePage>> pages = PledgeRange.captureChunks(
@@ -64,7 +83,7 @@ public final class ParticipationViews {
                     String resourceId =
                             resourceIds.apply((int) page.get(index % CAPACITY, PledgeField.RESOURCE_NUMBER));
                     PledgeSnapshot pledge = new PledgeSnapshot(roundId, resourceId, page, index % CAPACITY);
-                    return pledge.wasAccepted() && resourceFilter.test(resourceId) ? pledge.toProto() : null;
+                    return statusFilter.test(pledge) && resourceFilter.test(resourceId) ? pledge.toProto() : null;
                 });
     }
 
@@ -80,7 +99,8 @@ public final class ParticipationViews {
         if (round.getOutcome() == null || firstIndex == endIndex) {
             return listed;
         }
-        PledgeRange own = capturePledges(resources, round, firstIndex, endIndex, Long.MAX_VALUE);
+        PledgeRange own =
+                capturePledges(resources, round, firstIndex, endIndex, Long.MAX_VALUE, PledgeState::wasAccepted);
         return (resourceFilter, maxTermsBytes) -> {
             // These are a subsequence of the listed pledges, so the same limit ends them no earlier.
             Map<String, Pledge> issuedById = own.listPledges(resourceFilter, maxTermsBytes).pledges().stream()

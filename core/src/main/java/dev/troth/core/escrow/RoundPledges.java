@@ -174,6 +174,10 @@ final class RoundPledges extends PledgePages {
         closing = true;
     }
 
+    int getAnsweredCount() {
+        return answeredCount;
+    }
+
     int getAcceptedCount() {
         return acceptedCount;
     }

@@ -106,6 +106,16 @@ final class Queries implements StateQueries {
     }
 
     @Override
+    public @Nullable RoundView getPendingPledges(String roundId, String after, int limit) {
+        int firstIndex = parsePledgeCursor(after);
+        Participation participation =
+                machine.getActors().participations.getTable().peek(roundId);
+        return participation == null
+                ? null
+                : RoundSnapshot.capturePending(machine.getActors(), participation, firstIndex, limit);
+    }
+
+    @Override
     public int countVisitedPledges(String roundId, String after, int limit) {
         int firstIndex = parsePledgeCursor(after);
         Participation participation =

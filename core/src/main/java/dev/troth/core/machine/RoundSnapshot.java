@@ -27,8 +27,12 @@ final class RoundSnapshot implements RoundView {
 
     /** Captures up to {@code limit} pledges from {@code firstIndex}. A limit of 0 also omits {@code holding_kw}. */
     RoundSnapshot(Actors actors, Participation participation, int firstIndex, int limit) {
+        this(actors, participation, firstIndex, limit, false);
+    }
+
+    private RoundSnapshot(Actors actors, Participation participation, int firstIndex, int limit, boolean listsPending) {
         Round.Builder summary = ParticipationViews.describeRound(participation);
-        RoundActor round = findRoundActor(actors, participation);
+        RoundActor round = listsPending ? null : findRoundActor(actors, participation);
         if (round != null) {
             RoundViews.describeRound(round, summary);
         } else {
@@ -39,6 +43,8 @@ final class RoundSnapshot implements RoundView {
         int endIndex = firstIndex + Math.clamp(count - (long) firstIndex, 0, limit);
         if (endIndex == firstIndex) {
             pledges = (_, _) -> new PledgeRange.Page(List.of(), count);
+        } else if (listsPending) {
+            pledges = ParticipationViews.capturePendingPledges(actors.resources, participation, firstIndex, endIndex);
         } else if (round == null) {
             pledges = ParticipationViews.capturePledges(actors.resources, participation, firstIndex, endIndex);
         } else {
@@ -53,6 +59,12 @@ final class RoundSnapshot implements RoundView {
         view = summary.build();
         outcomeLocation = participation.getOutcomeLocation();
         lastEventHeight = round == null ? 0 : round.getLastHeight();
+    }
+
+    /** Returns the round as a participant knows it, with its pending pledges instead of the accepted ones. */
+    static RoundSnapshot capturePending(Actors actors, Participation participation, int firstIndex, int limit) {
+        int firstPendingIndex = Math.max(firstIndex, ParticipationViews.getAnsweredCount(participation));
+        return new RoundSnapshot(actors, participation, firstPendingIndex, limit, true);
     }
 
     /** Returns the round without its pledges, and without the totals that need the solver. */

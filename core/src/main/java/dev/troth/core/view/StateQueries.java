@@ -37,6 +37,10 @@ public interface StateQueries {
     @Nullable
     RoundView getRound(String roundId, String after, int limit);
 
+    /** As {@link #getRound}, with this organization's pending pledges instead of the accepted ones. */
+    @Nullable
+    RoundView getPendingPledges(String roundId, String after, int limit);
+
     /** Returns the {@link RoundView#getVisitedPledgeCount} of {@link #getRound}, or 0 for an unknown round. */
     int countVisitedPledges(String roundId, String after, int limit);
 

@@ -77,9 +77,17 @@ public final class BlockEvents {
 
     /** Parses the events of the round actor {@code roundId}, in execution order. */
     public List<Event> listRoundEvents(String roundId) {
-        return parseRuns(listRuns(Event.KindCase.ROUND).stream()
-                .filter(EventTree.matchActor(roundId))
-                .toList());
+        return listActorEvents(Event.KindCase.ROUND, roundId);
+    }
+
+    /** Parses the events of the resource {@code resourceId}, in execution order. */
+    public List<Event> listResourceEvents(String resourceId) {
+        return listActorEvents(Event.KindCase.ESCROW, resourceId);
+    }
+
+    private List<Event> listActorEvents(Event.KindCase kind, String actorId) {
+        return parseRuns(
+                listRuns(kind).stream().filter(EventTree.matchActor(actorId)).toList());
     }
 
     /** Checks that bytes from outside are a sequence of runs, which every other method but {@code list} relies on. */

@@ -36,7 +36,7 @@ final class RoundReads {
     /** Followed by a round id, it is signalled by that round's outcome. No round id has a space. */
     private static final String OUTCOME_KEY_PREFIX = "outcome ";
 
-    private record PageKey(String roundId, String after, int limit) {}
+    private record PageKey(String roundId, String after, int limit, boolean listsPending) {}
 
     private record Reader(Caller caller, CompletableFuture<Round> view) {}
 
@@ -108,7 +108,8 @@ final class RoundReads {
                         ? waiters.waitForSignal(
                                 List.of(OUTCOME_KEY_PREFIX + roundId), wait, callEnded, () -> isDecided(roundId))
                         : CompletableFuture.completedFuture(false))
-                .thenCompose(_ -> joinBatch(new PageKey(roundId, request.getAfter(), limit), caller, callEnded));
+                .thenCompose(_ -> joinBatch(
+                        new PageKey(roundId, request.getAfter(), limit, request.getPending()), caller, callEnded));
     }
 
     /** Converts the result of a command. */
@@ -201,7 +202,8 @@ final class RoundReads {
                 return openBatches.remove(key, batch);
             }
         }
-        int pledgeCount = queries.countVisitedPledges(key.roundId(), key.after(), key.limit());
+        int pledgeCount =
+                key.listsPending() ? key.limit() : queries.countVisitedPledges(key.roundId(), key.after(), key.limit());
         ViewQueue.Reservation reservation = (pledgeCount <= MAX_SMALL_VIEW_PLEDGE_COUNT ? smallViews : largeViews)
                 .createReservation(pledgeCount, () -> apiExecutor.execute(() -> readBatch(key, batch)));
         synchronized (this) {
@@ -225,7 +227,10 @@ final class RoundReads {
         List<AgentRounds.Agent> agents = new ArrayList<>(viewsBySubject.size());
         viewsBySubject.forEach((subject, views) -> agents.add(
                 new AgentRounds.Agent(queries.getResourceIdsOfAgent(subject), round -> completeViews(views, round))));
-        return new Snapshot(queries.getRound(key.roundId(), key.after(), key.limit()), agents, fullViews);
+        RoundView view = key.listsPending()
+                ? queries.getPendingPledges(key.roundId(), key.after(), key.limit())
+                : queries.getRound(key.roundId(), key.after(), key.limit());
+        return new Snapshot(view, agents, fullViews);
     }
 
     private static void completeViews(List<CompletableFuture<Round>> views, Round round) {

@@ -16,6 +16,8 @@ import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.MessageLocation;
+import dev.troth.proto.Offer;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
@@ -24,6 +26,7 @@ import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -47,6 +50,7 @@ final class StateReads {
     private final Executor bulkExecutor;
     private final ReceiptReader receipts;
     private final PledgeDecoder decoder;
+    private final ArchivedOffers offers;
 
     /** A resource's view is built on {@code smallViewExecutor} or {@code bulkExecutor}, so that no effect waits for it. */
     StateReads(
@@ -61,6 +65,7 @@ final class StateReads {
         this.bulkExecutor = bulkExecutor;
         this.receipts = receipts;
         this.decoder = new PledgeDecoder(bulkExecutor);
+        this.offers = new ArchivedOffers(replica, bulkExecutor);
     }
 
     CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
@@ -161,9 +166,21 @@ final class StateReads {
                 if (!pledge.getRoundId().equals(request.getRoundId())) {
                     throw createUnknownPledgeException(request.getRoundId(), id);
                 }
-                return receipts.addReceipt(pledge, view);
+                MessageLocation answer = view.getAnswerLocation();
+                return request.getWithProduct() && answer != null
+                        ? readProduct(pledge, answer.getHeight())
+                                .thenCompose(product -> receipts.addReceipt(
+                                        pledge.toBuilder().setProduct(product).build(), view))
+                        : receipts.addReceipt(pledge, view);
             });
         });
+    }
+
+    private CompletableFuture<String> readProduct(Pledge pledge, long answerHeight) {
+        return pledge.getOtherProduct()
+                ? offers.readOffer(pledge, answerHeight).thenApply(Offer::getProduct)
+                : replica.read(true, queries -> Objects.requireNonNull(queries.getRoundSummary(pledge.getRoundId())))
+                        .thenApplyAsync(round -> round.toProto().getTerms().getProduct(), queryExecutor);
     }
 
     private static ApiException createUnknownPledgeException(String roundId, String pledgeId) {

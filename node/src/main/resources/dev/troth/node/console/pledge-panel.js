@@ -23,8 +23,7 @@ export class PledgePanel {
     const scope = describeScope(session, round, index);
     const title = `Pledges${scope}`;
     const emptyText = index.pledges.length === 0 ? `No accepted pledges${scope}.` : 'No pledge matches.';
-    const mayHavePending = !isHome(session, round) && !isDecided(round);
-    if (index.pledges.length === 0 && !mayHavePending) {
+    if (index.pledges.length === 0) {
       return renderPanel({ id: 'pledges', title }, renderEmptyState(emptyText));
     }
     const matches = index.searchPledges(this.#filterName, this.#searchText);
@@ -38,13 +37,7 @@ export class PledgePanel {
       matches.length > 0
         ? this.#table.render(this.#listColumns(session, round), matches)
         : renderEmptyState(emptyText),
-      mayHavePending && html.footer('To list a pledge that the home has not answered, search for its full name.'),
     );
-  }
-
-  /** Returns the name in the search text, or undefined if that is neither a name nor an id. */
-  getSearchedName() {
-    return this.#searchText.trim().match(/^(?:[\w.-]+:)?([\w.-]+)$/)?.[1];
   }
 
   #renderSearchField() {

@@ -13,6 +13,7 @@ import { renderButton, renderLoaded, renderNotice, renderPageHeader } from './wi
 
 const SUMMARY_INTERVAL_MILLIS = 1000;
 const PLEDGES_PER_REQUEST = 5000;
+const PENDING_PLEDGES_PER_REQUEST = 2000;
 const PLEDGE_LIMIT_STEP = 50_000;
 
 /** One round, live. The totals and the much larger pledge list are read separately, each at its own rate. */
@@ -96,38 +97,41 @@ export class RoundPage {
   }
 
   async #readPledges() {
-    const pledges = [];
-    let round, cursor;
-    let pageCount = 0;
-    do {
-      const page = await this.#readRound(PLEDGES_PER_REQUEST, cursor ?? '');
-      round ??= page;
-      pledges.push(...page.pledges);
-      cursor = page.next_cursor;
-      pageCount++;
-    } while (cursor && pledges.length < this.#pledgeLimit);
-    if (!isHome(this.#session, round) && !isDecided(round)) {
-      pledges.push(...(await this.#findPendingPledges()));
+    const summary = this.#summaryPoller.value;
+    const mayHavePending = !isHome(this.#session, { id: this.#roundId }) && !(summary && isDecided(summary));
+    // In this order, a pledge that the home accepts between the two reads is in both lists, and not in neither.
+    const pending = mayHavePending ? await this.#readPages(PENDING_PLEDGES_PER_REQUEST, true) : { pledges: [] };
+    const { round, pledges, cursor, pageCount } = await this.#readPages(PLEDGES_PER_REQUEST, false);
+    if (!isDecided(round)) {
+      const acceptedIds = new Set(pledges.map(({ id }) => id));
+      pending.pledges.filter(({ id }) => !acceptedIds.has(id)).forEach((pledge) => pledges.push(pledge));
     }
     return new PledgeIndex(round, pledges, {
       isAtHome: isHome(this.#session, round),
-      isTruncated: Boolean(cursor),
+      isTruncated: Boolean(cursor || pending.cursor),
       // The pages of an undecided round are not one snapshot, so their pledges match no total.
       matchesTotals: isDecided(round) || pageCount === 1,
     });
   }
 
-  /** The API lists only accepted pledges, so a pending one is read by the searched name. */
-  async #findPendingPledges() {
-    const name = this.#pledgePanel.getSearchedName();
-    const url = name && encodeUrl`/v1/rounds/${this.#roundId}/pledges/${name}`;
-    // Most search texts name no pledge. The next poll repeats any other failure.
-    const pledge = url && (await this.#session.sendRequest(url).catch(() => undefined));
-    return pledge?.status === 'PENDING' ? [pledge] : [];
+  /** The result's `round` is the first page, and its `cursor` is set if the limit on pledges ended the read. */
+  async #readPages(pageSize, listsPending) {
+    const pledges = [];
+    let round, cursor;
+    let pageCount = 0;
+    do {
+      const page = await this.#readRound(pageSize, cursor ?? '', listsPending);
+      round ??= page;
+      pledges.push(...page.pledges);
+      cursor = page.next_cursor;
+      pageCount++;
+    } while (cursor && pledges.length < this.#pledgeLimit);
+    return { round, pledges, cursor, pageCount };
   }
 
-  #readRound(limit, cursor) {
-    return this.#session.sendRequest(encodeUrl`/v1/rounds/${this.#roundId}?limit=${limit}&after=${cursor}`);
+  #readRound(limit, cursor, listsPending = false) {
+    const url = encodeUrl`/v1/rounds/${this.#roundId}?limit=${limit}&after=${cursor}`;
+    return this.#session.sendRequest(listsPending ? `${url}&pending=true` : url);
   }
 }
 
