@@ -16,7 +16,7 @@ later one. The adapter leaves the other client's acknowledgement in place, and s
 ## Tests and cost
 
 `VenSessionTest.sendsTheOtherEventsWhenAnotherClientAcknowledgesAWithheldEffect` fails without the fix. After a restart that does not
-correct the cause, the adapter cannot tell who acknowledged the effect, and answers 503 until it ends or is declined:
+correct the cause, the adapter cannot tell who acknowledged the effect, and answers 503:
 `neverOmitsAnAcknowledgedWithheldEffectAfterFileIsLost`.
 
 ## Across a restart
@@ -28,11 +28,16 @@ The state file now lists the withheld effects whose acknowledgement a running ad
 An acknowledgement between the last poll and the next start still gives 503. I considered trusting any readable file that does not list
 the effect as sent. But one restored backup brings back both an old state file and an old federation file, and the adapter's inputs are
 then the same, although the controller runs the effect. The API does not say who acknowledged it. Omitting it would stop a plant that
-the log shows as delivering. `refusesADistributionIfAWithheldEffectWasAcknowledgedDuringDowntime` is the expected failure.
+the log shows as delivering.
+
+So the 503 stays, but only while it changes no dispatch. Once an effect or a cancellation that the controller may lack is due within 5 minutes,
+the adapter declines the withheld effect, cancels it and sends the rest. Controller and log then agree, whoever had acknowledged it. Declining at
+once would make a wrong federation file final at the first poll. The tests are `declinesAWithheldEffectThatTheVenMayHaveOnceAnotherChangeIsDue` and
+`keepsAWithheldEffectThatTheVenHasWhileNothingElseChanges`.
 
 ## A controller that does not poll
 
-A withheld effect is declined only while a distribution is built, so without a poll its dependents get no notice. A periodic read was
-considered and not built. Each read also declines the effects that have lost their condition, and a controller that is offline would
-keep running those while the log shows a final decline. It needs a separate read that changes only withheld effects.
-`declinesAWithheldEffectOnlyWhenTheVenPolls` is the expected failure.
+A withheld effect was declined only while a distribution was built, so without a poll its dependents got no notice. After 15 s without a poll, the
+session now reads the feed and declines the withheld effects that are due. That read does not decline an effect that has lost its condition, because
+an offline controller would keep running it. `declinesAWithheldEffectWithoutAPoll` shows it. The cost is the reads of one poll every 15 s for each
+silent controller.

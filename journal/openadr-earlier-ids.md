@@ -9,22 +9,28 @@ earlier one. A controller that ignores omissions ran both.
 | The earlier id depended on | Why the replay missed it | The replay now |
 | --- | --- | --- |
 | An effect that has since expired | It had only today's effects | Reads the feed again with the threshold of the day before the chain's first unended effect was decided, and replays each day on which an effect expired |
-| The order of declines under rules version 1 | It put them all at the end of the history | Tries every subset of them at each position |
+| The order of declines under rules version 1 | It put them all at the end of the history | Cancels every generation at each position; see below |
 | An effect that was withheld then | It assumed that every effect had been sent | Also replays the chain without the unsendable effects, and those of homes that have no answered effect |
 
 The file's position now includes the expiry threshold and the unordered declines that it reflects. Without them, every restart with an
 intact file would repeat these cancellations. The former position could also be a version 1 decline at the end of the history, which
 hid every later effect from the replay.
 
-**Rejected by reasoning.** Ids that count declines would need fewer candidates, but the ids that the releases sent must still be
-cancelled, and a restart must keep them. Cancelling each effect's own id covers no id with a suffix. My first version took every
+**Rejected by reasoning.** Cancelling each effect's own id covers no id with a suffix. My first version took every
 unanswered effect for possibly withheld, and `OpenAdrTest` caught a needless cancellation.
 
 **Tests.** In `VenSessionTest`: `cancelsTheEarlierIdOfAChainAfterFileIsLost`, `cancelsTheEventThatAFormerlyWithheldEffectAbsorbsAfterFileIsLost`,
 and `cancelsEveryEarlierIdAcrossDaysAndUnorderedDeclines`, whose 50 histories also check that a plain restart cancels nothing.
 
-**Open.** k unordered declines give up to 2^k ids, so the subsets stop at 8 in one chain.
-`omitsTheEarlierIdOfAChainWithManyUnorderedDeclinesAfterFileIsLost` is the expected failure.
+**Generations.** An id hashed the set of declined effects, so k unordered declines gave 2^k ids, and the first replay stopped at 8. An event
+is now built from the ordered history alone, and its unordered declines add only their count to its id. They do not split it, because the parts
+would need about k² ids. The replay cancels k. `cancelsTheEarlierIdOfAChainWithManyUnorderedDeclinesAfterFileIsLost` shows it, and the random
+histories no longer stop at 8 such declines. Under rules version 1 an event can now have an interval of 0 kW, and an event that had lost an effect
+changes its id once at the upgrade.
+
+**Open.** The ids that 0.1.0 and 0.2.0 sent are still among 2^k, and a controller does not report its ids. The replay tries all of them up to k = 8.
+With more, the file must survive until that id's cancellation is answered.
+`omitsTheIdOfAnEarlierReleaseWithManyUnorderedDeclinesAfterFileIsLost` is the expected failure.
 
 **Cost.** A second read of the feed at start, only if a current chain has an effect that expired since the file was written. More
 cancellations of ids that the controller never had. Two fields in the state file.

@@ -7,21 +7,24 @@ to `absorb` and pledged to a `shed` round was dispatched with the sign for `shed
 **Cause.** [The fix for a change of product](openadr-product-change.md) took the round's product for the effect's. A pledge has the
 product that its resource had when it was made, and the API did not show that.
 
-**Fix.** A pledge now has `other_product`, a bit that the state already stored. Without it, the effect has the round's product. With it,
-the adapter takes the resource's present product, unless that is the round's.
+**First fix.** A pledge got `other_product`, a bit that the state already stored. With it set, the adapter took the resource's present
+product. Two reversed dispatches remained. One needed a change between two products that were both not the round's. A model that tested
+the fix found the other: before rules version 3 the adapter could not rely on the bit, and sent a `shed` effect with the sign for `absorb`.
 
-**Rejected.** Using only the resource's present product brings back the reversed dispatch after a change from `shed` to `absorb`. It
-remains the fallback until the organization has rules version 3, because a replica of an earlier release omits the bit.
+**Fix.** `GetPledge` with `with_product` returns the product itself. The state does not store it, but the archive has the pledge's offer.
+`ArchivedOffers` follows the resource's log back from the home's answer to the block that sent the offer. That is exact under every rules
+version, and for pledges that an earlier release recorded.
 
-**Limit.** The state does not store which other product it was. If a resource changes from one such product to a second while it has an
-effect, only the state file's guard against a change of `vens[].product` protects the sign.
-`OpenAdrTest.sendsAnEffectWithTheSignOfItsResourcesLaterProduct` is the expected failure.
+**Rejected.** Storing the product in the state would need rules version 3, and leave every earlier pledge in doubt. Refusing a change of
+product while the resource has commitments would break programs that 0.2.0 served.
 
-**Test.** `OpenAdrTest.sendsAnEffectWhoseProductIsNotItsRounds`.
+**Replicas of an earlier release** ignore the parameter. The adapter then sends an effect only if the resource has never changed, or has
+the round's product. It withholds the others, and asks again at each read. One case stays wrong there: a resource pledges another product
+than the round's, and then changes to the round's. Those replicas report its pledge and its terms as for a resource whose capacity changed, so withholding
+it would decline nearly every effect. `EffectProductsTest.takesTheRoundsProductIfTheResourceHasChangedToIt` is the expected failure.
 
-**Cost.** One field in the API, and one read of the resource for each poll that finds such effects.
+**Tests.** `OpenAdrTest.sendsAnEffectWhoseProductIsNotItsRounds`. `OpenAdrTest.sendsAnEffectOnlyWithTheSignOfThePledgedProduct` and
+`OldRulesProductTest` cover the two later faults.
 
-**Open before rules version 3.** A model that tested this fix ran the adapter against replicas of 0.2.0. It changed a resource with a
-`shed` effect to `absorb`, and started the adapter for `absorb` without a state file. The effect was sent with the new sign. Those replicas
-report such a pledge and a line's pledge alike, so withholding it would decline lines again. `OldRulesProductKnownIssueTest` is the
-expected failure.
+**Cost.** Two fields and a parameter in the API. For an effect whose product is not its round's, one read of each block that has events of
+its resource between the offer and the answer, once per adapter process.

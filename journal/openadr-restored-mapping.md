@@ -21,17 +21,17 @@ cancellations and raises every number. Only removing the hashes would lose the c
 
 ## A controller that ignores a cancelled id
 
-The restored event kept its id, so such a controller never ran it. `RestoredIds` now replaces a restored id that gets no answer within
-15 s: the id is cancelled again, and the event is sent with the suffix `~r`. An answer with an error code counts as none.
+The restored event keeps its id, so such a controller never runs it. An earlier fix sent it again with the suffix `~r` after 15 s without an
+answer. A model that tested that fix on real processes deleted the state file and declined the effect, and the `~r` id was only omitted. The
+dispatch was also 15 s late.
 
-My first design gave every restored event a new id at once. That id exists only in the state file. If the file is then lost, the adapter
-sends the original id, and a controller that ignores omissions runs both. A controller that answers the original id does not need the new
-one, and one that ignores it cannot run both.
+The suffix is gone, and every id derives from the log again. The log has no trace of a change of resource, and a backup from before the change
+equals an intact file. So a replacement id is safe only if every restart cancels every possible one. That would in turn stop a controller
+that runs the replacement.
 
-The tests are `replacesARestoredIdThatTheVenIgnores` and `keepsARestoredIdThatTheVenAnswers`. The cost is two fields in the state file,
-and 15 s plus a poll before such a controller has its event. It was not run with a real controller of that kind.
+`RestoredIds` now counts the versions of a restored id that get no answer. After three, 15 s apart, and once the event has begun, the adapter
+declines its effects and cancels it. The log then agrees with the controller, and dependents get their notices.
 
-Two faults remain, each with an expected failure. The cancelled id is sent first: `sendsARestoredEventUnderItsCancelledIdFirst`. And a
-model that tested this fix on real processes deleted the state file after a replacement, and declined the effect. The `~r` id was only
-omitted: `omitsAReplacementIdAfterFileIsLost`. Replacing at once would end the first fault and make the second more common. The log does
-not bound the number of suffixes, so the replay cannot list those ids.
+The tests are `cancelsARestoredEventThatWasAnsweredLateAfterFileIsLost`, `declinesARestoredEventThatTheVenIgnoresOnceItIsDue` and
+`keepsARestoredIdThatTheVenAnswers`. The cost: such a controller loses the effect instead of running it late, and so does one that needs over
+45 s to answer a restored event that has begun. It was not run with a real controller that ignores ids.

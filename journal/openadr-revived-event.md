@@ -14,8 +14,14 @@ state file would cover an effect that is issued long after its decision too, but
 ## Deferred effects
 
 Another model that tested the connectors deferred an effect until the event that it overlapped had ended. It was sent under the ended
-id, with a number below the controller's. The feed has no time of issue, so the log cannot give such an effect an id of its own.
+id, with a number below the controller's. The feed has no time of issue, but it marks such an effect as `late` although it was decided
+before its window.
 
-`VenSession` now recognizes an unanswered event whose first effect has ended and that the controller does not hold as current. It gets
-the Unix time as its number, and is then treated like [a restored id](openadr-restored-mapping.md): without an answer in 15 s it gets a new
-one. The test is `raisesTheNumberAndThenReplacesTheIdWhenADeferredEffectJoinsAnEndedEvent`.
+If such an effect outlasts its event's first one, it raises the event's [generation](openadr-earlier-ids.md), and so gives it a new id in
+the first distribution. The replay derives that id too. The test is `sendsADeferredEffectThatExtendsAnEndedEventUnderANewIdAtOnce`. The cost is a
+cancellation and a replacement if the event was still running.
+
+An id is still used again if the controller does not poll between the effect's issue and the event's end, or if the effect was both decided late and
+deferred. `VenSession` gives it the Unix time as its number, and treats it like [a restored id](openadr-restored-mapping.md). A new id whenever an
+event's first effect ends would cover that, but would interrupt every chain of overlapping rounds. The test is
+`raisesTheNumberOfAnEndedEventThatIsExtendedAndDeclinesItWithoutAnAnswer`.

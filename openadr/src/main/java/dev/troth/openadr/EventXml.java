@@ -41,8 +41,11 @@ final class EventXml {
         signals.add(encodeSignal(event, ven.signalName(), "delta", kw -> ven.sign() * kw)
                 .appendChildren(List.of(KILOWATT_UNIT)));
         if (ven.simpleLevel() > 0) {
-            signals.add(encodeSignal(event, "SIMPLE", "level", _ -> ven.simpleLevel())
-                    .appendChildren(List.of(encodeValue("currentValue", isActive ? ven.simpleLevel() : 0))));
+            boolean hasPower = isActive
+                    && event.effects().stream()
+                            .anyMatch(effect -> !now.isBefore(effect.start()) && now.isBefore(effect.end()));
+            signals.add(encodeSignal(event, "SIMPLE", "level", kw -> kw == 0 ? 0 : ven.simpleLevel())
+                    .appendChildren(List.of(encodeValue("currentValue", hasPower ? ven.simpleLevel() : 0))));
         }
         return OADR.createElement(
                 "oadrEvent",

@@ -51,7 +51,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -309,17 +308,18 @@ class OpenAdrTest {
         assertThat(ven.requestEvents("feeder").listTexts("value")).containsExactly("300.0");
     }
 
-    /** Expected failure: the log records only that the pledge's product was not the round's. */
     @Test
-    @Tag("known-issue")
-    void sendsAnEffectWithTheSignOfItsResourcesLaterProduct() throws Exception {
+    void sendsAnEffectOnlyWithTheSignOfThePledgedProduct() throws Exception {
         issueLineEffect("converted");
         await(admin.prepareResourceUpdate("converted", terms -> terms.setProduct("absorb"))
                 .thenCompose(admin::putResource));
 
         startServer("converted", ", \"product\": \"absorb\", \"sign\": \"POSITIVE\"");
 
-        assertThat(ven.requestEvents("converted").listTexts("value")).containsExactly("300.0");
+        assertThat(ven.requestEvents("converted").listTexts("value")).isEmpty();
+
+        startServer("converted", ", \"product\": \"line\", \"sign\": \"NEGATIVE\"");
+        assertThat(ven.requestEvents("converted").listTexts("value")).containsExactly("-300.0");
     }
 
     @Test

@@ -8,6 +8,7 @@ import com.google.common.base.Suppliers;
 import dev.troth.client.TrothClient;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.openadr.dispatch.EffectSnapshot.Change;
+import dev.troth.openadr.dispatch.EffectSnapshot.Position;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
@@ -31,6 +32,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,15 +59,14 @@ final class ClientEffectLog implements EffectLog {
     /** The changes that the feed has shown. Under rules version 1 it has no declines. */
     private final Set<Change> history = new LinkedHashSet<>();
 
+    private final Set<String> deferredIds = new HashSet<>();
     private final Map<String, String> withholdingCausesById = new LinkedHashMap<>();
     /** The withheld effects whose outcome could not be verified. Each snapshot tries again. */
     private final Map<String, Effect> unverifiedEffectsById = new LinkedHashMap<>();
-    /** The round's product for each effect whose own product has not been checked. */
+    /** The round's product for each effect whose own product is not known yet. */
     private final Map<String, String> uncheckedRoundProductsById = new HashMap<>();
 
-    /** Whether every replica sets {@code Pledge.other_product}, which releases before 0.3.0 lack. */
-    private boolean reportsOtherProduct;
-
+    private Set<String> unorderedDeclinedIds = Set.of();
     private String cursor = "";
     private Instant lastExpiredEnd = Instant.EPOCH;
 
@@ -87,16 +88,20 @@ final class ClientEffectLog implements EffectLog {
             throw ApiErrors.createException(
                     ErrorCode.ERROR_CODE_UNAVAILABLE, status.getReplicaId() + " does not know the organization's time");
         }
-        reportsOtherProduct |= status.getRulesVersion() >= 3;
         return Instant.ofEpochMilli(Math.max(status.getClockTimeMillis(), status.getBlockTimeMillis()));
     }
 
     @Override
     public EffectSnapshot readSnapshot(Instant now) {
-        return readSnapshot(now, EffectSnapshot.computeExpiryThreshold(now));
+        return readSnapshot(now, EffectSnapshot.computeExpiryThreshold(now), true);
     }
 
-    private EffectSnapshot readSnapshot(Instant now, Instant expiryThreshold) {
+    @Override
+    public void refreshWithheldEffects(Instant now) {
+        var _ = readSnapshot(now, EffectSnapshot.computeExpiryThreshold(now), false);
+    }
+
+    private EffectSnapshot readSnapshot(Instant now, Instant expiryThreshold, boolean declinesLostConditions) {
         for (CertifiedEffect effect : List.copyOf(effectsById.values())) {
             if (effect.end().isBefore(expiryThreshold)) {
                 expireEffect(effect.id(), effect.end());
@@ -107,25 +112,29 @@ final class ClientEffectLog implements EffectLog {
         // Reading the feed again after a decline makes the snapshot a prefix of the log, which PastEvents can replay.
         do {
             readFeed(expiryThreshold);
-        } while (refreshResponses(now));
+        } while (refreshResponses(now, declinesLostConditions));
         // An effect that was verified late keeps its position in the feed.
         Set<Change> changes = history.stream()
                 .map(change -> new Change(
                         requireNonNull(effectsById.get(change.effect().id())), change.isDecline()))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-        Set<String> unorderedDeclinedIds = effectsById.values().stream()
+        unorderedDeclinedIds = effectsById.values().stream()
                 .filter(effect -> isDeclined(effect.id()) && !changes.contains(new Change(effect, true)))
                 .map(CertifiedEffect::id)
                 .collect(Collectors.toSet());
         changes.removeIf(change -> isWithheld(change.effect().id()));
-        return new EffectSnapshot(List.copyOf(changes), lastExpiredEnd, unorderedDeclinedIds);
+        return new EffectSnapshot(List.copyOf(changes), lastExpiredEnd, unorderedDeclinedIds, Set.copyOf(deferredIds));
     }
 
     @Override
     public EffectSnapshot readExtendedSnapshot(Instant now, Instant expiryThreshold) {
-        var extended = new ClientEffectLog(client, resourceId, product);
-        extended.reportsOtherProduct = reportsOtherProduct;
-        return extended.readSnapshot(now, expiryThreshold);
+        return new ClientEffectLog(client, resourceId, product).readSnapshot(now, expiryThreshold, true);
+    }
+
+    @Override
+    public List<CertifiedEffect> listChangedEffects(Position position) {
+        return new EffectSnapshot(List.copyOf(history), lastExpiredEnd, unorderedDeclinedIds, deferredIds)
+                .listChangedEffects(position);
     }
 
     @Override
@@ -158,11 +167,12 @@ final class ClientEffectLog implements EffectLog {
     @Override
     public void recordResponse(String effectId, EffectResponse response, String reason) {
         if (responsesById.get(effectId) != response) {
-            Pledge pledge = await(client.respondToEffect(RespondToEffectRequest.newBuilder()
-                    .setEffectId(effectId)
-                    .setResponse(response)
-                    .setReason(reason)
-                    .build()));
+            Pledge pledge = await(client.withoutReceiptVerification()
+                    .respondToEffect(RespondToEffectRequest.newBuilder()
+                            .setEffectId(effectId)
+                            .setResponse(response)
+                            .setReason(reason)
+                            .build()));
             responsesById.put(effectId, pledge.getEffectResponse());
         }
     }
@@ -237,6 +247,11 @@ final class ClientEffectLog implements EffectLog {
             CertifiedEffect certified = createCertifiedEffect(effect, round);
             effectsById.put(effect.getId(), certified);
             history.add(new Change(certified, false));
+            if (effect.getLate()
+                    && TrothClient.isDecided(round)
+                    && certified.decidedAt().isBefore(certified.start())) {
+                deferredIds.add(effect.getId());
+            }
         }
     }
 
@@ -279,7 +294,7 @@ final class ClientEffectLog implements EffectLog {
     }
 
     /** Returns whether an effect has become declined. Another client of the resource may decline one at any time. */
-    private boolean refreshResponses(Instant now) {
+    private boolean refreshResponses(Instant now, boolean declinesLostConditions) {
         // No receipt covers the fields that are read here, and the federation file may lack a home's keys.
         TrothClient unverifiedClient = client.withoutReceiptVerification();
         Map<String, CompletableFuture<Pledge>> pledgesById = new LinkedHashMap<>();
@@ -291,16 +306,17 @@ final class ClientEffectLog implements EffectLog {
                         unverifiedClient.getPledge(GetPledgeRequest.newBuilder()
                                 .setRoundId(effect.roundId())
                                 .setName(Identifiers.getName(effect.id()))
+                                .setWithProduct(uncheckedRoundProductsById.containsKey(effect.id()))
                                 .build()));
             }
         }
-        Supplier<String> resourceProduct =
-                Suppliers.memoize(() -> readResource().getTerms().getProduct());
+        Supplier<Resource> resourceSupplier = Suppliers.memoize(this::readResource);
         pledgesById.forEach((id, response) -> {
             Pledge pledge = await(response);
-            checkProduct(id, pledge, resourceProduct);
+            checkProduct(id, pledge, resourceSupplier);
             responsesById.put(id, pledge.getEffectResponse());
-            if (pledge.getConditionLost()
+            if (declinesLostConditions
+                    && pledge.getConditionLost()
                     && requireNonNull(effectsById.get(id)).end().isAfter(now)) {
                 recordResponse(id, EffectResponse.EFFECT_RESPONSE_DECLINED, "the pledge's condition no longer holds");
             }
@@ -308,23 +324,28 @@ final class ClientEffectLog implements EffectLog {
         return pledgesById.keySet().stream().anyMatch(this::isDeclined);
     }
 
-    /** Withholds an effect of another product. That is its resource's when it was pledged, and need not be its round's. */
-    private void checkProduct(String effectId, Pledge pledge, Supplier<String> resourceProduct) {
+    /** Withholds an effect of another product. One whose product is in doubt is checked again at the next read. */
+    private void checkProduct(String effectId, Pledge pledge, Supplier<Resource> resourceSupplier) {
         String roundProduct = uncheckedRoundProductsById.get(effectId);
         if (roundProduct == null) {
             return;
         }
-        boolean mayHaveOtherProduct = pledge.getOtherProduct() || !reportsOtherProduct;
-        boolean hasVenProduct = roundProduct.equals(product)
-                ? !pledge.getOtherProduct()
-                : mayHaveOtherProduct && resourceProduct.get().equals(product);
-        if (!hasVenProduct) {
+        String effectProduct = EffectProducts.findProduct(pledge, roundProduct, resourceSupplier)
+                .orElse(null);
+        if (effectProduct == null) {
             withholdingCausesById.put(
                     effectId,
-                    (mayHaveOtherProduct ? "it has another product" : "it has product=" + roundProduct)
-                            + ", but the VEN's sign is for product=" + product);
+                    "its resource's product may have changed, and the replica's release does not report a pledge's"
+                            + " product; upgrade the replicas");
+            return;
         }
         uncheckedRoundProductsById.remove(effectId);
+        if (effectProduct.equals(product)) {
+            withholdingCausesById.remove(effectId);
+        } else {
+            withholdingCausesById.put(
+                    effectId, "it has product=" + effectProduct + ", but the VEN's sign is for product=" + product);
+        }
     }
 
     private Resource readResource() {
@@ -344,6 +365,7 @@ final class ClientEffectLog implements EffectLog {
     private void expireEffect(String effectId, Instant end) {
         effectsById.remove(effectId);
         responsesById.remove(effectId);
+        deferredIds.remove(effectId);
         withholdingCausesById.remove(effectId);
         unverifiedEffectsById.remove(effectId);
         uncheckedRoundProductsById.remove(effectId);

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 final class DistributionFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributionFile.class);
     private static final Contents EMPTY =
-            new Contents(List.of(), Position.START, SignalFormat.UNKNOWN, List.of(), Set.of(), RestoredIds.State.EMPTY);
+            new Contents(List.of(), Position.START, SignalFormat.UNKNOWN, List.of(), Set.of(), Set.of());
 
     /** {@code position} is the {@link EffectSnapshot#getPosition} that {@code events} reflect. */
     record Contents(
@@ -39,7 +39,7 @@ final class DistributionFile {
             SignalFormat format,
             List<Event> pendingOptOuts,
             Set<String> unsentEffectIds,
-            RestoredIds.State restoredIds) {
+            Set<String> restoredIds) {
         Contents withFormat(SignalFormat otherFormat) {
             return new Contents(events, position, otherFormat, pendingOptOuts, unsentEffectIds, restoredIds);
         }
@@ -92,9 +92,7 @@ final class DistributionFile {
                                 Set.copyOf(stored.getCertificateHashesList())),
                         decodeEvents(stored.getPendingOptOutsList()),
                         Set.copyOf(stored.getUnsentEffectIdsList()),
-                        new RestoredIds.State(
-                                Set.copyOf(stored.getRestoredEventIdsList()),
-                                Set.copyOf(stored.getReplacedEventIdsList())));
+                        Set.copyOf(stored.getRestoredEventIdsList()));
             }
         } catch (ApiException e) {
             LOGGER.error("Cannot read the last distribution, so it is derived from the log: {}", e.getMessage());
@@ -117,8 +115,7 @@ final class DistributionFile {
                 .setExpiryThresholdMillis(
                         Math.max(0, contents.position().expiryThreshold().toEpochMilli()))
                 .addAllUnsentEffectIds(contents.unsentEffectIds())
-                .addAllRestoredEventIds(contents.restoredIds().unansweredIds())
-                .addAllReplacedEventIds(contents.restoredIds().replacedIds())
+                .addAllRestoredEventIds(contents.restoredIds())
                 .setProduct(contents.format().product())
                 .setSignalSettings(contents.format().settings())
                 .addAllCertificateHashes(contents.format().certificateHashes());

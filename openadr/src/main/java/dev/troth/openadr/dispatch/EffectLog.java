@@ -2,6 +2,7 @@ package dev.troth.openadr.dispatch;
 
 import dev.troth.proto.EffectResponse;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -15,6 +16,12 @@ interface EffectLog {
      * each current effect that has lost its condition, because a VEN cannot be told anything but to deliver or not.
      */
     EffectSnapshot readSnapshot(Instant now);
+
+    /** Updates {@link #listWithheldEffects}, and declines nothing. */
+    void refreshWithheldEffects(Instant now);
+
+    /** Returns the effects that were issued or declined after {@code position}, including the withheld ones. */
+    List<CertifiedEffect> listChangedEffects(EffectSnapshot.Position position);
 
     /** As {@link #readSnapshot}, but also lists the expired effects that ended at {@code expiryThreshold} or later. */
     EffectSnapshot readExtendedSnapshot(Instant now, Instant expiryThreshold);

@@ -2,13 +2,14 @@ package dev.troth.openadr.dispatch;
 
 import static java.time.temporal.ChronoUnit.DAYS;
 
+import com.google.common.collect.Sets;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One resource's recent and future effects.
@@ -16,8 +17,10 @@ import java.util.stream.Collectors;
  * @param history in feed order
  * @param lastExpiredEnd the latest end among the effects that are too old to be listed
  * @param unorderedDeclinedIds the declines that {@code history} lacks, because rules version 1 puts none in the feed
+ * @param deferredIds the effects that were decided before their window began, and issued after that
  */
-record EffectSnapshot(List<Change> history, Instant lastExpiredEnd, Set<String> unorderedDeclinedIds) {
+record EffectSnapshot(
+        List<Change> history, Instant lastExpiredEnd, Set<String> unorderedDeclinedIds, Set<String> deferredIds) {
     /** Identifies the snapshot from which a distribution was derived. {@code changeKey} is empty for an empty history. */
     record Position(String changeKey, Set<String> unorderedDeclinedIds, Instant expiryThreshold) {
         static final Position START = new Position("", Set.of(), Instant.EPOCH);
@@ -47,7 +50,8 @@ record EffectSnapshot(List<Change> history, Instant lastExpiredEnd, Set<String> 
                 .map(change -> change.effect().end())
                 .max(Comparator.naturalOrder())
                 .orElse(lastExpiredEnd);
-        return new EffectSnapshot(changesByExpiry.getOrDefault(false, List.of()), expiredEnd, unorderedDeclinedIds);
+        return new EffectSnapshot(
+                changesByExpiry.getOrDefault(false, List.of()), expiredEnd, unorderedDeclinedIds, deferredIds);
     }
 
     /** Returns the effects in feed order, including the declined ones. */
@@ -58,12 +62,25 @@ record EffectSnapshot(List<Change> history, Instant lastExpiredEnd, Set<String> 
                 .toList();
     }
 
-    Set<String> listDeclinedIds() {
-        Set<String> declinedIds = new HashSet<>(unorderedDeclinedIds);
-        history.stream()
+    Set<String> listOrderedDeclinedIds() {
+        return history.stream()
                 .filter(Change::isDecline)
-                .forEach(change -> declinedIds.add(change.effect().id()));
-        return declinedIds;
+                .map(change -> change.effect().id())
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the index in {@code history} of the last change that {@code position} reflects, or -1. */
+    int findIndex(Position position) {
+        return history.stream().map(Change::getKey).toList().indexOf(position.changeKey());
+    }
+
+    /** Returns the effects that were issued or declined after {@code position}. */
+    List<CertifiedEffect> listChangedEffects(Position position) {
+        Set<String> declinedIds = Sets.difference(unorderedDeclinedIds, position.unorderedDeclinedIds());
+        return Stream.concat(
+                        history.stream().skip(findIndex(position) + 1L).map(Change::effect),
+                        listEffects().stream().filter(effect -> declinedIds.contains(effect.id())))
+                .toList();
     }
 
     /** {@code readTime} is the time for which this snapshot was read. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An OpenADR event.
  *
- * @param effects in feed order; their windows cover one period without a gap
+ * @param effects in feed order; their windows leave a gap only where an effect was declined under rules version 1
  */
 public record Event(String id, long modificationNumber, boolean cancelled, List<CertifiedEffect> effects) {
     public record Interval(Duration duration, long kw) {}

@@ -15,6 +15,9 @@ import java.util.Set;
  * <p>The mapping depends only on the log, so a restart changes no event. Under one id, an event only ever gains
  * effects, and its modification number counts them. An event that loses an effect, to a decline or to expiry, gets a
  * new id. So an id and a modification number always denote the same content, and a cancelled id never returns.
+ *
+ * <p>Two kinds of change give a new id by raising the event's generation, a count that {@link PastEvents} can enumerate:
+ * a decline whose order the feed lacks, and a deferred effect, which may have been issued after the event had ended.
  */
 final class EventSchedule {
     private static final int ID_SUFFIX_BYTES = 8;
@@ -31,7 +34,41 @@ final class EventSchedule {
 
     /** Returns the events that end after {@code endThreshold}, ordered by start. */
     static List<Event> computeEvents(EffectSnapshot snapshot, Instant now, Instant endThreshold) {
-        Set<String> declinedIds = snapshot.listDeclinedIds();
+        return listChainEvents(snapshot, snapshot.listOrderedDeclinedIds(), now).stream()
+                .map(chainEvent -> applyGeneration(chainEvent, snapshot))
+                .filter(event -> !event.effects().isEmpty() && event.getEnd().isAfter(endThreshold))
+                .toList();
+    }
+
+    /** Returns {@code chainEvent} without the unordered declines of {@code snapshot}. It may have no effect left. */
+    static Event applyGeneration(Event chainEvent, EffectSnapshot snapshot) {
+        List<CertifiedEffect> remaining = chainEvent.effects().stream()
+                .filter(effect -> !snapshot.unorderedDeclinedIds().contains(effect.id()))
+                .toList();
+        return new Event(
+                formatId(chainEvent, computeGeneration(chainEvent, snapshot)), remaining.size() - 1, false, remaining);
+    }
+
+    static int computeGeneration(Event chainEvent, EffectSnapshot snapshot) {
+        Instant firstEnd = chainEvent.effects().getFirst().end();
+        int generation = 0;
+        for (CertifiedEffect effect : chainEvent.effects()) {
+            if (snapshot.unorderedDeclinedIds().contains(effect.id())) {
+                generation++;
+            }
+            if (snapshot.deferredIds().contains(effect.id()) && effect.end().isAfter(firstEnd)) {
+                generation++;
+            }
+        }
+        return generation;
+    }
+
+    static String formatId(Event chainEvent, int generation) {
+        return generation == 0 ? chainEvent.id() : chainEvent.id() + "~" + generation;
+    }
+
+    /** Returns one event of generation 0 for each chain of the effects that are not in {@code declinedIds}. */
+    static List<Event> listChainEvents(EffectSnapshot snapshot, Set<String> declinedIds, Instant now) {
         List<CertifiedEffect> effects = new ArrayList<>();
         for (CertifiedEffect effect : snapshot.listEffects()) {
             Instant decidedAt = Collections.min(List.of(effect.decidedAt(), now));
@@ -41,7 +78,6 @@ final class EventSchedule {
             effects.add(effect);
         }
         return listChains(effects, declinedIds).stream()
-                .filter(chain -> chain.end().isAfter(endThreshold))
                 .map(chain -> createEvent(effects, declinedIds, snapshot.lastExpiredEnd(), chain.start(), chain.end()))
                 .toList();
     }

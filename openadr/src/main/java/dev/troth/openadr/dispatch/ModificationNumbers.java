@@ -30,11 +30,16 @@ final class ModificationNumbers {
         versionsById.keySet().retainAll(eventIds);
     }
 
+    /** Returns whether the log had the event at the last distribution or replay, so that it may have been sent. */
+    boolean hasExisted(String eventId) {
+        return existingIds.contains(eventId);
+    }
+
     /** Numbers an event whose content differs from that of {@code sent}. */
     Event numberChange(Event derived, @Nullable Event sent, Instant now) {
         long number = derived.modificationNumber();
         if (sent == null) {
-            if (!existingIds.contains(derived.id())) {
+            if (!hasExisted(derived.id())) {
                 createdIds.add(derived.id());
                 number = 0;
             }

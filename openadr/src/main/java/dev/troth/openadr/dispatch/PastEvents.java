@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Replays a resource's history to find the events that a VEN may hold although no {@link DistributionFile} lists them. */
@@ -25,7 +26,7 @@ final class PastEvents {
     /** No answer of a VEN can match it. */
     private static final long UNSENT_NUMBER = -1;
 
-    /** Every subset of at most this many unordered declines of one chain is replayed. */
+    /** For the ids of releases before 0.3.0, every subset of at most this many unordered declines of a chain is replayed. */
     static final int MAX_UNORDERED_DECLINE_COUNT = 8;
 
     private static final Comparator<CertifiedEffect> END_ORDER = Comparator.comparing(CertifiedEffect::end);
@@ -33,11 +34,13 @@ final class PastEvents {
     private final EffectLog log;
     private final Position position;
     private final Instant now;
+    private final boolean includesLegacyIds;
     private final Set<String> possiblyWithheldIds;
     /** One effect is enough to say how long a cancellation matters, and keeps the size of the list linear. */
     private final Map<String, CertifiedEffect> lastEffectsByEventId = new LinkedHashMap<>();
 
-    private PastEvents(EffectLog log, Position position, Instant now) {
+    private PastEvents(EffectLog log, Position position, boolean includesLegacyIds, Instant now) {
+        this.includesLegacyIds = includesLegacyIds;
         this.log = log;
         this.position = position;
         this.now = now;
@@ -47,9 +50,12 @@ final class PastEvents {
     /**
      * Returns a cancellation for each event that may have existed since {@code position}, and has not ended. That includes
      * the current ones, which {@code snapshot} has. An unknown position means the start of the history.
+     *
+     * @param includesLegacyIds whether a release before 0.3.0, whose ids have no generation, may have sent an event
      */
-    static List<Event> listCancellations(EffectLog log, EffectSnapshot snapshot, Position position, Instant now) {
-        var replay = new PastEvents(log, position, now);
+    static List<Event> listCancellations(
+            EffectLog log, EffectSnapshot snapshot, Position position, boolean includesLegacyIds, Instant now) {
+        var replay = new PastEvents(log, position, includesLegacyIds, now);
         replay.readEarlierSnapshots(snapshot).forEach(replay::replayHistory);
         replay.replayHistory(snapshot);
         return replay.lastEffectsByEventId.entrySet().stream()
@@ -89,7 +95,7 @@ final class PastEvents {
 
     private void replayHistory(EffectSnapshot snapshot) {
         List<Change> history = snapshot.history();
-        int positionIndex = history.stream().map(Change::getKey).toList().indexOf(position.changeKey());
+        int positionIndex = snapshot.findIndex(position);
         NavigableMap<Instant, List<Change>> groupsByStart = createOverlapGroups(snapshot.listEffects());
         for (int index = 0; index < history.size(); index++) {
             Change change = history.get(index);
@@ -112,19 +118,39 @@ final class PastEvents {
     }
 
     private void addEvents(EffectSnapshot snapshot, List<Change> group) {
-        List<String> uncertainIds = group.stream()
-                .map(change -> change.effect().id())
-                .filter(id -> snapshot.unorderedDeclinedIds().contains(id)
-                        && !position.unorderedDeclinedIds().contains(id))
+        var known = new EffectSnapshot(
+                group, snapshot.lastExpiredEnd(), position.unorderedDeclinedIds(), snapshot.deferredIds());
+        for (Event chainEvent : EventSchedule.listChainEvents(known, known.listOrderedDeclinedIds(), now)) {
+            addEventIds(
+                    IntStream.rangeClosed(
+                                    EventSchedule.computeGeneration(chainEvent, known),
+                                    EventSchedule.computeGeneration(chainEvent, snapshot))
+                            .mapToObj(generation -> EventSchedule.formatId(chainEvent, generation)),
+                    EventSchedule.applyGeneration(chainEvent, known).effects());
+        }
+        if (includesLegacyIds) {
+            addLegacyEvents(known, snapshot.unorderedDeclinedIds());
+        }
+    }
+
+    private void addLegacyEvents(EffectSnapshot group, Set<String> unorderedDeclinedIds) {
+        List<String> uncertainIds = group.listEffects().stream()
+                .map(CertifiedEffect::id)
+                .filter(unorderedDeclinedIds::contains)
                 .toList();
         for (Set<String> subset : listSubsets(uncertainIds)) {
-            var state = new EffectSnapshot(
-                    group, snapshot.lastExpiredEnd(), Sets.union(subset, position.unorderedDeclinedIds()));
-            for (Event event : EventSchedule.computeEvents(state, now)) {
-                lastEffectsByEventId.merge(
-                        event.id(), Collections.max(event.effects(), END_ORDER), BinaryOperator.maxBy(END_ORDER));
-            }
+            EventSchedule.listChainEvents(group, Sets.union(subset, group.listOrderedDeclinedIds()), now)
+                    .forEach(event -> addEventIds(Stream.of(event.id()), event.effects()));
         }
+    }
+
+    /** The first of {@code eventIds} has all of {@code effects}, and each further id has one less. */
+    private void addEventIds(Stream<String> eventIds, List<CertifiedEffect> effects) {
+        effects.stream()
+                .max(END_ORDER)
+                .filter(last -> last.end().isAfter(now))
+                .ifPresent(last -> eventIds.limit(effects.size())
+                        .forEach(id -> lastEffectsByEventId.merge(id, last, BinaryOperator.maxBy(END_ORDER))));
     }
 
     /** Above the limit, returns the states before and after one optOut, which declines all effects of an event. */

@@ -3,75 +3,48 @@ package dev.troth.openadr.dispatch;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * The event ids that are current again, after a change of the VEN's resource cancelled them or after they ended. Not
- * thread-safe.
- *
- * <p>A VEN may ignore such an id for good, so one that it does not answer is replaced. One that it answers is kept,
- * because {@link PastEvents} cannot derive a replacement from the log.
+ * The event ids that are current again, after a change of the VEN's resource cancelled them or after they ended, and that
+ * the VEN has not answered since. It may ignore such an id for good. Not thread-safe.
  */
 final class RestoredIds {
-    private static final String REPLACEMENT_SUFFIX = "~r";
+    static final int MAX_ATTEMPT_COUNT = 3;
 
-    record State(Set<String> unansweredIds, Set<String> replacedIds) {
-        static final State EMPTY = new State(Set.of(), Set.of());
+    private record Attempts(int count, Instant answerDeadline) {
+        static final Attempts NONE = new Attempts(0, Instant.MIN);
     }
 
-    private final Set<String> unansweredIds;
-    private final Set<String> replacedIds;
-    private final Map<String, Instant> answerDeadlinesById = new HashMap<>();
+    private final Map<String, Attempts> attemptsById = new HashMap<>();
 
-    RestoredIds(State state) {
-        this.unansweredIds = new HashSet<>(state.unansweredIds());
-        this.replacedIds = new HashSet<>(state.replacedIds());
+    Set<String> listIds() {
+        return Set.copyOf(attemptsById.keySet());
     }
 
-    State getState() {
-        return new State(Set.copyOf(unansweredIds), Set.copyOf(replacedIds));
-    }
-
-    static boolean isReplacement(String eventId) {
-        return eventId.endsWith(REPLACEMENT_SUFFIX);
+    boolean containsId(String eventId) {
+        return attemptsById.containsKey(eventId);
     }
 
     void addIds(Collection<String> eventIds) {
-        unansweredIds.addAll(eventIds);
+        eventIds.forEach(id -> attemptsById.putIfAbsent(id, Attempts.NONE));
     }
 
     void recordAnswer(String eventId) {
-        unansweredIds.remove(eventId);
-        answerDeadlinesById.remove(eventId);
+        attemptsById.remove(eventId);
     }
 
     void recordDistribution(Set<String> currentIds, Instant now) {
-        unansweredIds.retainAll(currentIds);
-        answerDeadlinesById.keySet().retainAll(unansweredIds);
-        unansweredIds.forEach(id -> answerDeadlinesById.putIfAbsent(id, now.plus(VenSession.RESEND_INTERVAL)));
-        replacedIds.removeIf(id -> currentIds.stream().noneMatch(current -> current.startsWith(id)));
+        attemptsById.keySet().retainAll(currentIds);
+        attemptsById.replaceAll((_, attempts) -> now.isBefore(attempts.answerDeadline())
+                ? attempts
+                : new Attempts(attempts.count() + 1, now.plus(VenSession.RESEND_INTERVAL)));
     }
 
-    void replaceUnansweredIds(Instant now) {
-        answerDeadlinesById.forEach((id, deadline) -> {
-            if (!now.isBefore(deadline) && unansweredIds.remove(id)) {
-                replacedIds.add(id);
-            }
-        });
-    }
-
-    /** Returns {@code derivedEvents} with the ids under which they are sent. */
-    List<Event> applyReplacements(List<Event> derivedEvents) {
-        return derivedEvents.stream()
-                .map(event -> new Event(
-                        resolveId(event.id()), event.modificationNumber(), event.cancelled(), event.effects()))
-                .toList();
-    }
-
-    private String resolveId(String id) {
-        return replacedIds.contains(id) ? resolveId(id + REPLACEMENT_SUFFIX) : id;
+    boolean isIgnored(String eventId, Instant now) {
+        Attempts attempts = attemptsById.getOrDefault(eventId, Attempts.NONE);
+        int expiredCount = attempts.count() - (now.isBefore(attempts.answerDeadline()) ? 1 : 0);
+        return expiredCount >= MAX_ATTEMPT_COUNT;
     }
 }

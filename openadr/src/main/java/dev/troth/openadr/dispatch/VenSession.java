@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,12 @@ import org.slf4j.LoggerFactory;
 public final class VenSession {
     /** HTTP does not tell a server whether its response arrived, so an unchanged distribution is repeated. */
     static final Duration RESEND_INTERVAL = Duration.ofSeconds(15);
+
+    /** After this many calls of {@link #completePendingWork} without a poll, the withheld effects are read again. */
+    static final int MAX_IDLE_CALL_COUNT = 15;
+
+    /** How long before an effect's window the VEN must be able to receive a change of it. */
+    static final Duration CHANGE_LEAD_TIME = Duration.ofMinutes(5);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(VenSession.class);
 
@@ -62,10 +69,12 @@ public final class VenSession {
     /** The withheld effects whose acknowledgement is known to be another client's. */
     private Set<String> unsentEffectIds;
 
-    private final RestoredIds restoredIds;
+    private final RestoredIds restoredIds = new RestoredIds();
+    private final boolean mayHaveLegacyIds;
 
     private Instant now = Instant.EPOCH;
     private boolean hasDerivedPastEvents;
+    private int idleCallCount;
     private volatile int maxEventCount;
 
     public VenSession(TrothClient client, String resourceId, SignalFormat format, Path stateDirectory) {
@@ -85,7 +94,8 @@ public final class VenSession {
         this.sentFormat = stored.format();
         this.pendingOptOuts = new LinkedHashSet<>(stored.pendingOptOuts());
         this.unsentEffectIds = stored.unsentEffectIds();
-        this.restoredIds = new RestoredIds(stored.restoredIds());
+        this.mayHaveLegacyIds = sentFormat.equals(SignalFormat.UNKNOWN);
+        restoredIds.addIds(stored.restoredIds());
         this.maxEventCount = lastDistribution.size();
         if (!sentFormat.equals(SignalFormat.UNKNOWN) && !sentFormat.product().equals(format.product())) {
             requireNoSentEvent();
@@ -129,21 +139,31 @@ public final class VenSession {
         return maxEventCount;
     }
 
-    /** Does what must not wait for the VEN's next request: the first read, and logging an optOut after a failure. */
+    /**
+     * Does what must not wait for the VEN's next request: the first read, logging an optOut after a failure, and declining
+     * a withheld effect. Call it once a second.
+     */
     public void completePendingWork() {
         if (!hasDerivedPastEvents || findPendingOptOut() != null) {
             var _ = readCurrentEvents();
+        }
+        if (++idleCallCount >= MAX_IDLE_CALL_COUNT) {
+            // An offline VEN keeps running its events, so this read must not decline one that has lost its condition.
+            now = log.readTime();
+            log.refreshWithheldEffects(now);
+            declineEffects(listDueUnsentEffects());
+            idleCallCount = 0;
         }
     }
 
     /** Returns all current events. The VEN treats one that is omitted as cancelled. */
     public List<Event> distributeEvents() {
-        return createDistribution(readCurrentEvents());
+        return createDistribution(readDeliverableEvents());
     }
 
     /** As {@link #distributeEvents}, or empty if the VEN has recently been sent the same distribution. */
     public Optional<List<Event>> pollEvents() {
-        Map<String, Event> currentEvents = readCurrentEvents();
+        Map<String, Event> currentEvents = readDeliverableEvents();
         boolean isRecent = Duration.between(lastDistributionTime, now).abs().compareTo(RESEND_INTERVAL) < 0;
         List<Event> sentEvents = listSentEvents();
         return isRecent
@@ -243,6 +263,74 @@ public final class VenSession {
         return reply;
     }
 
+    /** As {@link #readCurrentEvents}, after it has declined each effect that the VEN cannot be told to deliver. */
+    private Map<String, Event> readDeliverableEvents() {
+        Map<String, Event> events = readCurrentEvents();
+        List<CertifiedEffect> undeliverable = new ArrayList<>(listDueUnsentEffects());
+        undeliverable.addAll(listIgnoredEffects(events));
+        undeliverable.addAll(listBlockingEffects(events));
+        declineEffects(undeliverable);
+        idleCallCount = 0;
+        return undeliverable.isEmpty() ? events : readCurrentEvents();
+    }
+
+    /** The pledges that rest on an effect must learn that it is not delivered. */
+    private void declineEffects(List<CertifiedEffect> effects) {
+        for (CertifiedEffect effect : effects) {
+            LOGGER.error("Declining effect_id={}, which cannot be delivered to its OpenADR controller", effect.id());
+            log.recordResponse(
+                    effect.id(), EffectResponse.EFFECT_RESPONSE_DECLINED, "the OpenADR adapter could not send it");
+        }
+    }
+
+    private synchronized List<CertifiedEffect> listDueUnsentEffects() {
+        return streamWithheldEffects()
+                .filter(effect -> !effect.start().isAfter(now) && !log.isAnswered(effect.id()) && !mayBeHeld(effect))
+                .toList();
+    }
+
+    /** Another id would exist only in the state file, so it could not be cancelled after the file is lost. */
+    private synchronized List<CertifiedEffect> listIgnoredEffects(Map<String, Event> currentEvents) {
+        return currentEvents.values().stream()
+                .filter(event -> restoredIds.isIgnored(event.id(), now)
+                        && !event.getStart().isAfter(now))
+                .flatMap(event -> event.effects().stream())
+                .filter(effect -> effect.end().isAfter(now))
+                .toList();
+    }
+
+    /** A withheld effect that the VEN may hold prevents every distribution. Returns those once another change is due. */
+    private synchronized List<CertifiedEffect> listBlockingEffects(Map<String, Event> currentEvents) {
+        List<CertifiedEffect> heldEffects =
+                streamWithheldEffects().filter(this::mayBeHeld).toList();
+        return heldEffects.isEmpty() || hasDueChange(currentEvents) ? heldEffects : List.of();
+    }
+
+    private boolean hasDueChange(Map<String, Event> currentEvents) {
+        Set<CertifiedEffect> changed =
+                new HashSet<>(log.listChangedEffects(sentFormat.equals(format) ? position : Position.START));
+        changed.removeAll(log.listWithheldEffects().keySet());
+        // The response that had one of these may have been lost.
+        lastDistribution.values().stream().filter(Event::cancelled).forEach(event -> changed.addAll(event.effects()));
+        currentEvents.values().stream()
+                .flatMap(event -> event.effects().stream())
+                .filter(effect -> !log.isAnswered(effect.id()))
+                .forEach(changed::add);
+        return changed.stream().anyMatch(effect -> effect.overlaps(now, now.plus(CHANGE_LEAD_TIME)));
+    }
+
+    private Stream<CertifiedEffect> streamWithheldEffects() {
+        return log.listWithheldEffects().keySet().stream()
+                .filter(effect -> effect.end().isAfter(now));
+    }
+
+    private boolean mayBeHeld(CertifiedEffect withheld) {
+        return initiallyWithheldIds.contains(withheld.id())
+                || lastDistribution.values().stream()
+                        .flatMap(sent -> sent.effects().stream())
+                        .anyMatch(sent -> sent.id().equals(withheld.id()));
+    }
+
     /** Returns the events by id, ordered by start, with the numbers that derive from the log. */
     private Map<String, Event> readCurrentEvents() {
         now = log.readTime();
@@ -255,7 +343,9 @@ public final class VenSession {
         storeState();
         EffectSnapshot snapshot = log.readSnapshot(now);
         lastReadPosition = snapshot.getPosition(now);
-        List<Event> pastEvents = needsReplay() ? PastEvents.listCancellations(log, snapshot, position, now) : List.of();
+        List<Event> pastEvents = needsReplay()
+                ? PastEvents.listCancellations(log, snapshot, position, mayHaveLegacyIds, now)
+                : List.of();
         // The reads may have waited for a quorum.
         now = log.readTime();
         return applySnapshot(snapshot, pastEvents);
@@ -271,9 +361,7 @@ public final class VenSession {
     }
 
     private synchronized Map<String, Event> applySnapshot(EffectSnapshot snapshot, List<Event> pastEvents) {
-        restoredIds.replaceUnansweredIds(now);
-        Map<String, Event> events =
-                indexById(restoredIds.applyReplacements(EventSchedule.computeEvents(snapshot, now, Instant.MIN)));
+        Map<String, Event> events = indexById(EventSchedule.computeEvents(snapshot, now, Instant.MIN));
         lastReadIds = Set.copyOf(events.keySet());
         events.values().removeIf(event -> !event.getEnd().isAfter(now));
         for (Event event : events.values()) {
@@ -297,13 +385,13 @@ public final class VenSession {
         return events;
     }
 
-    /** The feed lacks the time of an effect's issue, so a deferred one can join an event that the VEN has completed. */
+    /** An event can end at the VEN before a poll delivers the effect that extends it. */
     private boolean mayHaveEndedBefore(Event event) {
         Event sent = lastDistribution.get(event.id());
         return !event.effects().getFirst().end().isAfter(now)
                 && (sent == null || !sent.getEnd().isAfter(now))
                 && !log.isAnswered(event.effects().getLast().id())
-                && !RestoredIds.isReplacement(event.id());
+                && (!hasDerivedPastEvents || numbers.hasExisted(event.id()));
     }
 
     private Set<String> listAnsweredWithheldIds(Set<String> excludedIds) {
@@ -316,7 +404,7 @@ public final class VenSession {
     /** The file may be lost or old, so any event since its position may have been sent. */
     private void addPastEvents(List<Event> pastEvents, Map<String, Event> currentEvents) {
         currentEvents.forEach(lastDistribution::putIfAbsent);
-        for (Event past : restoredIds.applyReplacements(pastEvents)) {
+        for (Event past : pastEvents) {
             if (!currentEvents.containsKey(past.id())) {
                 lastDistribution.merge(
                         past.id(), past, (stored, _) -> past.getEnd().isAfter(stored.getEnd()) ? past : stored);
@@ -366,28 +454,18 @@ public final class VenSession {
         }
         boolean isAnswered =
                 sent.effects().stream().allMatch(effect -> !effect.end().isAfter(now) || log.isAnswered(effect.id()));
-        return numbers.numberRepeat(sent, isAnswered, now);
+        return numbers.numberRepeat(sent, isAnswered && !restoredIds.containsId(sent.id()), now);
     }
 
-    /** The pledges that rest on a withheld effect must learn that it is not delivered, so it is declined when it is due. */
     private void reportWithheldEffect(CertifiedEffect effect, String cause) {
         if (!effect.end().isAfter(now)) {
             return;
         }
         String description = "effect_id=" + effect.id() + " cannot be sent to its OpenADR controller: " + cause;
         LOGGER.error("Withholding an effect that starts at {}: {}", effect.start(), description);
-        boolean isAnswered = log.isAnswered(effect.id());
-        boolean mayBeHeld = initiallyWithheldIds.contains(effect.id())
-                || lastDistribution.values().stream()
-                        .flatMap(sent -> sent.effects().stream())
-                        .anyMatch(sent -> sent.id().equals(effect.id()));
-        if (mayBeHeld) {
+        if (mayBeHeld(effect)) {
             // A distribution without the effect would cancel it.
             throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, description);
-        }
-        if (!isAnswered && !effect.start().isAfter(now)) {
-            log.recordResponse(
-                    effect.id(), EffectResponse.EFFECT_RESPONSE_DECLINED, "the OpenADR adapter could not send it");
         }
     }
 
@@ -408,7 +486,7 @@ public final class VenSession {
                 sentFormat,
                 List.copyOf(pendingOptOuts),
                 unsentEffectIds,
-                restoredIds.getState()));
+                restoredIds.listIds()));
     }
 
     private List<Event> listSentEvents() {

@@ -61,6 +61,15 @@ class EventScheduleTest {
     /** A VEN compares only ids and modification numbers, so these rules decide whether it sees each change. */
     @Property(tries = 500, seed = "1")
     void dispatchesExactSumsUnderMonotonicVersions(@ForAll long seed) {
+        checkRandomHistory(seed, false);
+    }
+
+    @Property(tries = 500, seed = "1")
+    void dispatchesExactSumsWithUnorderedDeclinesAndDeferredEffects(@ForAll long seed) {
+        checkRandomHistory(seed, true);
+    }
+
+    private static void checkRandomHistory(long seed, boolean hasGenerations) {
         Random random = new Random(seed);
         InMemoryEffectLog history = new InMemoryEffectLog();
         Map<String, Event> latestById = new HashMap<>();
@@ -68,12 +77,20 @@ class EventScheduleTest {
         for (int minute = 10; minute < 70; minute++) {
             history.time = toInstant(minute);
             if (random.nextInt(3) == 0 && !history.effects.isEmpty()) {
-                history.declineEffect(history.effects
+                String id = history.effects
                         .get(random.nextInt(history.effects.size()))
-                        .id());
+                        .id();
+                if (hasGenerations && random.nextBoolean()) {
+                    history.declineEffectUnderVersion1(id);
+                } else {
+                    history.declineEffect(id);
+                }
             } else {
                 int start = minute + random.nextInt(-3, 40);
                 history.addEffect("e" + minute, random.nextInt(1, 100), start, start + random.nextInt(12));
+                if (hasGenerations && start < minute) {
+                    history.deferredIds.add("e" + minute);
+                }
             }
             history.expireEffects(minute - 5);
 

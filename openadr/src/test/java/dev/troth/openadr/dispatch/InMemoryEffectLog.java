@@ -2,6 +2,7 @@ package dev.troth.openadr.dispatch;
 
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 
+import com.google.common.collect.Maps;
 import dev.troth.openadr.dispatch.EffectSnapshot.Change;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
@@ -22,6 +23,7 @@ final class InMemoryEffectLog implements EffectLog {
     final List<CertifiedEffect> effects = new ArrayList<>();
     final Map<String, EffectResponse> responses = new HashMap<>();
     final Map<CertifiedEffect, String> withheldEffects = new HashMap<>();
+    final Set<String> deferredIds = new HashSet<>();
     Instant time = Instant.EPOCH;
     Duration readDuration = Duration.ZERO;
     Runnable readListener = () -> {};
@@ -70,7 +72,16 @@ final class InMemoryEffectLog implements EffectLog {
 
     @Override
     public Map<CertifiedEffect, String> listWithheldEffects() {
-        return withheldEffects;
+        return Maps.filterKeys(withheldEffects, effect -> !isDeclined(effect.id()));
+    }
+
+    @Override
+    public void refreshWithheldEffects(Instant now) {}
+
+    @Override
+    public List<CertifiedEffect> listChangedEffects(EffectSnapshot.Position position) {
+        return new EffectSnapshot(List.copyOf(history), Instant.EPOCH, unorderedDeclinedIds, deferredIds)
+                .listChangedEffects(position);
     }
 
     @Override
@@ -88,9 +99,10 @@ final class InMemoryEffectLog implements EffectLog {
     @Override
     public EffectSnapshot readExtendedSnapshot(Instant now, Instant threshold) {
         List<Change> sendable = history.stream()
-                .filter(change -> !withheldEffects.containsKey(change.effect()))
+                .filter(change -> !listWithheldEffects().containsKey(change.effect()))
                 .toList();
-        return new EffectSnapshot(sendable, Instant.EPOCH, Set.copyOf(unorderedDeclinedIds)).expireEffects(threshold);
+        return new EffectSnapshot(sendable, Instant.EPOCH, Set.copyOf(unorderedDeclinedIds), Set.copyOf(deferredIds))
+                .expireEffects(threshold);
     }
 
     @Override

@@ -484,7 +484,6 @@ class VenSessionTest {
         Path file = stateDirectory.resolve("pump.json");
         byte[] backup = Files.readAllBytes(file);
         Map<String, Event> heldEvents = new HashMap<>();
-        int unorderedCount = 0;
         for (int step = 0, minute = 10; step < 50; step++, minute += random.nextInt(600)) {
             log.time = toInstant(minute);
             log.expireEffects((minute / 1440 - 1) * 1440L);
@@ -494,7 +493,7 @@ class VenSessionTest {
                 case 2 -> {
                     String id =
                             log.effects.get(random.nextInt(log.effects.size())).id();
-                    if (random.nextBoolean() && ++unorderedCount <= PastEvents.MAX_UNORDERED_DECLINE_COUNT) {
+                    if (random.nextBoolean()) {
                         log.declineEffectUnderVersion1(id);
                     } else {
                         log.declineEffect(id);
@@ -517,15 +516,14 @@ class VenSessionTest {
         }
     }
 
-    /** Expected failure: the VEN should be left with one event. */
-    @Test
-    @Tag("known-issue")
-    void omitsTheEarlierIdOfAChainWithManyUnorderedDeclinesAfterFileIsLost() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {9, 40})
+    void cancelsTheEarlierIdOfAChainWithManyUnorderedDeclinesAfterFileIsLost(int declineCount) throws IOException {
         Map<String, Event> heldEvents = new HashMap<>();
-        for (int index = 0; index <= PastEvents.MAX_UNORDERED_DECLINE_COUNT; index++) {
+        for (int index = 0; index < declineCount; index++) {
             log.addEffect("e" + index, 1, 60, 120);
         }
-        for (int index = PastEvents.MAX_UNORDERED_DECLINE_COUNT; index >= 0; index--) {
+        for (int index = declineCount - 1; index >= 0; index--) {
             applyDistribution(heldEvents);
             log.declineEffectUnderVersion1("e" + index);
         }
@@ -534,7 +532,39 @@ class VenSessionTest {
 
         applyDistribution(heldEvents);
 
-        assertThat(heldEvents.keySet()).hasSize(2).allMatch(id -> id.startsWith("a~"));
+        assertThat(heldEvents.values()).flatExtracting(Event::effects).containsExactly(log.effects.getFirst());
+    }
+
+    @Test
+    void cancelsTheIdOfAnEarlierReleaseAfterFileIsLost() throws IOException {
+        assertThat(upgradeWithoutFile(PastEvents.MAX_UNORDERED_DECLINE_COUNT)).containsExactly("a~8");
+    }
+
+    /** Expected failure: the VEN should be left with one event. */
+    @Test
+    @Tag("known-issue")
+    void omitsTheIdOfAnEarlierReleaseWithManyUnorderedDeclinesAfterFileIsLost() throws IOException {
+        assertThat(upgradeWithoutFile(PastEvents.MAX_UNORDERED_DECLINE_COUNT + 1))
+                .hasSize(2)
+                .contains("a~9");
+    }
+
+    /** Returns the ids that the VEN is left with. Release 0.2.0 had sent it the state before the last decline. */
+    private Set<String> upgradeWithoutFile(int declineCount) throws IOException {
+        Set<String> sentDeclinedIds = new HashSet<>();
+        for (int index = 0; index < declineCount; index++) {
+            log.addEffect("e" + index, 1, 60, 120);
+            log.declineEffectUnderVersion1("e" + index);
+            sentDeclinedIds.add("e" + index);
+        }
+        sentDeclinedIds.remove("e0");
+        Event legacy = EventSchedule.listChainEvents(log.readSnapshot(NOW), sentDeclinedIds, NOW)
+                .getFirst();
+        Map<String, Event> heldEvents = new HashMap<>(Map.of(legacy.id(), legacy));
+        Files.delete(stateDirectory.resolve("pump.json"));
+        session = createSession();
+        applyDistribution(heldEvents);
+        return heldEvents.keySet();
     }
 
     @Test
@@ -576,81 +606,99 @@ class VenSessionTest {
         assertThat(session.distributeEvents()).extracting(Event::id).containsExactly("a");
     }
 
-    /** Expected failure: the file is intact, but equals an old one from before the VEN's own acknowledgement. */
-    @Test
-    @Tag("known-issue")
-    void refusesADistributionIfAWithheldEffectWasAcknowledgedDuringDowntime() {
-        log.withheldEffects.put(
-                new CertifiedEffect("w", "new:round", 1, toInstant(20), toInstant(30), NOW, ""), "unknown home");
+    /** The file is intact, but equals an old one from before the VEN's own acknowledgement. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void declinesAWithheldEffectThatTheVenMayHaveOnceAnotherChangeIsDue(boolean isDecline) {
+        recordOpt(session, "a", 0, true);
+        log.addEffect("w", 1, 20, 300);
+        log.withheldEffects.put(log.effects.getLast(), "unknown home");
         log.recordResponse("w", EFFECT_RESPONSE_ACKNOWLEDGED, "");
-
-        assertThatThrownBy(createSession()::distributeEvents).hasMessageContaining("effect_id=w cannot be sent");
-    }
-
-    @Test
-    void replacesARestoredIdThatTheVenIgnores() {
-        String heldId = "a";
-        for (String expectedId : List.of("a~r", "a~r~r")) {
-            session = createSessionWithEffect("mill");
-            applyDistribution(new HashMap<>());
-            session = createSession();
-            assertThat(session.distributeEvents().getLast().id()).isEqualTo(heldId);
-
-            assertThat(advanceTime(VenSession.RESEND_INTERVAL).pollEvents().orElseThrow())
-                    .extracting(Event::id, Event::cancelled)
-                    .containsExactly(tuple("mill", true), tuple(heldId, true), tuple(expectedId, false));
-            applyDistribution(new HashMap<>());
-            assertThat(createSession().distributeEvents()).extracting(Event::id).containsExactly(expectedId);
-            heldId = expectedId;
+        if (isDecline) {
+            log.declineEffect("a");
+        } else {
+            log.addEffect("b", 1, 60, 90);
+            log.recordResponse("b", EFFECT_RESPONSE_ACKNOWLEDGED, "");
         }
-    }
+        session = createSession();
+        log.time = toInstant(55);
+        assertThatThrownBy(session::distributeEvents).hasMessageContaining("effect_id=w cannot be sent");
+        log.time = toInstant(56);
 
-    /** Expected failure: a VEN that ignores a cancelled id should get the event in its first distribution. */
-    @Test
-    @Tag("known-issue")
-    void sendsARestoredEventUnderItsCancelledIdFirst() {
-        assertThat(createSessionWithEffect("mill").distributeEvents())
+        assertThat(session.distributeEvents())
                 .extracting(Event::id, Event::cancelled)
                 .contains(tuple("a", true));
-
-        assertThat(createSession().distributeEvents())
-                .extracting(Event::id, Event::cancelled)
-                .containsExactly(tuple("mill", true), tuple("a", false));
+        assertThat(log.isDeclined("w")).isTrue();
+        assertThat(session.distributeEvents().stream()
+                        .filter(event -> !event.cancelled())
+                        .flatMap(event -> event.effects().stream()))
+                .extracting(CertifiedEffect::id)
+                .isEqualTo(isDecline ? List.of() : List.of("a", "b"));
     }
 
-    /** Expected failure: the VEN should be left with no event. */
     @Test
-    @Tag("known-issue")
-    void omitsAReplacementIdAfterFileIsLost() throws IOException {
+    void keepsAWithheldEffectThatTheVenHasWhileNothingElseChanges() {
+        log.addEffect("w", 1, 20, 300);
+        applyDistribution(new HashMap<>());
+        log.withheldEffects.put(log.effects.getLast(), "unknown home");
+        log.time = toInstant(70);
+
+        assertThatThrownBy(createSession()::distributeEvents).hasMessageContaining("effect_id=w cannot be sent");
+        assertThat(log.isDeclined("w")).isFalse();
+    }
+
+    @Test
+    void declinesARestoredEventThatTheVenIgnoresOnceItIsDue() {
+        recordOpt(session, "a", 0, true);
+        var _ = createSessionWithEffect("mill").distributeEvents();
+        session = createSession();
+        Set<Long> sentNumbers = new HashSet<>();
+        for (int attempt = 0; attempt < 5; attempt++) {
+            sentNumbers.add(advanceTime(VenSession.RESEND_INTERVAL)
+                    .distributeEvents()
+                    .getLast()
+                    .modificationNumber());
+        }
+        assertThat(sentNumbers).hasSize(5);
+        assertThat(log.isDeclined("a")).isFalse();
+        log.time = toInstant(60);
+
+        assertThat(session.distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("mill", true), tuple("a", true));
+        assertThat(log.isDeclined("a")).isTrue();
+    }
+
+    @Test
+    void cancelsARestoredEventThatWasAnsweredLateAfterFileIsLost() throws IOException {
         Map<String, Event> heldEvents = new HashMap<>();
         var _ = createSessionWithEffect("mill").distributeEvents();
         session = createSession();
         var _ = session.distributeEvents();
         advanceTime(VenSession.RESEND_INTERVAL);
         applyDistribution(heldEvents);
+        assertThat(heldEvents).hasSize(1);
         Files.delete(stateDirectory.resolve("pump.json"));
         log.declineEffect("a");
         session = createSession();
 
         applyDistribution(heldEvents);
 
-        assertThat(heldEvents).containsOnlyKeys("a~r");
+        assertThat(heldEvents).isEmpty();
     }
 
-    /** Expected failure: the effect should be declined when its window begins. */
     @Test
-    @Tag("known-issue")
-    void declinesAWithheldEffectOnlyWhenTheVenPolls() {
+    void declinesAWithheldEffectWithoutAPoll() {
         log.withheldEffects.put(
                 new CertifiedEffect("w", "new:round", 1, toInstant(20), toInstant(30), NOW, ""), "unknown home");
         var _ = session.distributeEvents();
         log.time = toInstant(25);
 
-        session.completePendingWork();
+        for (int second = 0; second < VenSession.MAX_IDLE_CALL_COUNT; second++) {
+            session.completePendingWork();
+        }
 
-        assertThat(log.responses).isEmpty();
-        var _ = session.pollEvents();
-        assertThat(log.isDeclined("w")).isTrue();
+        assertThat(log.responses).isEqualTo(Map.of("w", EFFECT_RESPONSE_DECLINED));
     }
 
     @Test
@@ -665,7 +713,25 @@ class VenSessionTest {
     }
 
     @Test
-    void raisesTheNumberAndThenReplacesTheIdWhenADeferredEffectJoinsAnEndedEvent() {
+    void sendsADeferredEffectThatExtendsAnEndedEventUnderANewIdAtOnce() throws IOException {
+        log.addEffect("deferred", 5, 110, 180);
+        log.deferredIds.add("deferred");
+        log.time = toInstant(131);
+        Map<String, Event> heldEvents = new HashMap<>();
+
+        applyDistribution(heldEvents);
+
+        assertThat(heldEvents).containsOnlyKeys("a~1");
+        Files.delete(stateDirectory.resolve("pump.json"));
+        log.declineEffect("deferred");
+        session = createSession();
+        applyDistribution(heldEvents);
+        assertThat(heldEvents).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void raisesTheNumberOfAnEndedEventThatIsExtendedAndDeclinesItWithoutAnAnswer(boolean isAnswered) {
         long lastNumber = advanceTime(VenSession.RESEND_INTERVAL)
                 .distributeEvents()
                 .getFirst()
@@ -674,15 +740,24 @@ class VenSessionTest {
         log.time = toInstant(130);
         assertThat(session.distributeEvents()).isEmpty();
         log.time = decisionTime;
-        log.addEffect("deferred", 5, 110, 180);
+        log.addEffect("b", 5, 110, 180);
         log.time = toInstant(131);
 
-        assertThat(session.distributeEvents().getFirst().modificationNumber()).isGreaterThan(lastNumber);
-        for (int repeat = 0; repeat < 3; repeat++) {
-            assertThat(advanceTime(VenSession.RESEND_INTERVAL).distributeEvents())
-                    .extracting(Event::id, Event::cancelled)
-                    .containsExactly(tuple("a", true), tuple("a~r", false));
+        for (int attempt = 0; attempt < RestoredIds.MAX_ATTEMPT_COUNT; attempt++) {
+            Event event =
+                    advanceTime(VenSession.RESEND_INTERVAL).distributeEvents().getFirst();
+            assertThat(event.cancelled()).isFalse();
+            assertThat(event.modificationNumber()).isGreaterThan(lastNumber);
+            lastNumber = event.modificationNumber();
         }
+        if (isAnswered) {
+            recordOpt(session, "a", lastNumber, true);
+        }
+
+        assertThat(advanceTime(VenSession.RESEND_INTERVAL).distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("a", !isAnswered));
+        assertThat(log.isDeclined("b")).isEqualTo(!isAnswered);
     }
 
     @Test
