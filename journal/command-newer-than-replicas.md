@@ -12,4 +12,6 @@ The error itself stays retryable, so that an agent outlives a proxy's fault. An 
 
 **Tests.** `DefiniteResultTest.distinguishesAReadThatNoReplicaImplements` and `OldReplicaErrorTest`.
 
-**Limit.** While a replica is down its release is unknown, so the command still times out with 75.
+**With one replica down,** the command still timed out with 75. A read that times out after at least half of the URLs answered `UNIMPLEMENTED` now ends in the
+same way. It waits for the timeout first, because the missing replica may be restarting on the new release.
+`SlowLinkTest.reportsAnUnimplementedReadWhileAnotherReplicaIsDown` shows it.

@@ -9,7 +9,7 @@ host, receipt keys come by default from the replica that is checked, and a remov
 statement of whom to trust. An installation's `ca.pem` has one organization's CAs; only a development cluster's has all.
 
 **Receipt keys.** `FederationFetch` asks every URL, and takes the first keys that two report. Falling back to one replica when the others
-are silent would keep a client with one reachable replica working, but also the forgery, so that client gets an unknown result. A client
+are silent would keep a client with one reachable replica working, but also the forgery, so a client with three or more URLs gets an unknown result. A client
 with one URL has no second source.
 
 **A removed replica's certificate** is still trusted. I considered three designs, and built none:
@@ -35,6 +35,21 @@ A model that tested this fix found two ways in which honest replicas give an unk
 with different addresses. This came from reading the code. The comparison now ignores addresses, at no cost.
 `ResponseValidationTest.takesKeysFromReplicasThatReportDifferentAddresses` fails without that.
 
-**Two URLs, one of them down.** On real replicas, an accepted pledge was reported as unknown after the timeout. This is open. Asking a
-third URL that the remaining replica names would let it name itself. Three URLs or `setFederation` avoid it.
-`TrustKnownIssueTest.reportsAnAcceptedPledgeAsUnknownIfOneOfTwoUrlsFails` is the expected failure.
+**Two URLs, one of them down.** On real replicas, an accepted pledge was reported as unknown after the timeout. Release 0.2.0
+served that client. Asking a third URL that the remaining replica names would let it name itself.
+
+Two URLs cannot tolerate both a crash and a lie: an honest replica beside a dead one looks the same as a lying one beside a dead one. The fault
+model promises the first. So if the second URL fails, or is silent for 5 s plus the failover timeout, the first one's keys are used provisionally. They
+never replace confirmed keys. Each use asks both URLs again in the background, and a disagreement discards them. The cost is that this client trusts one
+replica while the other is down, as one with one URL always does. The tests are `takesKeysFromOneOfTwoUrlsUntilTheOtherContradictsThem`,
+`takesKeysFromOneOfTwoUrlsBeforeTheTimeoutWhileTheOtherIsPaused` and `takesNoKeysFromOneOfThreeUrls`.
+
+## Why a client without a federation file cannot do better
+
+Nothing was built for these two, for the following reasons. The Python client and the command always have the file.
+
+- **Keys from one replica.** The client's settings are URLs, CA certificates and a token. No CA signs a receipt key, so a replica can invent a federation
+  and sign everything in it, and the client sees what it would see in an honest federation with those keys. New replicas could countersign the keys with their
+  TLS keys, but a liar would claim to run 0.2.0, which the client must accept. The only alternative is to refuse every client with one URL.
+- **Several organizations' CAs.** Those settings do not say which CA is the client's own. If another organization's server answers at its URLs, the client
+  sees what a client of that organization sees. The only alternative is to refuse a development cluster's `ca.pem`, which both releases accept.

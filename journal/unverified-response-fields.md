@@ -21,7 +21,7 @@ A later model went through every method of both clients.
 | Answer | Before | Now |
 | --- | --- | --- |
 | An acknowledgement's pledge | Unverified in Java; the server sends no receipt with it | Java reads the receipt, and checks the returned terms against it. Python returns no pledge. Both check the id |
-| A decline's pledge | Unverified | The id is checked. A decline must get through even if the home's keys are wrong, and nobody acts on its terms |
+| A decline's pledge | Unverified | As an acknowledgement's. A decline must get through even if the home's keys are wrong, so a failed check only removes the terms |
 | A withdrawn pledge | Verified in Python only | Verified in Java too, also on a stream |
 | A refusal with a receipt | Unverified in both | The receipt must refuse this pledge; Java also compares the code |
 | Pending pledges, open rounds, listings, feeds, resources, tokens | No receipt exists | Unchanged |
@@ -30,5 +30,6 @@ A receipt in the server's response would save the read, but earlier releases wou
 `ResponseValidationTest` and `test_results.py`. An acknowledgement costs the Java SDK one more linearizable read.
 
 A model that tested these fixes made Java also require `effect_response=DECLINED` in a decline's pledge, which needs no keys.
-`rejectsADeclineWhosePledgeIsNotDeclined` fails without that. The terms stay unverified for the reason in the table, and
-`TrustKnownIssueTest.returnsTheUnverifiedTermsOfADeclinedPledge` is the expected failure.
+`rejectsADeclineWhosePledgeIsNotDeclined` fails without that. The terms were still returned unverified, also for a home that the federation
+file lacks. They are now verified or absent: `returnsOnlyVerifiedTermsOfADeclinedPledge`. A decline costs one more read, after its write. The
+OpenADR adapter uses no terms, and skips that read.

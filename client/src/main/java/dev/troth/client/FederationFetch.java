@@ -14,11 +14,18 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** Asks every replica for the federation until two report the same keys, so that no single one can forge a receipt. */
+/**
+ * Asks every replica for the federation until two report the same keys, so that no single one can forge a receipt. Two
+ * URLs cannot tolerate both a crash and a forgery, so one response is enough while the other URL gives none.
+ */
 final class FederationFetch {
-    private final CompletableFuture<Federation> result = new CompletableFuture<>();
+    /** @param isProvisional the other of two URLs has not responded, and must be asked again */
+    record Result(Federation federation, boolean isProvisional) {}
+
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
     private final Set<Federation> reportedKeys = ConcurrentHashMap.newKeySet();
     private final int replicaCount;
+    private final CompletableFuture<Federation> firstResponse = new CompletableFuture<>();
     private final AtomicInteger completedCount = new AtomicInteger();
     private volatile String cause = "their responses differ";
 
@@ -26,7 +33,7 @@ final class FederationFetch {
         this.replicaCount = replicaCount;
     }
 
-    static CompletableFuture<Federation> fetchFederation(ReplicaPool pool, String token, Duration timeout) {
+    static CompletableFuture<Result> fetchFederation(ReplicaPool pool, String token, Duration timeout) {
         List<ReplicaChannel> channels = pool.listDistinctChannels();
         var fetch = new FederationFetch(channels.size());
         for (ReplicaChannel channel : channels) {
@@ -42,6 +49,9 @@ final class FederationFetch {
                     .whenComplete((_, failure) -> fetch.recordCompletion(failure));
             var _ = fetch.result.whenComplete((_, _) -> call.expire());
         }
+        Duration responseTimeout = SilenceCheck.NEW_CONNECTION_TIMEOUT.plus(pool.getFailoverTimeout());
+        var _ = fetch.firstResponse.thenRun(
+                () -> pool.getScheduler().runLater(fetch::acceptOnlyResponse, responseTimeout));
         return fetch.result;
     }
 
@@ -56,7 +66,14 @@ final class FederationFetch {
                     .forEach(member -> member.clearUrl().clearPeerAddress());
         }
         if (!reportedKeys.add(keys.build()) || replicaCount == 1) {
-            result.complete(federation);
+            result.complete(new Result(federation, false));
+        }
+        firstResponse.complete(federation);
+    }
+
+    private void acceptOnlyResponse() {
+        if (replicaCount == 2 && reportedKeys.size() == 1) {
+            var _ = firstResponse.thenAccept(federation -> result.complete(new Result(federation, true)));
         }
     }
 
@@ -65,6 +82,7 @@ final class FederationFetch {
             cause = CallErrors.describe(CallErrors.extractError(failure));
         }
         if (completedCount.incrementAndGet() == replicaCount) {
+            acceptOnlyResponse();
             result.completeExceptionally(ApiErrors.createException(
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
                     "without setFederation, " + Math.min(2, replicaCount)

@@ -27,6 +27,9 @@ final class HomeKeys {
     private final Source source;
     private final Function<Federation, ReceiptChecker> checkerFactory;
     private volatile ReceiptChecker checker;
+    /** Has keys that only one of two URLs has reported. They never replace those of {@link #checker}. */
+    private volatile @Nullable ReceiptChecker provisionalChecker;
+
     private @Nullable CompletableFuture<ReceiptChecker> lastFetch;
 
     /** {@code checker} has no keys unless {@code source} is FILE. {@code checkerFactory} takes fetched ones. */
@@ -51,31 +54,59 @@ final class HomeKeys {
                                 + ", so no receipt could be verified; the request was not sent");
     }
 
+    boolean isEnabled() {
+        return source != Source.NONE;
+    }
+
     boolean canVerify(String roundId) {
-        return source != Source.NONE && checkVerifiable(roundId) == null;
+        return isEnabled() && checkVerifiable(roundId) == null;
     }
 
     /** Runs {@code check}, at once if the keys of the round's home are known. The future fails if it throws. */
     CompletableFuture<Boolean> verify(
-            String roundId, Supplier<CompletableFuture<Federation>> fetchFederation, Consumer<ReceiptChecker> check) {
+            String roundId,
+            Supplier<CompletableFuture<FederationFetch.Result>> fetchFederation,
+            Consumer<ReceiptChecker> check) {
         if (source == Source.NONE) {
             return VERIFIED;
         }
-        ReceiptChecker current = checker;
-        var keys = source == Source.FILE || current.hasKeysForRound(roundId)
-                ? CompletableFuture.completedFuture(current)
-                : fetchKeys(fetchFederation);
-        return keys.thenApply(available -> {
+        return selectChecker(roundId, fetchFederation).thenApply(available -> {
             check.accept(available);
             return true;
         });
     }
 
+    private CompletableFuture<ReceiptChecker> selectChecker(
+            String roundId, Supplier<CompletableFuture<FederationFetch.Result>> fetchFederation) {
+        ReceiptChecker current = checker;
+        if (source == Source.FILE || current.hasKeysForRound(roundId)) {
+            return CompletableFuture.completedFuture(current);
+        }
+        ReceiptChecker provisional = provisionalChecker;
+        CompletableFuture<ReceiptChecker> fetch = fetchKeys(fetchFederation);
+        return provisional != null && provisional.hasKeysForRound(roundId)
+                ? CompletableFuture.completedFuture(provisional)
+                : fetch;
+    }
+
     private synchronized CompletableFuture<ReceiptChecker> fetchKeys(
-            Supplier<CompletableFuture<Federation>> fetchFederation) {
+            Supplier<CompletableFuture<FederationFetch.Result>> fetchFederation) {
         if (lastFetch == null || lastFetch.isDone()) {
-            lastFetch = fetchFederation.get().thenApply(federation -> checker = checkerFactory.apply(federation));
+            lastFetch = fetchFederation.get().thenApply(this::storeKeys).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    provisionalChecker = null;
+                }
+            });
         }
         return lastFetch;
+    }
+
+    private ReceiptChecker storeKeys(FederationFetch.Result result) {
+        ReceiptChecker fetched = checkerFactory.apply(result.federation());
+        if (!result.isProvisional()) {
+            checker = fetched;
+        }
+        provisionalChecker = result.isProvisional() ? fetched : null;
+        return fetched;
     }
 }

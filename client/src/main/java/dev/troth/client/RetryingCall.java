@@ -2,6 +2,7 @@ package dev.troth.client;
 
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,6 +53,7 @@ final class RetryingCall<Q, R> {
 
     // Attempts are sequential, so only the fields that the timeout reads need to be volatile.
     private final Set<ReplicaChannel> unusableReplicas = new HashSet<>();
+    private final Set<ReplicaChannel> unimplementedReplicas = ConcurrentHashMap.newKeySet();
     private int failureCount;
     private volatile boolean earlierCopyMayExecute;
     private volatile ReplicaChannel.@Nullable Call<Q, R> openCall;
@@ -138,6 +141,12 @@ final class RetryingCall<Q, R> {
         List<R> responses = provisionalResponses;
         if (responses != null) {
             result.complete(responses);
+        } else if (!policy.isWrite() && 2 * unimplementedReplicas.size() >= pool.getReplicaCount()) {
+            result.completeExceptionally(new UnimplementedMethodException(ApiErrors.create(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    unimplementedReplicas.size() + " of " + pool.getReplicaCount() + " replicas do not implement "
+                            + method.getFullMethodName() + ", and no other gave a result within timeout="
+                            + policy.timeout().toMillis() + " ms")));
         } else {
             fail(CallErrors.createTimeoutError(policy.timeout(), lastError));
         }
@@ -198,6 +207,9 @@ final class RetryingCall<Q, R> {
                 return;
             }
             boolean untrusted = CallErrors.isUntrustedServer(status);
+            if (status.getCode() == Status.Code.UNIMPLEMENTED) {
+                unimplementedReplicas.add(channel);
+            }
             if (untrusted || status.getCode() == Status.Code.UNIMPLEMENTED) {
                 unusableReplicas.add(channel);
             }

@@ -275,8 +275,8 @@ public final class TrothClient implements AutoCloseable {
     }
 
     /**
-     * An acknowledgement's response has no receipt, so this reads the pledge's and returns it verified. A decline never waits
-     * for that, nor does a response in a round whose home the federation file lacks: those return no receipt.
+     * The response has no receipt, so this reads the pledge's and returns it verified. A decline succeeds even if that fails,
+     * and so does a response in a round whose home the federation file lacks: those return neither terms nor a receipt.
      */
     public CompletableFuture<Pledge> respondToEffect(RespondToEffectRequest request) {
         return write(TrothGrpc.getRespondToEffectMethod(), request, FinalRefusals.NONE)
@@ -364,7 +364,7 @@ public final class TrothClient implements AutoCloseable {
                 request.getRoundId(), this::fetchKeys, checker -> checker.checkRefusal(request, refusal, receipt));
     }
 
-    private CompletableFuture<Federation> fetchKeys() {
+    private CompletableFuture<FederationFetch.Result> fetchKeys() {
         return FederationFetch.fetchFederation(pool, token, timeout);
     }
 
@@ -395,10 +395,18 @@ public final class TrothClient implements AutoCloseable {
                     "the decline of effect_id=" + request.getEffectId() + " returned effect_response="
                             + pledge.getEffectResponse()));
         }
-        if (isDecline || !homeKeys.canVerify(pledge.getRoundId())) {
+        if (!homeKeys.isEnabled()) {
             return CompletableFuture.completedFuture(
                     pledge.toBuilder().clearReceipt().build());
         }
+        Pledge unverified = pledge.toBuilder().clearReceipt().clearTerms().build();
+        if (!homeKeys.canVerify(pledge.getRoundId())) {
+            return CompletableFuture.completedFuture(unverified);
+        }
+        return isDecline ? addVerifiedReceipt(pledge).exceptionally(_ -> unverified) : addVerifiedReceipt(pledge);
+    }
+
+    private CompletableFuture<Pledge> addVerifiedReceipt(Pledge pledge) {
         String name = Identifiers.getName(pledge.getId());
         var query =
                 GetPledgeRequest.newBuilder().setRoundId(pledge.getRoundId()).setName(name);

@@ -55,7 +55,7 @@ public final class TrothClientBuilder {
 
     /**
      * Verifies receipts against these keys only, and refuses to send a pledge to a home that they lack. Default: the keys
-     * on which two of the client's URLs agree, or those of its only URL.
+     * on which two of the client's URLs agree. With one URL, or two of which one is down, they are that replica's.
      */
     public TrothClientBuilder setFederation(Federation federation) {
         this.federation = federation;

@@ -19,6 +19,8 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
+import dev.troth.protocol.ApiErrors;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -113,6 +115,88 @@ class ResponseValidationTest extends TwoReplicaFixture {
                     .isTrue();
         } finally {
             third.kill();
+        }
+    }
+
+    @Test
+    void takesKeysFromOneOfTwoUrlsUntilTheOtherContradictsThem() {
+        first.federationHandler = home::createFederation;
+        first.pledgeHandler = request -> certifyAcceptance(home, request);
+        second.federationHandler = ResponseValidationTest::throwFailure;
+        try (var verifying = newDefaultBuilder().build()) {
+            assertThat(await(verifying.submitPledge(createPledge(1))).hasReceipt())
+                    .isTrue();
+
+            second.federationHandler = Federation::getDefaultInstance;
+
+            assertThatThrownBy(() -> {
+                        while (!Thread.currentThread().isInterrupted()) {
+                            await(verifying.submitPledge(createPledge(1)));
+                        }
+                    })
+                    .isInstanceOf(UnknownResultException.class)
+                    .hasMessageContaining("their responses differ");
+        }
+    }
+
+    @Test
+    void takesKeysFromOneOfTwoUrlsBeforeTheTimeoutWhileTheOtherIsPaused() {
+        first.federationHandler = home::createFederation;
+        first.pledgeHandler = request -> certifyAcceptance(home, request);
+        second.paused = true;
+        try (var verifying = newDefaultBuilder()
+                .setFailoverTimeout(FAILOVER_TIMEOUT)
+                .setTimeout(Duration.ofHours(1))
+                .build()) {
+            assertThat(await(verifying.submitPledge(createPledge(1))).hasReceipt())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void takesNoKeysFromOneOfThreeUrls() throws Exception {
+        var third = new FakeReplica(identity);
+        first.federationHandler = home::createFederation;
+        first.pledgeHandler = request -> certifyAcceptance(home, request);
+        second.federationHandler = third.federationHandler = ResponseValidationTest::throwFailure;
+        try (var verifying = newDefaultBuilder()
+                .setUrls(List.of(first.getUrl(), second.getUrl(), third.getUrl()))
+                .build()) {
+            assertThatThrownBy(() -> await(verifying.submitPledge(createPledge(1))))
+                    .isInstanceOf(UnknownResultException.class)
+                    .hasMessageContainingAll("2 of the client's URLs", "the replica has failed");
+        } finally {
+            third.kill();
+        }
+    }
+
+    private static Federation throwFailure() {
+        throw ApiErrors.createException(ErrorCode.ERROR_CODE_INTERNAL, "the replica has failed");
+    }
+
+    @Test
+    void returnsOnlyVerifiedTermsOfADeclinedPledge() {
+        Pledge valid = certifyAcceptance(home, createPledge(1)).toBuilder()
+                .setEffectResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
+                .build();
+        first.pledgeHandler = _ -> valid;
+        var request = RespondToEffectRequest.newBuilder()
+                .setEffectId("org-01:p1")
+                .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
+                .build();
+        try (var verifying = newBuilder().setFederation(home.createFederation()).build();
+                var withoutKeys = newBuilder()
+                        .setFederation(Federation.getDefaultInstance())
+                        .build()) {
+            first.effectResponse = valid.toBuilder().clearReceipt().build();
+            assertThat(await(verifying.respondToEffect(request))).isEqualTo(valid);
+
+            first.effectResponse = valid.toBuilder()
+                    .setTerms(PledgeTerms.newBuilder().setKw(90_000))
+                    .build();
+
+            assertThat(List.of(await(verifying.respondToEffect(request)), await(withoutKeys.respondToEffect(request))))
+                    .containsOnly(valid.toBuilder().clearReceipt().clearTerms().build());
         }
     }
 

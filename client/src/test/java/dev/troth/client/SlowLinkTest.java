@@ -62,6 +62,19 @@ class SlowLinkTest {
         assertThat(readSlowPage(Status.UNAVAILABLE)).startsWith("no result within timeout=3000 ms; last error");
     }
 
+    @Test
+    void reportsAnUnimplementedReadWhileAnotherReplicaIsDown() {
+        first.pageStatus = Status.UNIMPLEMENTED;
+        second.pageStatus = Status.UNAVAILABLE;
+        try (var client = createClient(Duration.ofSeconds(2), Duration.ofSeconds(3))) {
+            assertThat(scheduler.<Throwable>awaitResult(client.listBlocks(ListBlocksRequest.getDefaultInstance())
+                            .handle((_, failure) -> failure)))
+                    .cause()
+                    .isInstanceOf(UnimplementedMethodException.class)
+                    .hasMessageStartingWith("1 of 2 replicas do not implement troth.v1.Troth/ListBlocks");
+        }
+    }
+
     /** Describes the result of a read with a timeout of 3 s, whose response arrives for 10 s. */
     private String readSlowPage(Status finalStatus) {
         first.pagePartCount = 10;

@@ -9,6 +9,7 @@ import dev.troth.client.TrothClient;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.protocol.json.JsonLayout;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,7 +48,14 @@ public final class RespondCommand extends ClientCommand {
                         })
                 .setReason(reason)
                 .build()));
-        print(pledge, out -> RoundText.printPledges(List.of(pledge), out));
+        print(pledge, out -> {
+            if (pledge.hasTerms()) {
+                RoundText.printPledges(List.of(pledge), out);
+            } else {
+                out.println(pledge.getId() + " is " + JsonLayout.formatEnum(pledge.getEffectResponse())
+                        + "; its terms are omitted, because its receipt could not be verified");
+            }
+        });
         return ExitStatus.SUCCESS;
     }
 }
