@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,6 +68,8 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
         private final Map<String, ResourceRow> rows = new LinkedHashMap<>();
         private final List<String> errors = new ArrayList<>();
         private final Set<String> otherOrganizationIds = new LinkedHashSet<>();
+        private final BitSet ungroupedColumns = new BitSet();
+        private final List<String> adjacentNumbers = new ArrayList<>();
         private int otherRowCount;
 
         RowParser(String fileName, String organizationId, @Nullable Character decimalMark) {
@@ -81,6 +84,9 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                 header = new SheetHeader(table.titles());
             } catch (IllegalArgumentException e) {
                 throw InputErrors.create(fileName + ": " + e.getMessage());
+            }
+            for (int index = 0; index <= header.getCapacityIndex(); index++) {
+                ungroupedColumns.set(index, table.isUngroupedColumn(index, header.countTitledColumns()));
             }
             for (int index = 0; index < table.rowsAboveHeader().size(); index++) {
                 if (looksLikeResource(header, table.rowsAboveHeader().get(index))) {
@@ -112,6 +118,10 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             }
             if (otherRowCount > 0) {
                 notes.add("skipped " + otherRowCount + " rows of " + String.join(", ", otherOrganizationIds));
+            }
+            if (!adjacentNumbers.isEmpty()) {
+                notes.add("read numbers such as " + InputErrors.quote(adjacentNumbers.getFirst())
+                        + " as two cells, because the file has no thousands separators");
             }
             return notes;
         }
@@ -185,22 +195,32 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             List<String> joined = new ArrayList<>(cells);
             String number = cells.get(index) + "," + joined.remove(index + 1);
             joined.set(index, number);
-            boolean hasSecondReading = index <= header.getCapacityIndex()
-                    && !SheetNumbers.listReadings(number, decimalMark).isEmpty()
-                    && mayBeOwnResource(header, joined)
-                    && SheetNumbers.listReadings(header.getCapacityCell(joined), decimalMark).stream()
+            if (index > header.getCapacityIndex() || !isValidRow(header, joined, number, decimalMark)) {
+                return;
+            }
+            // Without thousands separators, the comma can only be a decimal mark.
+            boolean isUngrouped = ungroupedColumns.get(index);
+            if (isUngrouped && (Objects.equals(decimalMark, '.') || !isValidRow(header, joined, number, ','))) {
+                adjacentNumbers.add(number);
+                return;
+            }
+            boolean isDecimalOnly =
+                    isUngrouped || SheetNumbers.listReadings(number, '.').isEmpty();
+            throw new IllegalArgumentException(InputErrors.quote(number)
+                    + " could be one number or two cells; quote the number or the cells, separate cells with ';',"
+                    + " or make the capacity the last column"
+                    + (decimalMark == null && isDecimalOnly
+                            ? "; if the file has no decimal comma, pass --decimal-mark '.'"
+                            : ""));
+        }
+
+        private boolean isValidRow(
+                SheetHeader header, List<String> cells, String joinedNumber, @Nullable Character mark) {
+            return !SheetNumbers.listReadings(joinedNumber, mark).isEmpty()
+                    && mayBeOwnResource(header, cells)
+                    && SheetNumbers.listReadings(header.getCapacityCell(cells), mark).stream()
                             .anyMatch(capacity ->
                                     capacity.scale() <= (header.has(Column.CAPACITY_MW) ? MW_TO_KW_DIGITS : 0));
-            if (hasSecondReading) {
-                throw new IllegalArgumentException(InputErrors.quote(number)
-                        + " could be one number or two cells; quote the number or the cells, separate cells with ';',"
-                        + " or make the capacity the last column"
-                        + (decimalMark == null
-                                        && SheetNumbers.listReadings(number, '.')
-                                                .isEmpty()
-                                ? "; if the file has no decimal comma, pass --decimal-mark '.'"
-                                : ""));
-            }
         }
 
         private boolean mayBeOwnResource(SheetHeader header, List<String> cells) {

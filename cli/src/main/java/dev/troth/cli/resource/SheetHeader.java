@@ -109,7 +109,7 @@ final class SheetHeader {
         }
     }
 
-    private int countTitledColumns() {
+    int countTitledColumns() {
         int count = titles.size();
         while (titles.get(count - 1).isEmpty()) {
             count--;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -20,6 +21,8 @@ record SheetTable(List<List<String>> rowsAboveHeader, List<String> titles, List<
     record Row(List<String> cells, List<Integer> digitCommaIndexes) {}
 
     private static final Pattern DIGITS_AROUND_COMMA = Pattern.compile("[0-9],[0-9]");
+    private static final Pattern UNGROUPED_NUMBER = Pattern.compile("[1-9][0-9]{3,}(\\.[0-9]+)?");
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("(0|[1-9][0-9]*)(\\.[0-9]+)?");
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
     static SheetTable parse(String fileName, String text) {
@@ -52,6 +55,33 @@ record SheetTable(List<List<String>> rowsAboveHeader, List<String> titles, List<
         }
         throw InputErrors.create(fileName + " has no header row with the columns name and capacity_kw (or"
                 + " capacity_mw), or has an unmatched quote above it; save the sheet as CSV in UTF-8");
+    }
+
+    /**
+     * Returns whether the file shows that no number of column {@code index} was split at a thousands separator: every row
+     * fills the last column, this column and the next hold only plain numbers, and this one has one of four or more digits.
+     */
+    boolean isUngroupedColumn(int index, int columnCount) {
+        List<List<String>> dataRows = rows.stream()
+                .map(Row::cells)
+                .filter(cells -> !cells.stream().allMatch(String::isEmpty) && !SheetHeader.isHeader(cells))
+                .toList();
+        return index + 1 < columnCount
+                && dataRows.stream()
+                        .allMatch(cells -> cells.size() >= columnCount
+                                && !cells.get(columnCount - 1).isEmpty()
+                                && cells.subList(index, index + 2).stream().allMatch(PLAIN_NUMBER.asMatchPredicate()))
+                && IntStream.range(index + 2, columnCount).noneMatch(later -> hasNumbersAndText(dataRows, later))
+                && dataRows.stream().map(cells -> cells.get(index)).anyMatch(UNGROUPED_NUMBER.asMatchPredicate());
+    }
+
+    /** A split number shifts the later cells of its row into other columns. */
+    private static boolean hasNumbersAndText(List<List<String>> dataRows, int index) {
+        return dataRows.stream()
+                        .map(cells -> PLAIN_NUMBER.matcher(cells.get(index)).matches())
+                        .distinct()
+                        .count()
+                > 1;
     }
 
     private static List<Row> createRows(List<CSVRecord> records, String text, char separator) {

@@ -10,7 +10,6 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,6 +136,13 @@ class ResourceSheetTest {
     @ValueSource(
             strings = {
                 "name,capacity_kw,notes\na,40,000",
+                "name,capacity_kw,energy_kwh\na,40,000\nb,1000,4000",
+                "name,capacity_kw,energy_kwh\na,40,500\nb,1000,4000\nc,2,050",
+                "name,capacity_kw,energy_kwh\na,40,500\nb,1000,4000\nc,7",
+                "name,capacity_kw,energy_kwh\na,40,500\nb,1000,4000\nc,\"1,000.0\",7",
+                "name,capacity_kw,energy_kwh,notes\na,40,500,900\nb,1000,4000,",
+                "name,capacity_kw,energy_kwh,notes\na,40,500,900\nb,1000,4000,new",
+                "name,capacity_kw,zone\na,40,500\nb,900,1234",
                 "name,capacity_kw,zone,notes\r\na,1,250,500\r\n",
                 "name,capacity_kw,notes\na,40,500.00",
                 "name,capacity_mw,zone\na,1,5\nb,2,north",
@@ -174,12 +180,21 @@ class ResourceSheetTest {
                 .hasMessageNotContaining("--decimal-mark");
     }
 
-    /** Expected failure: every row is complete, as a spreadsheet saves it. */
     @Test
-    @Tag("known-issue")
-    void refusesCompleteRowsWithANumberAfterTheCapacity() {
-        assertThatThrownBy(() -> parse("name,capacity_kw,energy_kwh\na,250,500\nb,1000,4000", '.'))
-                .hasMessageContainingAll("row 2", "one number or two cells");
+    void readsCompleteRowsWithANumberAfterTheCapacity() {
+        String text = "name,capacity_kw,energy_kwh\na,250,500\nb,1000,4000\n\n";
+
+        assertThat(parse(text, null).rows()).extracting(ResourceRow::capacityKw).containsExactly(250L, 1000L);
+        assertThat(parse(text, null).notes()).anyMatch(note -> note.contains("250,500"));
+        assertThat(parse(text, '.')).isEqualTo(parse(text, null));
+    }
+
+    @Test
+    void needsTheDecimalMarkForCompleteRowsInMw() {
+        String text = "name,capacity_mw,energy_mwh\na,250,500\nb,1000,4000";
+
+        assertThatThrownBy(() -> parse(text, null)).hasMessageContainingAll("row 2", "--decimal-mark '.'");
+        assertThat(parse(text, '.').rows()).extracting(ResourceRow::capacityKw).containsExactly(250_000L, 1_000_000L);
     }
 
     @Test
