@@ -15,15 +15,22 @@ that nothing is missing before the bundle's last event.
 The summary claims every event *before* the last block's height, and says that later declines and notices may be missing.
 `AuditCommandTest.claimsCompletenessOnlyBeforeTheLastBlock` checks it.
 
+`explain` said so only as text. Its JSON and CSV showed a pledge without a response, and no bound. They now have `complete_before`.
+`ExplanationAccuracyTest.statesOnlyWhatAPrefixOfTheLogProves` checks that for every prefix of every round's log in ten histories. It also checks that no prefix
+gives an `effect_state` that the owner's log contradicts, and found none.
+
 ## What remains
 
-A bundle that is cut at a block boundary after its settlement still verifies. It is byte for byte the file that an honest export wrote at
-that earlier time, so an offline verifier that rejects one rejects the other. Proving "no event up to height H" needs a certified head for
-every round in each header, which [audit.md](audit.md) rejected and which released logs lack. It was not attempted. An auditor who needs
-every decline exports the round from the home's archive, or runs `cross-check`.
+A bundle that is cut after its settlement still verifies. No format and no offline verifier can prevent that:
 
+1. Take two histories that are equal up to a time T, at which the round is settled and exported as the file F. In the first, nothing follows. In the second, a
+   decline reaches the home after T. A partition can delay one without bound, so that is possible for every T.
+2. F is an honest export of a settled round in the first history, so `verify` must accept it, years later too.
+3. F exists in the second history as well, with the same bytes, and lacks the decline. `verify` reads only F and the federation file, so it accepts it there.
+
+The argument holds for any content of F, so a certified head for every round in each header does not help. It would move the height that is proved, but
+the file's holder still chooses T. A certified "no more events" record escapes step 1, but the home would then have to drop a delayed decline, or wait
+for every participant. `verify` would also have to reject every bundle until the window ends, and every released one.
+
+So the tools state the bound. An auditor who needs every decline exports the round from the home's archive, or runs `cross-check`.
 `TruncatedBundleTest.verifiesASettledBundleWithoutItsLaterDeclineAndNotice` is the expected failure.
-
-A later model looked for a fix within rules version 3, and found none. A certified head in each header only proves completeness up to a
-height that the bundle's holder chooses, since the holder may keep the proof of an earlier export. A final "no more events" record would
-work, but only after the window, which can end months later, and `verify` must accept a settled bundle before that.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.troth.audit.bundle.BundleVerifier;
+import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.audit.explain.RoundExplainer;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
@@ -44,10 +45,7 @@ class ExplanationAccuracyTest {
     @ParameterizedTest
     @MethodSource("createHistories")
     void statesWhichEffectsWereIssued(ScriptedHistory history) throws Exception {
-        List<Event> events = history.getOrganizations().stream()
-                .flatMap(organization -> organization.getBlocks().stream())
-                .flatMap(block -> BlockEvents.fromArchive(block).list().stream())
-                .toList();
+        List<Event> events = listEvents(history);
         List<String> issuedIds = listPledgeIds(events, EscrowEvent::hasEffectIssued);
         List<String> lostIds = listPledgeIds(events, EscrowEvent::hasConditionLost);
         List<String> deferredIds =
@@ -71,6 +69,32 @@ class ExplanationAccuracyTest {
                             .isIn(expected, mayBeUnknown ? EFFECT_STATE_UNKNOWN : expected);
                     assertThat(pledge.getConditionLost()).isEqualTo(lostIds.contains(pledge.getId()));
                 }
+            }
+        }
+    }
+
+    /** A cut bundle holds a prefix of the round's log. */
+    @ParameterizedTest
+    @MethodSource("createHistories")
+    void statesOnlyWhatAPrefixOfTheLogProves(ScriptedHistory history) throws Exception {
+        List<Event> events = listEvents(history);
+        List<String> issuedIds = listPledgeIds(events, EscrowEvent::hasEffectIssued);
+        for (Event opened :
+                events.stream().filter(event -> event.getRound().hasOpened()).toList()) {
+            var log = BundleVerifier.verify(history.getFederation(), history.exportRound(opened.getActorId()))
+                    .events();
+            for (int length = 1; length <= log.size(); length++) {
+                RoundExplanation explanation =
+                        RoundExplainer.explain(new VerifiedRound(opened.getActorId(), log.subList(0, length), 0));
+
+                Event last = log.get(length - 1).event();
+                assertThat(explanation.getCompleteBeforeHeight()).isEqualTo(last.getHeight());
+                assertThat(explanation.getCompleteBeforeMillis()).isEqualTo(last.getTimeMillis());
+                assertThat(explanation.getPledgesList())
+                        .noneMatch(pledge -> pledge.getEffectState()
+                                == (issuedIds.contains(pledge.getId())
+                                        ? EFFECT_STATE_NOT_ISSUED
+                                        : EFFECT_STATE_ISSUED));
             }
         }
     }
@@ -136,6 +160,13 @@ class ExplanationAccuracyTest {
 
         assertThat(explainRound(history, "a:peak").getPledges(0).getReason())
                 .isEqualTo("it no longer fit within its resource's limits");
+    }
+
+    private static List<Event> listEvents(ScriptedHistory history) {
+        return history.getOrganizations().stream()
+                .flatMap(organization -> organization.getBlocks().stream())
+                .flatMap(block -> BlockEvents.fromArchive(block).list().stream())
+                .toList();
     }
 
     private static List<String> listPledgeIds(List<Event> events, Predicate<EscrowEvent> filter) {

@@ -37,7 +37,8 @@ public final class ExplanationCsv {
                 "applied_at",
                 "effect_response",
                 "effect_state",
-                "condition_lost");
+                "condition_lost",
+                "complete_before");
         for (PledgeExplanation pledge : explanation.getPledgesList()) {
             PledgeTerms terms = pledge.getTerms();
             printRow(
@@ -57,7 +58,8 @@ public final class ExplanationCsv {
                     formatTime(pledge.getAppliedAtMillis()),
                     formatEnum(pledge.getEffectResponse()),
                     formatEnum(pledge.getEffectState()),
-                    pledge.getConditionLost());
+                    pledge.getConditionLost(),
+                    formatTime(explanation.getCompleteBeforeMillis()));
         }
     }
 

@@ -5,6 +5,7 @@ import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.audit.bundle.VerifiedRound.CertifiedEvent;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.Applied;
+import dev.troth.proto.BlockHeader;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Event;
 import dev.troth.proto.OfferAnswered;
@@ -64,10 +65,13 @@ public final class RoundExplainer {
             }
         }
         explainer.offers.forEach(explainer.explanation::addPledges);
+        BlockHeader lastHeader = round.events().getLast().header();
         return explainer
                 .explanation
                 .setRoundId(round.roundId())
                 .setSettled(round.isSettled())
+                .setCompleteBeforeHeight(lastHeader.getHeight())
+                .setCompleteBeforeMillis(lastHeader.getTimeMillis())
                 .build();
     }
 

@@ -63,7 +63,8 @@ class RoundExplainerTest {
         assertThat(parseCsv(pledges)).hasSize(7).allMatch(CSVRecord::isConsistent);
         assertThat(parseCsv(pledges).get(5).toMap())
                 .containsEntry("condition", "{\"total_at_least_kw\":100}")
-                .containsEntry("disposition", "COMMITTED");
+                .containsEntry("disposition", "COMMITTED")
+                .containsEntry("complete_before", parseCsv(timeline).getLast().get("time"));
     }
 
     private static List<CSVRecord> parseCsv(CharSequence text) throws IOException {
