@@ -310,6 +310,8 @@ final class ClientEffectLog implements EffectLog {
                                 .build()));
             }
         }
+        List<String> undeclinedIds =
+                pledgesById.keySet().stream().filter(id -> !isDeclined(id)).toList();
         Supplier<Resource> resourceSupplier = Suppliers.memoize(this::readResource);
         pledgesById.forEach((id, response) -> {
             Pledge pledge = await(response);
@@ -321,7 +323,7 @@ final class ClientEffectLog implements EffectLog {
                 recordResponse(id, EffectResponse.EFFECT_RESPONSE_DECLINED, "the pledge's condition no longer holds");
             }
         });
-        return pledgesById.keySet().stream().anyMatch(this::isDeclined);
+        return undeclinedIds.stream().anyMatch(this::isDeclined);
     }
 
     /** Withholds an effect of another product. One whose product is in doubt is checked again at the next read. */
