@@ -10,6 +10,7 @@ import dev.troth.cli.bench.BenchCommand;
 import dev.troth.cli.cluster.ClusterCommand;
 import dev.troth.cli.cluster.NodeCommand;
 import dev.troth.cli.common.Durations;
+import dev.troth.cli.common.EmptyValues;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
 import dev.troth.cli.common.Text;
@@ -49,6 +50,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
@@ -116,7 +118,7 @@ public final class Main {
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setExecutionStrategy(parsed -> {
                     preloader.awaitCompletion();
-                    return new RunLast().execute(parsed);
+                    return executeParsed(parsed);
                 });
         int exitStatus = commandLine.execute(args);
         if (commandLine.getOut().checkError() && exitStatus == ExitStatus.SUCCESS) {
@@ -141,8 +143,14 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
+                .setExecutionStrategy(Main::executeParsed)
                 .setParameterExceptionHandler((error, _) -> reportUsageError(error))
                 .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command.getErr()));
+    }
+
+    private static int executeParsed(ParseResult parsed) {
+        EmptyValues.requireListItems(parsed);
+        return new RunLast().execute(parsed);
     }
 
     private static ReplicaAddress parseAddress(String text) {

@@ -3,6 +3,7 @@ package dev.troth.cli.resource;
 import static dev.troth.client.TrothClient.await;
 
 import dev.troth.cli.common.Assignment;
+import dev.troth.cli.common.EmptyValues;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Quantities;
 import dev.troth.cli.common.Text;
@@ -43,7 +44,11 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
     @Nullable
     Long capacityKw;
 
-    @Option(names = "--product", paramLabel = "NAME", description = "Default for a new resource: shed.")
+    @Option(
+            names = "--product",
+            paramLabel = "NAME",
+            converter = EmptyValues.NonEmptyNameConverter.class,
+            description = "Default for a new resource: shed.")
     @Nullable
     String product;
 

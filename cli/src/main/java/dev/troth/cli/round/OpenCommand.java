@@ -3,6 +3,7 @@ package dev.troth.cli.round;
 import static dev.troth.cli.common.Quantities.formatPower;
 import static dev.troth.client.TrothClient.await;
 
+import dev.troth.cli.common.EmptyValues;
 import dev.troth.cli.common.Quantities;
 import dev.troth.cli.common.TimeOptions;
 import dev.troth.client.TrothClient;
@@ -38,13 +39,21 @@ public final class OpenCommand extends RoundCommand {
             description = "The delivery window. END is a time or a duration: +10m/1h.")
     String window = "";
 
-    @Option(names = "--product", paramLabel = "NAME", description = "Default: shed.")
+    @Option(
+            names = "--product",
+            paramLabel = "NAME",
+            converter = EmptyValues.NonEmptyNameConverter.class,
+            description = "Default: shed.")
     String product = "";
 
     @Option(names = "--audience", paramLabel = "ID", split = ",", description = "Default: every organization.")
     List<String> audience = new ArrayList<>();
 
-    @Option(names = "--grace", paramLabel = "DURATION", description = "How long closing waits for a vote. Default: 3s.")
+    @Option(
+            names = "--grace",
+            paramLabel = "DURATION",
+            converter = EmptyValues.PositiveDurationConverter.class,
+            description = "How long closing waits for a vote. Default: 3s.")
     Duration grace = Duration.ZERO;
 
     @Option(names = "--decide-by", paramLabel = "TIME", description = "Abort the round if it is undecided then.")
