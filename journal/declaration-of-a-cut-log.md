@@ -18,8 +18,7 @@ in memory, so a second start saw a valid log.
 - The finding is stored in `raft/loss`. Such a replica refuses the declaration unless it has `--accept-data-loss`, which is logged.
 - An unwritable `membership_directory` stops the replica.
 
-One case cannot be told from a torn write: the last synced records are damaged, a power loss took their mark, and the archive does not have
-their blocks yet. Syncing the mark would double the syncs of every commit. The advice to declare therefore always names the risk.
+A power loss can take the sync mark. That case needed [a second sync](damaged-last-log-record.md).
 
 ## Tests
 

@@ -32,6 +32,7 @@ final class WriteAheadLog {
     private static final int MAX_SPARE_COUNT = 64;
 
     private final Disk disk;
+    private final SyncedEndFile syncedEnd;
     private final Deque<Segment> segments = new ConcurrentLinkedDeque<>();
     private final Deque<String> spareNames = new ArrayDeque<>();
     private final List<Long> discardedNumbers = new ArrayList<>();
@@ -41,12 +42,16 @@ final class WriteAheadLog {
     private boolean corrupt;
     private boolean hasInterruptedRewrite;
 
+    /** Whether {@link #syncedEnd} covers every record but votes, which a recovery replaces. */
+    private boolean endRecorded;
+
     /**
      * Passes the valid records to {@code reader}, in order. Call {@link #startSegment} before the first append. No file
      * changes until then, so the caller can first record that the log is corrupt.
      */
     WriteAheadLog(Disk disk, BiConsumer<RaftRecord, Segment.Location> reader) {
         this.disk = disk;
+        syncedEnd = new SyncedEndFile(disk);
         disk.listFiles().stream().filter(name -> name.endsWith(SPARE_SUFFIX)).forEach(spareNames::add);
         hasInterruptedRewrite = disk.listFiles().contains(REWRITE_FILE_NAME);
         boolean ended = false;
@@ -61,7 +66,8 @@ final class WriteAheadLog {
         if (!segments.isEmpty()) {
             lastRestoredNumber = segments.getLast().getNumber();
             try (DiskFile device = disk.openUncached(getSegmentName(lastRestoredNumber))) {
-                corrupt |= segments.getLast().hasCorruptTail(device);
+                corrupt |= syncedEnd.isAfter(segments.getLast())
+                        || segments.getLast().hasCorruptTail(device);
             }
         }
     }
@@ -130,6 +136,7 @@ final class WriteAheadLog {
             buffer = ByteBuffer.allocateDirect(Math.max(size, buffer.capacity() + buffer.capacity() / 2));
         }
         synced = false;
+        endRecorded &= record.hasVote() || record.hasPreviousSegmentLength();
         return segment.append(record, buffer);
     }
 
@@ -142,11 +149,18 @@ final class WriteAheadLog {
         synced = true;
     }
 
-    /** Syncs, and then appends a sync mark: an empty record that lets the next start tell corruption from a torn write. */
+    /**
+     * Syncs, and then stores two proofs of that, with which the next start tells corruption from a torn write: the durable
+     * {@link SyncedEndFile}, and a sync mark, which is an empty, unsynced record.
+     */
     void syncAndMark() {
         sync();
+        if (!endRecorded) {
+            syncedEnd.recordEnd(segments.getLast());
+        }
         append(RaftRecord.newBuilder());
         synced = true;
+        endRecorded = true;
     }
 
     /** Retires the oldest sealed segments, as long as they are {@code obsolete}. */

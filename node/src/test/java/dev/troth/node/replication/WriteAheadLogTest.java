@@ -73,7 +73,9 @@ class WriteAheadLogTest {
 
         assertThat(open().isCorrupt()).isFalse();
         assertThat(restoredIndexes).containsExactly(4L, 5L);
-        assertThat(new LocalDisk(directory).listFiles()).hasSize(2);
+        assertThat(new LocalDisk(directory).listFiles())
+                .containsExactly(
+                        WriteAheadLog.getSegmentName(2), WriteAheadLog.getSegmentName(3), SyncedEndFile.FILE_NAME);
     }
 
     @Test
@@ -120,7 +122,8 @@ class WriteAheadLogTest {
         appendSegment(open(), 3);
         assertThat(open().isCorrupt()).isFalse();
         assertThat(restoredIndexes).containsExactly(1L, 2L, 3L);
-        assertThat(new LocalDisk(directory).listFiles()).allMatch(name -> name.endsWith(".log"));
+        assertThat(new LocalDisk(directory).listFiles())
+                .allMatch(name -> name.endsWith(".log") || name.equals(SyncedEndFile.FILE_NAME));
     }
 
     @Test
@@ -153,6 +156,35 @@ class WriteAheadLogTest {
             assertThat(open().isCorrupt()).as("position=%d", position).isEqualTo(position < syncedLength);
             flipBit(1, position);
         }
+    }
+
+    @Test
+    void reportsTheLossOfAnySyncedSuffixWithItsSyncMark() throws IOException {
+        WriteAheadLog log = open();
+        appendSegment(log, 1);
+        appendSegment(log, 2, 3);
+        long syncedLength = log.getSegmentLength();
+        log.syncAndMark();
+        byte[] bytes = Files.readAllBytes(getSegmentPath(2));
+
+        for (int length = 0; length <= bytes.length; length++) {
+            Files.write(getSegmentPath(2), Arrays.copyOf(bytes, length));
+            assertThat(open().isCorrupt()).as("length=%d", length).isEqualTo(length < syncedLength);
+        }
+    }
+
+    @Test
+    void ignoresATornRecordOfTheSyncedEnd() throws IOException {
+        WriteAheadLog log = open();
+        appendSegment(log, 1);
+        log.syncAndMark();
+        Path path = directory.resolve(SyncedEndFile.FILE_NAME);
+        byte[] bytes = Files.readAllBytes(path);
+        bytes[0] ^= 1;
+        Files.write(path, bytes);
+
+        assertThat(open().isCorrupt()).isFalse();
+        assertThat(restoredIndexes).containsExactly(1L);
     }
 
     @Test

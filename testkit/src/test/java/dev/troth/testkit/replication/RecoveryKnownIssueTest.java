@@ -42,16 +42,16 @@ class RecoveryKnownIssueTest {
         assertThat(hasForked()).isEqualTo(isDiskOld);
     }
 
-    @Tag("known-issue")
+    /** Both copies of a committed block are destroyed. */
     @Test
-    void countsALogWithADamagedLastRecordAsKeptBesideASecondLostDisk() {
+    void countsALogWithADamagedLastRecordAsLostBesideASecondLostDisk() {
         damageLastSyncedRecord();
         leader.eraseDisk();
         leader.start();
-        group.getSimulation().runFor(ofSeconds(5));
 
-        // Expected failure: both copies of the block are destroyed, so the group should wait for an operator.
-        assertThat(hasForked()).isTrue();
+        group.assertNotCommitting();
+        assertThat(restarted.getStatus().waitReason())
+                .contains(leader.getId(), restarted.getId(), "have lost their disks");
     }
 
     /** The control of the previous test. */
