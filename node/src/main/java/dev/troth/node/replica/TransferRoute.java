@@ -54,6 +54,7 @@ final class TransferRoute {
 
     void onResponse(int responseBytes, long elapsedNanos) {
         consecutiveTimeoutCount = 0;
+        boolean hasRoundTrip = roundTripNanos < MAX_ROUND_TRIP_NANOS;
         roundTripNanos = Math.min(roundTripNanos, elapsedNanos);
         timeoutNanos = Math.clamp(TIMEOUT_FACTOR * elapsedNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
         // The link is idle for one round trip between responses, so a response lasts at least as long.
@@ -62,7 +63,9 @@ final class TransferRoute {
         if (transferNanos > 3 * targetNanos) {
             maxBytes = Math.max(maxBytes / 2, MIN_RESPONSE_BYTES);
         } else if (transferNanos < targetNanos) {
-            maxBytes = Math.clamp(2L * responseBytes, maxBytes, BlockTransferServer.MAX_READ_BYTES);
+            // Each step takes a round trip, and a delayed frame cancels one.
+            long growthFactor = hasRoundTrip && 4 * transferNanos < targetNanos ? 4 : 2;
+            maxBytes = Math.clamp(growthFactor * responseBytes, maxBytes, BlockTransferServer.MAX_READ_BYTES);
         }
     }
 
