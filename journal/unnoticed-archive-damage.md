@@ -29,9 +29,12 @@ the case is rare in random schedules, and only the scripted test shows the fix.
 That was not benchmarked.
 
 **The limit of 1 GiB.** The copies first stopped at that size, so that a dead member would not fill the disks. That left the original fault for every
-later block, even beside terabytes of free space. They now continue while the volume has 4 GiB free. Below that, the oldest file is deleted, with a
-warning, until they take 1 GiB or the space is back. Stopping writes instead was rejected: one crashed replica would then stop the organization.
-`SpareBlockCopierTest.keepsMoreThanOneGibibyteOfCopiesUntilTheVolumeIsAlmostFull` covers both sides. A disk fills up to twice as fast while a member is down.
+later block, even beside terabytes of free space. They then continued while the volume had 4 GiB free, and below that the oldest were deleted,
+which again left the fault.
 
-**What remains.** If the volume has no space for a second copy, or the archive directory and the copies are lost together, two of three disks have lost a block that the
+No copy is deleted for space now. Below 4 GiB the replica warns once a minute, and a full disk halts it, as it always has. Refusing writes below 4 GiB was
+rejected (reasoning): it stops the organization earlier, and the removal of the dead member is itself a write. The cost is that a disk fills up to twice as fast
+while a member is down, to its end. `SpareBlockCopierTest.keepsAndAddsCopiesOfMissedBlocksHoweverLittleSpaceIsFree` fails without this.
+
+**What remains.** If the archive directory and the copies are lost together, two of three disks have lost a block that the
 third never had. No design that serves with a bare majority survives the loss of both disks.

@@ -115,7 +115,7 @@ public final class SpareBlocks {
     }
 
     /** Requires that a file exists. */
-    public void discardOldestFile() {
+    private void discardOldestFile() {
         disk.delete(getSegment(fileSizes.firstKey()).getLogName());
         fileSizes.pollFirstEntry();
         if (fileSizes.isEmpty()) {

@@ -34,11 +34,10 @@ final class SpareBlockCopier {
     private static final int MAX_STEP_BLOCK_COUNT = 1024;
     private static final long MAX_STEP_BYTES = 4 << 20;
 
-    /** The copies may take this much however little space is free. */
-    private static final long GUARANTEED_SIZE_BYTES = 1 << 30;
+    /** Below this, a warning precedes the halt for a full disk. A copy is never deleted to free space. */
+    private static final long LOW_SPACE_BYTES = 4L << 30;
 
-    /** Further copies are deleted to keep this much free, so that a member that stays down does not fill the others' disks. */
-    private static final long RESERVED_BYTES = 4L << 30;
+    private static final int WARNING_INTERVAL_TICK_COUNT = 240;
 
     private record Sample(long certifiedHeight, long minMemberHeight) {}
 
@@ -52,6 +51,7 @@ final class SpareBlockCopier {
 
     private SpareBlocks spares;
     private boolean directoryMissing;
+    private long tickCount;
 
     /** The blocks up to this height are copied, or need no copy. */
     private long coveredHeight;
@@ -126,22 +126,19 @@ final class SpareBlockCopier {
 
         if (repair.findFirstDamagedHeight() == null) {
             spares.discardUntil(Math.min(oldest.minMemberHeight(), latest.minMemberHeight()));
-            if (isOverQuota()) {
-                LOGGER.warn(
-                        "Deleting spare copies of blocks that a member still lacks: usable_bytes={}",
-                        spares.getUsableBytes());
-                spares.discardOldestFile();
-            }
         } else {
             repair.repairFromSpares(spares, MAX_STEP_BYTES);
         }
-        if (!isOverQuota()) {
-            copyBlocks((members.stream().allMatch(MemberStatus::getReporting) ? oldest : latest).certifiedHeight());
+        copyBlocks((members.stream().allMatch(MemberStatus::getReporting) ? oldest : latest).certifiedHeight());
+        if (tickCount++ % WARNING_INTERVAL_TICK_COUNT == 0
+                && spares.getSizeBytes() > 0
+                && spares.getUsableBytes() < LOW_SPACE_BYTES) {
+            LOGGER.warn(
+                    "The disk is almost full, and holds copies of blocks that a member lacks; start or replace that member, or add space:"
+                            + " spare_bytes={} usable_bytes={}",
+                    spares.getSizeBytes(),
+                    spares.getUsableBytes());
         }
-    }
-
-    private boolean isOverQuota() {
-        return spares.getSizeBytes() > GUARANTEED_SIZE_BYTES && spares.getUsableBytes() < RESERVED_BYTES;
     }
 
     private void copyBlocks(long lastHeight) {

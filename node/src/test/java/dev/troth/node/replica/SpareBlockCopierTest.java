@@ -21,9 +21,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpareBlockCopierTest {
     private static final MemberStatus SILENT_MEMBER =
@@ -81,8 +82,10 @@ class SpareBlockCopierTest {
         assertThatThrownBy(copier::onTick).isInstanceOf(UncheckedIOException.class);
     }
 
-    @Test
-    void keepsMoreThanOneGibibyteOfCopiesUntilTheVolumeIsAlmostFull() throws IOException {
+    /** The silent member lacks every block from height 2. */
+    @ParameterizedTest
+    @ValueSource(longs = {100L << 30, 3L << 30, 1 << 20})
+    void keepsAndAddsCopiesOfMissedBlocksHoweverLittleSpaceIsFree(long remainingBytes) throws IOException {
         certifiedHeight = 19_999;
         for (int tickCount = 0; tickCount < 20; tickCount++) {
             copier.onTick();
@@ -93,44 +96,14 @@ class SpareBlockCopierTest {
             file.setLength(2L << 30);
         }
         certifiedHeight = 20_000;
+        usableBytes = remainingBytes;
         restartCopier();
         copier.onTick();
 
-        assertThat(new SpareBlocks(openDisk()).readBlocks(height -> height == 20_000, Long.MAX_VALUE))
-                .hasSize(1);
-        assertThat(oldestFile).exists();
-
-        usableBytes = 3L << 30;
-        copier.onTick();
-        copier.onTick();
-
-        assertThat(oldestFile).doesNotExist();
-        assertThat(new SpareBlocks(openDisk()).readBlocks(height -> height == 20_000, Long.MAX_VALUE))
-                .hasSize(1);
-    }
-
-    /** Passes while the fault exists: the silent member lacks block 2, which then has only the two archived copies. */
-    @Test
-    @Tag("known-issue")
-    void deletesTheCopyOfAMissedBlockOnAnAlmostFullVolume() throws IOException {
-        certifiedHeight = 19_999;
-        for (int tickCount = 0; tickCount < 20; tickCount++) {
-            copier.onTick();
-        }
-        assertThat(new SpareBlocks(openDisk()).readBlocks(height -> height == 2, Long.MAX_VALUE))
-                .hasSize(1);
-        Path oldestFile = spareDirectory.resolve(openDisk().listFiles().getFirst());
-        try (var file = new RandomAccessFile(oldestFile.toFile(), "rw")) {
-            file.setLength(2L << 30);
-        }
-        usableBytes = 3L << 30;
-
-        restartCopier();
-        copier.onTick();
-
-        assertThat(oldestFile).doesNotExist();
-        assertThat(new SpareBlocks(openDisk()).readBlocks(height -> height == 2, Long.MAX_VALUE))
-                .isEmpty();
+        assertThat(new SpareBlocks(openDisk())
+                        .readBlocks(height -> height == 2 || height == 20_000, Long.MAX_VALUE)
+                        .values())
+                .containsExactly(createBlock(2), createBlock(20_000));
     }
 
     private Disk openDisk() {
