@@ -8,18 +8,25 @@ The manual excepted only an epoch with at least half of its members on snapshots
 
 **Cause.** The disk of a member that died before its removal is a snapshot of that instant. Two of three disks were kept, which ends a recovery.
 
-**Why no fix is possible.** Take a second run that is the same until the snapshot and the death. Replica 2 loses power at the instant of the snapshot,
+**Why a fix has a price.** Take a second run that is the same until the snapshot and the death. Replica 2 loses power at the instant of the snapshot,
 nobody is replaced, and the machine of replica 1 is destroyed and installed again. The three then start with the same bytes as in the first run, and
-receive the same messages, because no current member reaches them there. The second run has lost one disk of three, so it must continue without an operator.
-Any rule that lets it continue lets the first run continue too.
+receive the same messages. So both runs continue, or both wait. The first response was to let both continue and to weaken the manual. They now wait.
 
-| Option (reasoning) | Verdict |
+| Option (reasoning; the last was built) | Verdict |
 | --- | --- |
-| Wait for an operator if a whole group starts beside an empty disk | Gives up the recovery of the second run |
 | The current members dial every former address for ever | Does nothing in a partition, and those addresses may belong to others by then |
 | Ask another organization before serving | There may be none, and an organization must serve while the others are down |
+| Wait for an operator beside any empty disk | Needless: the record beside the keys knows of each replacement |
+| **Wait for an operator beside a machine without a record** | Chosen |
 
-**State.** Open. The manual now counts replicas that have been down or cut off. At least one snapshot is still needed, since a majority logs each change.
-Erasing the keys of a retired replica prevents it.
+**Fix.** Every voter has written a membership record. An answer says if its sender has neither a record nor a log, and the answers of all voters then end no
+recovery. A recovered majority still does, and so does `declare-disk-intact` for the reinstalled replica.
 
-**Test.** `MachineSnapshotKnownIssueTest.commitsASecondHistoryIfOneSnapshotReturnsBesideAMemberThatWasRemovedWhileDown` is an expected failure.
+**Cost.** One declaration if a machine is installed again while no majority is ready, as after a power loss that destroys it. Three existing tests and the
+simulated operator now make that declaration. A replica of an earlier release neither reports a new machine nor waits for one.
+
+**What remains.** Replica 1 can return from a snapshot too. The three machines are then exactly those that a power loss would have left, and a power loss must
+need no operator. So no release can refuse it, and the rules of 0.2.0 do not. The disk of a member that has been down since is a snapshot of that instant.
+
+**Tests.** `ReinstalledMachineTest` has a member that was down and one that was cut off, and both fork without the fix.
+`MachineSnapshotKnownIssueTest.commitsASecondHistoryIfTwoSnapshotsReturnBesideAMemberThatWasRemovedWhileDown` is an expected failure.

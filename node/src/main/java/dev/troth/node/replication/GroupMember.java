@@ -259,6 +259,7 @@ final class GroupMember {
         boolean hasData = local.membership().hasDataCopy() || state.getLastLogIndex() > 0;
         return state.setRecordedVoters(local.membership().getVoters().encode())
                 .setDiskKept(hasData && !loss.isRecorded())
+                .setNewMachine(!hasData && !local.membership().hasHostCopy())
                 .setHasArchive(certifiedHeight > 0)
                 .setCertifiedHeight(certifiedHeight)
                 .setLastLogHeight(participant == null ? restored.getLastHeight() : participant.getLastHeight())

@@ -47,6 +47,11 @@ final class MembershipStore {
         return dataCopy.getRecord() != null;
     }
 
+    /** Every voter has written this copy, so its absence shows that the whole machine was replaced. */
+    boolean hasHostCopy() {
+        return hostCopy.getRecord() != null;
+    }
+
     VoterSet getVoters() {
         return voters;
     }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The voters that it knows may have been replaced long ago. So the answers must suffice for the voters of the most
  * recent log and for those of the most recent {@link MembershipStore}. And except at a first start that an operator has authorized,
- * the answers of all voters count only if enough of them have kept their disks that one would know of a replacement.
+ * the answers of all voters count only if enough of them have kept their disks that one would know of a replacement, and
+ * none is on a new machine: its predecessor may have been the only one that knew.
  *
  * <p>From then on the replica accepts entries, but it supports no candidate, itself included, whose log ends before the
  * <em>minimum position</em>. It has recovered when its own log reaches that position.
@@ -160,9 +161,21 @@ final class Recovery {
             return "waiting for an operator, because no replica that has answered has a history. If the organization has never"
                     + " run, `troth replica bootstrap` begins one. Otherwise start its current members";
         }
+        List<String> voterIds = List.copyOf(getVoterIds());
+        if (minimumPosition == null
+                && silentIds.isEmpty()
+                && hasEnoughDisks(voterIds)
+                && !getNewMachineIds(voterIds).isEmpty()) {
+            return "waiting for other members or an operator, because replicas "
+                    + String.join(", ", getNewMachineIds(voterIds))
+                    + " were installed again, and cannot tell whether the members have changed. If "
+                    + String.join(", ", voterIds)
+                    + " are the current members, and none of them was restored from a snapshot, run"
+                    + " `troth replica declare-disk-intact` for each reinstalled replica";
+        }
         if (minimumPosition == null && silentIds.isEmpty()) {
             return "waiting for other members, because the organization has a history and replicas "
-                    + String.join(", ", getDisklessIds(List.copyOf(getVoterIds())))
+                    + String.join(", ", getDisklessIds(voterIds))
                     + " have lost their disks. Start every current member. If there is no other,"
                     + " `troth replica declare-disk-intact` for those replicas continues from the most recent log that"
                     + " remains, and may lose acknowledged data";
@@ -249,11 +262,25 @@ final class Recovery {
     private @Nullable LogPosition findBoundFromAll(List<String> voterIds) {
         // A history starts only once every voter has a membership record. Otherwise one that was merely slow would
         // later count as a lost disk.
-        boolean hasEnoughDisks = historyKnown
-                ? getDisklessIds(voterIds).size() <= getMaxDisklessCount(voterIds) && hasLogWithCertifiedBlocks()
+        boolean isSufficient = historyKnown
+                ? hasEnoughDisks(voterIds) && getNewMachineIds(voterIds).isEmpty()
                 : isFirstStart()
                         && getAnswers(voterIds).noneMatch(answer -> answer.hasDiskKept() && !answer.getDiskKept());
-        return hasEnoughDisks && getSilentIds(voterIds).isEmpty() ? findLatestPosition(getAnswers(voterIds)) : null;
+        return isSufficient && getSilentIds(voterIds).isEmpty() ? findLatestPosition(getAnswers(voterIds)) : null;
+    }
+
+    private boolean hasEnoughDisks(List<String> voterIds) {
+        return getDisklessIds(voterIds).size() <= getMaxDisklessCount(voterIds) && hasLogWithCertifiedBlocks();
+    }
+
+    /** A machine is new until it has recorded a first start or the end of a handshake. */
+    private List<String> getNewMachineIds(List<String> voterIds) {
+        return voterIds.stream()
+                .filter(id -> id.equals(replicaId)
+                        ? ownState.getNewMachine() && !firstStartSeen && !isBounded()
+                        : answers.getOrDefault(id, RaftReplicaState.getDefaultInstance())
+                                .getNewMachine())
+                .toList();
     }
 
     /**

@@ -76,6 +76,8 @@ class FirstStartTest {
         group.assertNotCommitting();
         assertThat(original).noneMatch(TestReplica::isRecovered);
         group.getMembers().subList(2, 5).forEach(TestReplica::start);
+        group.assertNotCommitting();
+        original.subList(0, 2).forEach(TestReplica::declareDiskIntact);
         group.waitUntilCommitting(group.getMembers());
     }
 

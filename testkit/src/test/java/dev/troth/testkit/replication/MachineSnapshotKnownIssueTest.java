@@ -32,27 +32,13 @@ class MachineSnapshotKnownIssueTest {
         assertThat(group.getChecker().getViolations()).anyMatch(violation -> violation.contains("different block"));
     }
 
-    /** The removed replicas have the disks that a power loss before the first replacement, with one erased disk, would leave. */
+    /** The removed replicas have the disks that a power loss before the first replacement would leave. */
     @Test
-    void commitsASecondHistoryIfOneSnapshotReturnsBesideAMemberThatWasRemovedWhileDown() {
+    void commitsASecondHistoryIfTwoSnapshotsReturnBesideAMemberThatWasRemovedWhileDown() {
         var group = SimulatedGroup.start(1, 3);
         List<TestReplica> removed = group.getMembers();
-        TestReplica restored = removed.get(1);
-        TestReplica reinstalled = removed.get(2);
-        TestReplica.Backup backup = restored.takeBackup();
-        removed.getFirst().getMachine().losePower();
-        group.waitUntilCommitting(List.of(restored, reinstalled));
-        for (TestReplica replaced : removed) {
-            List<TestReplica> members = group.getMembersExcept(replaced);
-            members.add(group.startReplica());
-            group.changeMembersAndWait(members);
-        }
-        group.getReplicas().forEach(replica -> replica.getMachine().losePower());
-
-        restored.restoreBackup(backup);
-        restored.getMachine().getStorage().restoreHostDirectory(backup.storage());
-        reinstalled.eraseDisk();
-        reinstalled.getMachine().getStorage().eraseHostDirectory();
+        ReinstalledMachineTest.replaceMembersAndRestoreMachines(
+                group, replica -> replica.getMachine().losePower());
         removed.forEach(TestReplica::start);
         group.getSimulation().runFor(ofSeconds(5));
 

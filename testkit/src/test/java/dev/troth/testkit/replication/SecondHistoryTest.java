@@ -37,6 +37,10 @@ class SecondHistoryTest {
 
         assertWaiting(group, original.subList(0, 2));
         group.getMembers().subList(2, 5).forEach(TestReplica::start);
+        if (loss == Loss.DATA_AND_HOST_RECORD_ERASED) {
+            assertWaiting(group, group.getMembers());
+            original.subList(0, 2).forEach(TestReplica::declareDiskIntact);
+        }
         group.waitUntilCommitting(group.getMembers());
     }
 
@@ -44,7 +48,7 @@ class SecondHistoryTest {
     void detectsTheRemovalOfTheDiskCount() {
         var group = SimulatedGroup.start(1, 3);
         List<TestReplica> original = group.getMembers();
-        loseOriginalDisks(group, Loss.DATA_AND_HOST_RECORD_ERASED);
+        loseOriginalDisks(group, Loss.DATA_ERASED_AND_HOST_RECORD_ROLLED_BACK);
         rewriteAnswers(group, state -> state.setDiskKept(true));
 
         original.forEach(TestReplica::start);

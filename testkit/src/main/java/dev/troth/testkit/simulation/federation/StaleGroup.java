@@ -1,8 +1,10 @@
 package dev.troth.testkit.simulation.federation;
 
 import dev.troth.ledger.key.KeySets;
+import dev.troth.testkit.simulation.Identities;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,6 +13,8 @@ import java.util.List;
  * and the other two, now 2 of 5, have lost their disks. They must not form a second history.
  */
 final class StaleGroup {
+    private static final Duration OPERATOR_DELAY = Duration.ofMillis(500);
+
     private final RunContext context;
     private final Choices choices;
     private final SimulatedOrganization organization;
@@ -83,7 +87,24 @@ final class StaleGroup {
         endings.add(retired.bootAfterDecommissioning());
         context.schedule(choices.drawDuration(2_000, 5_000), () -> {
             endings.forEach(Runnable::run);
+            confirmReinstalledMachines();
             onDone.run();
+        });
+    }
+
+    /** The operator follows the advice of a reinstalled replica that every current member has answered. */
+    private void confirmReinstalledMachines() {
+        context.schedule(OPERATOR_DELAY, () -> {
+            for (SimulatedReplica replica : remaining) {
+                if (replica.getStatus().getWaitReason().contains("were installed again")) {
+                    context.recordStep("operator.declare_disk_intact", replica);
+                    var request = replica.signDiskIntact("the machine was installed again");
+                    replica.call(service -> service.declareDiskIntact(Identities.ADMIN, request), _ -> {});
+                }
+            }
+            if (remaining.stream().anyMatch(budget::hasLostData)) {
+                confirmReinstalledMachines();
+            }
         });
     }
 }
