@@ -8,16 +8,25 @@ Replicas 1 and 2, a majority of both key sets, served nothing until an operator 
 **Cause.** The voters change one at a time, so they were {1, 2, 3, 4}. The entry that added replica 4 needed 3 of those 4, and replica 3 could be
 removed only after it. The restarted replica 4 needed answers from three others.
 
-| Option (reasoning; the last was built and undone) | Verdict |
+| Option (reasoning; the last two were built) | Verdict |
 | --- | --- |
 | Accept 2 answers in a group of 4 | Weakens the recovery handshake |
 | Remove first, and pass through 2 voters | A lost disk in that state is half of the group |
-| Let the new replica catch up as a learner | Shortens the window to a round trip, and does not close it |
+| Revert an addition that does not commit | Two uncommitted changes in one log, which MicroRaft and the earlier releases cannot follow |
+| **Let the new replica catch up as a learner** | Chosen. It changes no quorum, and shortens the window to a few round trips |
 | Commit the addition on a majority of the previous voters | Ended the wait, but [could lose a committed block](early-voter-commit-loses-a-block.md) |
 
 **The attempt that failed.** The leader committed the addition on {1, 2}, and removed the dead member at its next tick, so the replacement was never needed.
 The argument for it covered elections: a majority of the previous voters meets every majority of them plus one. It overlooked the recovery of a lost disk.
 
-**State.** Open. Nothing is lost, and `troth replica declare-disk-intact` for the replacement ends the wait.
+**Fix.** The leader replicates to a new member before any entry names it, so the log's format is unchanged and the member may run an earlier release. After up to
+three rounds, each to the commit index at its start, the leader logs the addition in the task that handles the last acknowledgement. No former member is removed while
+a learner responds. A leader that has left the key set now hands over first, and no longer after the additions.
 
-**Test.** `ReplacementKnownIssueTest` is an expected failure.
+**Cost.** A change of the voters takes a few more round trips. Writes no longer pause during the catch-up.
+
+**What remains.** The addition itself needs the replacement's acknowledgement, about three round trips later. A crash in that interval still stops writes until
+`troth replica declare-disk-intact`, and loses nothing. The other options above are the known ways to close it.
+
+**Tests.** `ReplacementTest.keepsCommittingIfTheReplacementOfADeadMemberRestartsDuringCatchUp` fails without the fix.
+`stopsCommittingIfTheReplacementRestartsBeforeItAcknowledgesItsPromotion` is an expected failure.

@@ -9,7 +9,9 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.RaftMessage;
 import java.util.HashSet;
 import java.util.Map;
@@ -173,6 +175,37 @@ final class AppendPipeline {
         return envelope.toBuilder()
                 .setAppendRejected(rejection.toBuilder().setExpectedNextIndex(nextIndex))
                 .build();
+    }
+
+    /**
+     * Does for the target of a {@link LearnerCatchUp} what MicroRaft's handlers do for a voter, and returns whether {@code message} was
+     * such a response. MicroRaft ignores those of a replica that its log does not list.
+     */
+    boolean handleNonVoterResponse(String senderId, RaftMessage message) {
+        FollowerState follower = findFollower(senderId);
+        RaftState state = node.get().state();
+        if (follower == null || state.isKnownMember(message.getSender())) {
+            return false;
+        }
+        if (message instanceof InstallSnapshotResponse request) {
+            follower.resetRequestBackoff();
+            node.get()
+                    .sendSnapshotChunk(
+                            request.getSender(), request.getSnapshotIndex(), request.getRequestedSnapshotChunkIndex());
+            return true;
+        }
+        if (!(message instanceof AppendEntriesFailureResponse rejection)) {
+            return false;
+        }
+        if (rejection.getTerm() > state.term()) {
+            node.get().toFollower(rejection.getTerm());
+        } else if (rejection.getTerm() == state.term()
+                && rejection.getExpectedNextIndex() == follower.nextIndex()
+                && follower.nextIndex() - 1 > follower.matchIndex()) {
+            follower.nextIndex(follower.nextIndex() - 1);
+            node.get().sendAppendEntriesRequest(rejection.getSender());
+        }
+        return true;
     }
 
     /** Reports the leader's synced entries, once in each session. Call it after every task. */

@@ -38,6 +38,7 @@ final class Leadership {
     private long lastProposedHeight;
     private long lastProposedEpoch;
     private @Nullable Resignation resignation;
+    private @Nullable LearnerCatchUp learner;
 
     /** What the best successor had archived {@link #laggingTickCount} ticks ago. */
     private long lagTargetHeight;
@@ -81,32 +82,39 @@ final class Leadership {
     }
 
     /**
-     * Takes one step from the voters toward the members of {@code keySet}. A member is added once it responds, and a
+     * Takes one step from the voters toward the members of {@code keySet}. A member is added once it has the log, and a
      * former member is removed once a responsive majority remains without it, so no step stops the group. A majority of the
      * remaining voters must also have archived the blocks that the log has discarded.
      */
     void reconcileVoters(KeySet keySet, CommittedBlocks blocks) {
-        if (resignation != null
-                || state.committedGroupMembers().getLogIndex()
-                        != state.effectiveGroupMembers().getLogIndex()) {
+        List<String> memberIds = GroupMesh.getMemberIds(keySet);
+        boolean hasLiveLearner = replicateToLearner(memberIds);
+        if (!mayChangeVoters()) {
             return;
         }
-        List<String> memberIds = GroupMesh.getMemberIds(keySet);
-        List<String> voterIds = ReplicaEndpoint.toIds(state.votingMembers());
-        Optional<String> addedId = memberIds.stream()
-                .filter(id -> !voterIds.contains(id) && peers.isResponsive(id))
-                .findFirst();
-        if (addedId.isPresent()) {
-            changeMembership(addedId.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
-        } else if (!memberIds.contains(ReplicaEndpoint.toId(state.localEndpoint()))) {
+        if (!memberIds.contains(ReplicaEndpoint.toId(state.localEndpoint()))) {
             findSuccessor(keySet)
                     .or(() -> peers.findSuccessor(listEligibleIds(keySet)))
                     .ifPresent(id -> startResignation(id, "it is not a member of key epoch " + keySet.getEpoch()));
-        } else {
+        } else if (!hasLiveLearner) {
             getOtherVoterIds().stream()
                     .filter(id -> !memberIds.contains(id) && isRemovable(id, blocks))
                     .findFirst()
                     .ifPresent(id -> changeMembership(id, MembershipChangeMode.REMOVE_MEMBER));
+        }
+    }
+
+    /** Call it after every task, so that a learner becomes a voter just after it has responded. */
+    void promoteLearner(KeySet keySet) {
+        if (learner == null) {
+            return;
+        }
+        String learnerId = learner.getReplicaId();
+        if (!GroupMesh.getMemberIds(keySet).contains(learnerId)) {
+            dropLearner();
+        } else if (mayChangeVoters() && learner.pollCompletion() && peers.isResponsive(learnerId)) {
+            dropLearner();
+            changeMembership(learnerId, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
         }
     }
 
@@ -155,6 +163,43 @@ final class Leadership {
     void stepDownForCongestion() {
         LOGGER.warn("The leader of term {} steps down: its links to the other replicas are congested", term);
         node.toFollower(term);
+    }
+
+    private boolean mayChangeVoters() {
+        return resignation == null
+                && state.committedGroupMembers().getLogIndex()
+                        == state.effectiveGroupMembers().getLogIndex();
+    }
+
+    /** Returns whether one of {@code memberIds} is catching up. */
+    private boolean replicateToLearner(List<String> memberIds) {
+        // MicroRaft would count a learner's responses toward the majority without which a leader steps down.
+        if (!peers.hasLiveMajority(getOtherVoterIds())) {
+            dropLearner();
+            return false;
+        }
+        if (learner == null || !peers.isLive(learner.getReplicaId())) {
+            List<String> voterIds = ReplicaEndpoint.toIds(state.votingMembers());
+            memberIds.stream()
+                    .filter(id -> !voterIds.contains(id) && peers.isResponsive(id))
+                    .findFirst()
+                    .ifPresent(id -> {
+                        dropLearner();
+                        learner = new LearnerCatchUp(node, id);
+                    });
+        }
+        if (learner == null) {
+            return false;
+        }
+        learner.sendAppend();
+        return peers.isLive(learner.getReplicaId());
+    }
+
+    private void dropLearner() {
+        if (learner != null) {
+            learner.stopReplication();
+            learner = null;
+        }
     }
 
     private void startResignation(String successorId, String reason) {

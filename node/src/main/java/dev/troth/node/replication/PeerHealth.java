@@ -81,7 +81,7 @@ final class PeerHealth {
         return otherVoterIds.stream().filter(this::isLive).count() > (otherVoterIds.size() + 1) / 2;
     }
 
-    private boolean isLive(String peerId) {
+    boolean isLive(String peerId) {
         return isResponsive(peerId) || isRecent(linkProgressNanos.get(peerId));
     }
 

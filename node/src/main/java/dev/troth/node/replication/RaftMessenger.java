@@ -246,7 +246,10 @@ final class RaftMessenger implements Transport {
     }
 
     private void deliver(String senderId, RaftEnvelope envelope) {
-        node.get().handle(MessageCodec.decode(senderId, envelope));
+        RaftMessage message = MessageCodec.decode(senderId, envelope);
+        if (!pipeline.handleNonVoterResponse(senderId, message)) {
+            node.get().handle(message);
+        }
     }
 
     /**

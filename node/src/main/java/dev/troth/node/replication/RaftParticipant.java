@@ -227,6 +227,7 @@ final class RaftParticipant {
         messenger.advanceQuorums();
         updateLeadership();
         if (leadership != null) {
+            leadership.promoteLearner(getLoggedKeySet());
             leadership.advanceResignation(this::getVoterRoundTrip);
             updateLeadership();
         }

@@ -1,0 +1,82 @@
+package dev.troth.testkit.replication;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.troth.node.group.GroupChannel;
+import dev.troth.node.group.GroupMessages;
+import dev.troth.proto.RaftEntry;
+import dev.troth.proto.RaftEnvelope;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One of three members is dead, and its replacement crashes. */
+class ReplacementTest {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void keepsCommittingIfTheReplacementOfADeadMemberRestartsDuringCatchUp(long seed) {
+        var group = SimulatedGroup.start(seed, 3);
+        TestReplica added = replaceDeadMember(group);
+        group.waitUntil(
+                "the leader replicates to the new member",
+                () -> added.getStatus().leaderId() != null);
+        added.getMachine().crash();
+        group.runFor(ofSeconds(2));
+        group.waitUntilCommitting(group.getMembersExcept(added));
+
+        added.start();
+        group.waitUntilCommitting(group.getMembers());
+        group.runFor(ofSeconds(2));
+        assertThat(added.getStatus().voterIds())
+                .containsExactlyInAnyOrderElementsOf(
+                        group.getMembers().stream().map(TestReplica::getId).toList());
+    }
+
+    /** Passes while the entry that adds a fourth voter needs that voter's acknowledgement. */
+    @Tag("known-issue")
+    @Test
+    void stopsCommittingIfTheReplacementRestartsBeforeItAcknowledgesItsPromotion() {
+        var group = SimulatedGroup.start(1, 3);
+        TestReplica added = replaceDeadMember(group);
+        var promotionLogged = new AtomicBoolean();
+        group.getNetwork().setFrameInterceptor((_, _, frame) -> {
+            promotionLogged.compareAndSet(false, hasVoterChange(frame));
+            return List.of(frame);
+        });
+        group.waitUntil("the leader logs the promotion", promotionLogged::get);
+        added.getMachine().crash();
+        added.start();
+        group.runFor(ofSeconds(20));
+
+        // Expected failure: the two healthy members are a majority of both key sets, and should keep committing.
+        group.assertNotCommitting();
+        assertThat(added.getStatus().waitReason()).contains("to report their logs");
+        added.declareDiskIntact();
+        group.waitUntilCommitting(group.getMembers());
+    }
+
+    private static TestReplica replaceDeadMember(SimulatedGroup group) {
+        TestReplica leader = group.getLeader();
+        TestReplica dead = group.getFollowers().getFirst();
+        dead.getMachine().losePower();
+        List<TestReplica> members = group.getMembersExcept(dead);
+        group.waitUntilCommitting(members);
+        TestReplica added = group.startReplica();
+        members.add(added);
+        group.changeMembers(members, leader);
+        return added;
+    }
+
+    static boolean hasVoterChange(ByteString frame) {
+        RaftEnvelope envelope = frame.byteAt(0) == GroupChannel.RAFT.getCode()
+                ? GroupMessages.parse(RaftEnvelope.parser(), "any", frame.substring(1))
+                : null;
+        return envelope != null
+                && envelope.getAppend().getEntriesList().stream().anyMatch(RaftEntry::hasVoters);
+    }
+}
