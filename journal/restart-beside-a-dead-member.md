@@ -29,12 +29,22 @@ that is X and two old disks.
 
 ## A group of 4
 
-The argument does not cover it: a commit has 3 copies, so with fixed voters one of two live answers has it. Two answers are unsafe while the voters
-change, as [replica recovery](replica-recovery.md) shows, and a restarted replica cannot see a change that only the silent member has begun. A rule that
-proves the absence of such a change may exist. None was built, because it would relax the handshake for availability alone.
+A commit has 3 copies, so with fixed voters one of two live answers has it. But the voters can change unseen. X leads {X, R, A, B}, and has committed a key set
+that adds N. Then A and B are cut off. Compare two runs:
+
+1. X and N die before X logs the addition of N. R restarts with its disk.
+2. X logs the addition. X, R and N are 3 of 5, and commit it and further blocks. X and N are paused, and R restarts from a snapshot of its machine
+   taken before the addition.
+
+In both, R, A and B know four voters, and A and B have recovered and answer R. If two answers ended the wait, the three would elect a leader, and run 2 would get a second
+block at a confirmed height, with one old disk of five. Asking N does not help, since it is silent in both.
+
+This shows that the wait is necessary while the latest key set differs from the voters. When they are equal, no such history is known: 3 of 4 log a key set before
+any change, so A or B would have it. The wait is then stricter than is shown to be necessary. It stays, because ending it would relax the handshake for availability
+alone, on an argument of the kind that [has lost a block](early-voter-commit-loses-a-block.md).
 
 ## Test
 
 `RecoveryKnownIssueTest.waitsForAnOperatorAfterARestartBesideADeadMember` plays both runs, and both wait. A declaration then stands in for any rule
 that resumes: it is harmless in the first run, and commits a different block at one height in the second.
-`RecoveryTest.waitsForADeadMemberUntilTheDiskIsDeclaredIntact` has the group of 4.
+`RecoveryTest.waitsForADeadMemberUntilTheDiskIsDeclaredIntact` has the group of 4, and `FourReplicaRecoveryTest` plays its two runs in the same way.
