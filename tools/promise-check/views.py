@@ -4,6 +4,7 @@ import math
 from typing import TYPE_CHECKING
 
 from client import parse_time
+from identifiers import get_organization_id
 
 if TYPE_CHECKING:
     from history import History
@@ -78,7 +79,11 @@ def get_closing_millis(
     terms, deadline = history.round_terms[outcome["id"]], history.get_deadline(outcome["id"])
     closing_millis = round(1000 * (parse_time(terms["window"]["end"]) - deadline))
     if with_margin and outcome.get("rules_version", 1) >= DELIVERY_MARGIN_VERSION:
-        closing_millis -= min(closing_millis // 2, MAX_DELIVERY_MARGIN_MILLIS)
+        home_id = get_organization_id(outcome["id"])
+        if any(get_organization_id(each["id"]) != home_id for each in outcome["pledges"]):
+            closing_millis -= MAX_DELIVERY_MARGIN_MILLIS
+        else:
+            closing_millis -= min(closing_millis // 2, MAX_DELIVERY_MARGIN_MILLIS)
     if with_decide_by and "decide_by" in terms:
         return min(closing_millis, round(1000 * (parse_time(terms["decide_by"]) - deadline)))
     return closing_millis

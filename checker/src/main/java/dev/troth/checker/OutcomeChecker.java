@@ -53,6 +53,10 @@ final class OutcomeChecker {
             if (round.isTooLateToFinalize(timeMillis)) {
                 violations.add(EXPIRY, "round %s finalized at %d, after it had expired", round.id, timeMillis);
             }
+            if (round.isTooLateToDefer(timeMillis) && round.pledges.stream().anyMatch(pledge -> pledge.deferred)) {
+                violations.add(
+                        EXPIRY, "round %s deferred an effect at %d, too late to activate it", round.id, timeMillis);
+            }
             checkFinalized(summary, timeMillis);
         } else if (summary.getStatus() == RoundStatus.ROUND_STATUS_ABORTED) {
             checkAborted(decision, timeMillis);

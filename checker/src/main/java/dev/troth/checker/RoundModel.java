@@ -42,6 +42,7 @@ final class RoundModel {
             EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY);
 
     private static final long MAX_DELIVERY_MARGIN_MILLIS = 5_000;
+    private static final long ACTIVATION_MARGIN_MILLIS = 1_500;
     private static final long MAX_WAIT_MARGIN_MILLIS = 2_000;
 
     final String id;
@@ -197,8 +198,21 @@ final class RoundModel {
     boolean isTooLateToFinalize(long timeMillis) {
         return hasExpired(timeMillis)
                 || (blockVersion.includesVersion3()
-                        && !precommitted
+                        && (!precommitted || isTooLateToDefer(timeMillis))
                         && timeMillis >= terms.getWindow().getEndMillis() - getDeliveryMarginMillis());
+    }
+
+    /** From one margin after the window's end, every effect expires, deferred or not. */
+    boolean isTooLateToDefer(long timeMillis) {
+        long remainingMillis = terms.getWindow().getEndMillis() - timeMillis;
+        return blockVersion.includesVersion3()
+                && remainingMillis <= MAX_DELIVERY_MARGIN_MILLIS + ACTIVATION_MARGIN_MILLIS
+                && remainingMillis > -MAX_DELIVERY_MARGIN_MILLIS
+                && hasRemotePledge();
+    }
+
+    private boolean hasRemotePledge() {
+        return pledges.stream().anyMatch(pledge -> !pledge.organizationId.equals(homeId));
     }
 
     boolean hasExpired(long timeMillis) {
@@ -210,7 +224,10 @@ final class RoundModel {
 
     long getDeliveryMarginMillis() {
         long spanMillis = terms.getWindow().getEndMillis() - terms.getDeadlineMillis();
-        return blockVersion.includesVersion3() ? Math.min(spanMillis / 2, MAX_DELIVERY_MARGIN_MILLIS) : 0;
+        if (!blockVersion.includesVersion3()) {
+            return 0;
+        }
+        return hasRemotePledge() ? MAX_DELIVERY_MARGIN_MILLIS : Math.min(spanMillis / 2, MAX_DELIVERY_MARGIN_MILLIS);
     }
 
     /** Returns when a wait for answers that began at {@code startMillis} may end, if the round is not decided before. */

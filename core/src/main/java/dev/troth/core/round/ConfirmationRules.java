@@ -46,6 +46,14 @@ final class ConfirmationRules {
         return isSufficient(round, carrying, answering) ? requestConfirmation(round, answering) : null;
     }
 
+    /** Asks the owners of {@code pledges} that owe no answer, or returns null if all of those are fresh. */
+    static @Nullable RoundEvent confirmIfStale(RoundActor round, Rules blockRules, BitSet pledges, long nowMillis) {
+        BitSet answering = removeOwing(round, pledges);
+        return removeStale(round, blockRules, answering, nowMillis).equals(answering)
+                ? null
+                : requestConfirmation(round, answering);
+    }
+
     /** Returns {@code pledges} without those of organizations that owe a Confirmed. */
     static BitSet removeOwing(RoundActor round, BitSet pledges) {
         Confirmations confirmations = round.findConfirmations();

@@ -3,12 +3,13 @@ package dev.troth.core.round;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.validation.Limits;
 import java.util.Objects;
 
 /** The times at which a round acts without a message. They derive from its state and the block's rules, and are not stored. */
 final class RoundTimers {
-    /** Covers a delivery, a failover of its receiver, and the difference between two organizations' clocks. */
-    private static final long MAX_DELIVERY_MARGIN_MILLIS = 5_000;
+    /** Leaves time for the Applied that an activation needs. It is below the wait margin, so it adds no wait. */
+    private static final long ACTIVATION_MARGIN_MILLIS = 1_500;
 
     /** Leaves time for one Confirm between the end of a wait and the round's expiry. */
     private static final long MAX_WAIT_MARGIN_MILLIS = 2_000;
@@ -45,6 +46,13 @@ final class RoundTimers {
                     ? Math.min(endMillis, nowMillis + UPGRADE_CHECK_INTERVAL_MILLIS)
                     : TimerQueue.NEVER;
         }
+        if (round.hasPrecommitted() && isNearActivationLimit(round, blockRules, nowMillis)) {
+            return Math.min(getLatestWindowEndMillis(round), getNextCutoffMillis(round, blockRules, nowMillis));
+        }
+        return getNextCutoffMillis(round, blockRules, nowMillis);
+    }
+
+    private static long getNextCutoffMillis(RoundActor round, Rules blockRules, long nowMillis) {
         long cutoffMillis = getVoteCutoffMillis(round, blockRules);
         if (cutoffMillis <= nowMillis) {
             cutoffMillis = getSharedVoteCutoffMillis(round, blockRules);
@@ -65,11 +73,22 @@ final class RoundTimers {
                 : getDecideByMillis(round);
     }
 
-    /** Returns whether the round may no longer precommit or finalize, because its outcome could arrive after the window. */
+    /**
+     * Returns whether the round may not precommit or finalize, because its outcome could arrive after the window. One that
+     * has precommitted must finalize, and does so once all of its effects expire.
+     */
     static boolean isPastDeliveryLimit(RoundActor round, Rules blockRules, long nowMillis) {
+        return round.hasPrecommitted()
+                ? isNearWindowEnd(round, blockRules, nowMillis) && hasRemotePledge(round)
+                : blockRules.has(Feature.DELIVERY_MARGIN) && nowMillis >= getDeliveryLimitMillis(round);
+    }
+
+    /** Returns whether an effect that an outcome defers now could expire while that outcome's other effects are issued. */
+    static boolean isNearActivationLimit(RoundActor round, Rules blockRules, long nowMillis) {
         return blockRules.has(Feature.DELIVERY_MARGIN)
-                && !round.hasPrecommitted()
-                && nowMillis >= getDeliveryLimitMillis(round);
+                && nowMillis >= getDeliveryLimitMillis(round) - ACTIVATION_MARGIN_MILLIS
+                && nowMillis < getLatestWindowEndMillis(round)
+                && hasRemotePledge(round);
     }
 
     /** Returns from when the round may leave out a shared pledge that has not voted, even if its grace has not elapsed. */
@@ -159,11 +178,15 @@ final class RoundTimers {
         return round.getTerms().getWindow().getEndMillis() - getDeliveryMarginMillis(round);
     }
 
-    /** A round whose window ends soon after its deadline keeps half of that time for closing. */
+    /** The home issues all of its own effects in one block, so a round with no others keeps half of its time for closing. */
     private static long getDeliveryMarginMillis(RoundActor round) {
-        return Math.clamp(
-                (round.getTerms().getWindow().getEndMillis() - round.getDeadlineMillis()) / 2,
-                0,
-                MAX_DELIVERY_MARGIN_MILLIS);
+        long halfMillis = (round.getTerms().getWindow().getEndMillis() - round.getDeadlineMillis()) / 2;
+        return halfMillis >= Limits.DELIVERY_MARGIN_MILLIS || hasRemotePledge(round)
+                ? Limits.DELIVERY_MARGIN_MILLIS
+                : halfMillis;
+    }
+
+    private static boolean hasRemotePledge(RoundActor round) {
+        return round.getPledges().getOwners().stream().anyMatch(owner -> owner != round.getHomeIndex());
     }
 }

@@ -27,6 +27,12 @@ public final class Limits {
     /** 9999-12-31T23:59:59.999Z, the last instant that RFC 3339 can express. */
     public static final long MAX_TIME_MILLIS = 253_402_300_799_999L;
 
+    /**
+     * The least time from a decision to the window's end, if the outcome goes to another organization. It covers a
+     * delivery, a failover of its receiver, and the difference between two organizations' clocks.
+     */
+    public static final long DELIVERY_MARGIN_MILLIS = 5_000;
+
     public static final long MAX_WINDOW_MILLIS = 92 * DAY_MILLIS;
     public static final long MAX_ENERGY_PERIOD_MILLIS = 31 * DAY_MILLIS;
     public static final long MAX_GRACE_MILLIS = 3_600_000;

@@ -9,16 +9,22 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.ledger.VerificationException;
+import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Window;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** East returns from an outage around the window's end, and has no fault afterwards. Its clock is ahead of the home's. */
 class WindowEndTest extends Scenario {
     private static final String ROUND = "home:peak";
     private static final long END = DEADLINE + 20_000;
+    private static final Window WINDOW =
+            Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(END).build();
 
     static LongStream streamReturnOffsets() {
         return LongStream.of(-8_000, -5_200, -5_100, -5_000, -3_000, -1_600, -1_000, -150, -100, 0, 1_000);
@@ -61,13 +67,57 @@ class WindowEndTest extends Scenario {
         Promises.checkAll(federation);
     }
 
+    /** East's return lets the round finalize, and the other two answer only after that. */
+    @ParameterizedTest
+    @ValueSource(longs = {-8_000, -6_600, -6_400, -5_400, -5_200, -5_150, -5_100})
+    void finalizesOnlyIfDeferredEffectsCanStillBeActivated(long returnOffsetMillis) throws VerificationException {
+        putResources(80, "east:plant", "west:plant", "north:plant");
+        openRound(ROUND, createRoundTerms(40).setWindow(WINDOW));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("west:plant", 1).setCondition(requirePledge("north:p")));
+        submitAccepted(ROUND, "p", createFirm("north:plant", 1).setCondition(requirePledge("west:p")));
+        federation.delayLinks("north", 100);
+        federation.pause("east", END + returnOffsetMillis);
+        federation.runUntil(END + 60_000);
+
+        boolean isFinalized = getRound(ROUND).getStatus() == ROUND_STATUS_FINALIZED;
+        assertThat(isFinalized || returnOffsetMillis > -6_400).isTrue();
+        assertThat(List.of("east:p", "west:p", "north:p"))
+                .allMatch(id -> getPledge(id).getEffectIssued() == isFinalized);
+        Promises.checkAll(federation);
+    }
+
+    /** The round precommits, because one of its pledges queues behind a round of north, which is down. */
+    @ParameterizedTest
+    @CsvSource({"-9000, true", "-6000, true", "-4000, false", "-1000, false", "-10, false", "1000, false", "6000, false"
+    })
+    void precommittedRoundHasAllEffectsOrNoneAfterAnOutageOfTheHome(long returnOffsetMillis, boolean isIssued)
+            throws VerificationException {
+        federation.getOrganization("east").clockOffsetMillis = 1_500;
+        putResources(40, "home:plant", "east:plant", "west:plant");
+        openRound("north:rival", createRoundTerms(40).setWindow(WINDOW).setDeadlineMillis(DEADLINE - 500));
+        openRound(ROUND, createRoundTerms(80).setWindow(WINDOW));
+        submitAccepted("north:rival", "rival", createShared("west:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40));
+        submitAccepted(ROUND, "p", createShared("east:plant", 40));
+        submitAccepted(ROUND, "p", createShared("west:plant", 40));
+        federation.runUntil(DEADLINE - 460);
+        federation.pause("north", END + 30_000);
+        federation.runUntil(DEADLINE + 1_000);
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasPrecommitted)).isTrue();
+        federation.pause("home", END + returnOffsetMillis);
+        federation.runUntil(END + 7_000);
+
+        assertThat(getRound(ROUND).getSettled()).isTrue();
+        assertThat(List.of("home:p", "east:p")).allMatch(id -> getPledge(id).getEffectIssued() == isIssued);
+        federation.runUntil(END + 60_000);
+        Promises.checkAll(federation);
+    }
+
     private void closeRound(long targetKw, long returnOffsetMillis) throws VerificationException {
         federation.getOrganization("east").clockOffsetMillis = 1_500;
         putResources(80, "home:plant", "east:plant");
-        openRound(
-                ROUND,
-                createRoundTerms(targetKw)
-                        .setWindow(Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(END)));
+        openRound(ROUND, createRoundTerms(targetKw).setWindow(WINDOW));
         submitAccepted(ROUND, "unconditional", createFirm("home:plant", 40));
         submitAccepted(ROUND, "p", createFirm("home:plant", 40).setCondition(requirePledge("east:p")));
         submitAccepted(ROUND, "p", createFirm("east:plant", 40).setCondition(requirePledge("home:p")));
