@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the events that tell the agents of one round's committed pledges what to do: effects and notices. */
 final class Effects {
-    /** Bounds the work of one decline. */
-    private static final long MAX_DEPENDENT_OPTIONS_BYTES = 16 << 10;
-
     private final Participation round;
     private final long remainingKw;
     private final List<PledgeChange> changes = new ArrayList<>();
@@ -79,19 +76,10 @@ final class Effects {
         }
     }
 
-    /**
-     * Adds a notice for each issued effect that loses its condition with {@code declining}. It leaves that to the home's
-     * Notice if the pledges are too many or too large to solve for every decline.
-     */
-    void addLostDependents(OwnPledge declining) {
+    /** Adds a notice for each issued effect whose condition this organization's declines have made false. */
+    void addLostDependents() {
         List<OwnPledge> pledges = round.getPledges().listPledges();
-        if (pledges.size() > PledgePage.CAPACITY) {
-            return;
-        }
-        long optionsBytes = pledges.stream()
-                .mapToLong(pledge -> pledge.get(PledgeField.OPTIONS_LENGTH))
-                .sum();
-        if (optionsBytes == 0 || optionsBytes > MAX_DEPENDENT_OPTIONS_BYTES) {
+        if (pledges.stream().noneMatch(Effects::mayLoseCondition)) {
             return;
         }
         List<OwnPledge> accepted =
@@ -103,7 +91,7 @@ final class Effects {
                 position -> accepted.get(position).getCommittedKw(),
                 Objects.requireNonNull(round.getOutcome()).getCommittedKw(),
                 ConditionInputs.getDefaultInstance(),
-                pledge -> pledge.isDeclined() || pledge.getIndex() == declining.getIndex());
+                OwnPledge::isDeclined);
         for (OwnPledge pledge : accepted) {
             if (lost.indexes().get(pledge.getIndex()) && pledge.isEffectIssued()) {
                 addEvent(pledge, new PledgeEvent.ConditionInvalidated());
@@ -172,6 +160,14 @@ final class Effects {
                             .build(),
                     block);
         }
+    }
+
+    private static boolean mayLoseCondition(OwnPledge pledge) {
+        return pledge.get(PledgeField.OPTIONS_LENGTH) > 0
+                && pledge.isEffectIssued()
+                && !pledge.isDeclined()
+                && !pledge.hasLostCondition()
+                && pledge.getTerms().hasCondition();
     }
 
     private boolean missesTarget(long kw) {

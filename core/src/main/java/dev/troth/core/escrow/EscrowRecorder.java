@@ -1,5 +1,8 @@
 package dev.troth.core.escrow;
 
+import dev.troth.protocol.Identifiers;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static dev.troth.proto.LockState.LOCK_STATE_QUEUED;
 
 import dev.troth.core.actor.ActorTable;
@@ -36,6 +39,9 @@ final class EscrowRecorder {
     private final PledgeIndexes indexes;
     private final EscrowMessages messages;
     private final LockScheduler locks;
+    /** The rounds in which this block's commands declined a committed pledge. Each is solved once, at the block's end. */
+    private final Set<Participation> declinedRounds = new LinkedHashSet<>();
+
     private EscrowOutput output = new EscrowOutput();
 
     /** @param liveRounds the rounds that the store holds as live, from whose pledges the holds and locks are rebuilt */
@@ -98,6 +104,9 @@ final class EscrowRecorder {
                 OwnPledge pledge = changes.getFirst().pledge();
                 logStateIfOmitted(round, pledge);
                 recordChanges(round, changes);
+                if (mayHaveLostDependents(round, pledge)) {
+                    declinedRounds.add(round);
+                }
                 yield new CommandResult.OfPledge(pledge.toView());
             }
         };
@@ -131,10 +140,27 @@ final class EscrowRecorder {
     }
 
     EscrowOutput endBlock() {
+        declinedRounds.forEach(round -> round.getPledges().runWithoutCachingPages(() -> recordLostDependents(round)));
+        declinedRounds.clear();
         locks.endBlock();
         EscrowOutput ended = output;
         output = new EscrowOutput();
         return ended;
+    }
+
+    /** The home's own pledges get its Notice without crossing a link. */
+    private boolean mayHaveLostDependents(Participation round, OwnPledge pledge) {
+        return pledge.isDeclined()
+                && pledge.isCommitted()
+                && log.getRules().has(Feature.CHECKED_EFFECTS)
+                && round.getRules().has(Feature.ANNOUNCED_DECLINES)
+                && !round.getHomeId().equals(Identifiers.getOrganizationId(pledge.getResourceId()));
+    }
+
+    private void recordLostDependents(Participation round) {
+        Effects effects = new Effects(round, round.getRemainingKw());
+        effects.addLostDependents();
+        recordChanges(round, effects.getChanges());
     }
 
     private OwnPledge recordNewPledge(CommandDecision.RecordPledge decision) {

@@ -60,13 +60,6 @@ final class Responses {
         if (pledge.isCommitted()) {
             Effects effects = new Effects(round, round.getRemainingKw());
             effects.addResponse(pledge, response, block);
-            // The home's own pledges get its Notice without crossing a link.
-            if (isAnnouncedDecline
-                    && block.rules().has(Feature.CHECKED_EFFECTS)
-                    && round.getRules().has(Feature.ANNOUNCED_DECLINES)
-                    && !round.getHomeId().equals(Identifiers.getOrganizationId(resource.getId()))) {
-                effects.addLostDependents(pledge);
-            }
             return new CommandDecision.ChangePledge(round, effects.getChanges());
         }
         if (round.getOutcome() != null

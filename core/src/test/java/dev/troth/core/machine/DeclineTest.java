@@ -1,5 +1,7 @@
 package dev.troth.core.machine;
 
+import java.util.stream.IntStream;
+import static dev.troth.core.machine.Requests.createSubmit;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.createFirm;
@@ -158,9 +160,10 @@ class DeclineTest extends Scenario {
                 .containsExactly("west:direct", "west:indirect", "west:total");
     }
 
-    @Test
-    void notifiesTheOwnersIssuedDependentsWhileTheHomeIsDown() {
-        declineWhileTheHomeIsDown(62);
+    @ParameterizedTest
+    @ValueSource(ints = {62, 63, 3_000})
+    void notifiesTheOwnersIssuedDependentsWhileTheHomeIsDown(int unaffectedCount) {
+        declineWhileTheHomeIsDown(unaffectedCount);
 
         assertThat(federation.getOrganization("west").notices)
                 .extracting(EffectNotice::getEffectId, EffectNotice::getReason)
@@ -168,24 +171,12 @@ class DeclineTest extends Scenario {
                         tuple("west:p", NOTICE_REASON_DECLINED), tuple("west:dependent", NOTICE_REASON_CONDITION_LOST));
     }
 
-    /** Expected failure: the dependent should get its notice without the home. */
-    @Test
-    @Tag("known-issue")
-    void waitsForTheHomesNoticeIfTheOwnerHasMoreThan64Pledges() {
-        declineWhileTheHomeIsDown(63);
-
-        assertThat(federation.getOrganization("west").notices)
-                .extracting(EffectNotice::getEffectId)
-                .containsExactly("west:p");
-    }
-
     private void declineWhileTheHomeIsDown(int unaffectedCount) {
-        putResources(1_000, "west:plant");
+        putResources(10_000, "west:plant");
         openRoundWithPledges(80);
+        PledgeTerms.Builder unaffected = createFirm("west:plant", 1).setCondition(requirePledge("home:p"));
+        federation.executeCommands("west", AGENT, IntStream.range(0, unaffectedCount).mapToObj(index -> createSubmit(ROUND, "u" + index, unaffected)).toList());
         submitAccepted(ROUND, "dependent", createFirm("west:plant", 1).setCondition(requirePledge("west:p")));
-        for (int index = 0; index < unaffectedCount; index++) {
-            submitPledge(ROUND, "u" + index, createFirm("west:plant", 1).setCondition(requirePledge("home:p")));
-        }
         federation.runUntil(DEADLINE + 1_000);
         assertThat(listEffects("west")).hasSize(unaffectedCount + 2);
         federation.storeCheckpoints();

@@ -94,6 +94,18 @@ public abstract class PledgePages {
         return page;
     }
 
+    /** Runs {@code action}, which must add no pledge, and drops the pages that it read from the store and did not change. */
+    public final void runWithoutCachingPages(Runnable action) {
+        @Nullable PledgePage[] residentPages = fullPages.clone();
+        action.run();
+        for (int pageIndex = 0; pageIndex < residentPages.length; pageIndex++) {
+            PledgePage page = fullPages[pageIndex];
+            if (page != null && !page.isChanged()) {
+                fullPages[pageIndex] = residentPages[pageIndex];
+            }
+        }
+    }
+
     /** Drops large options from the heap, also of pages that are read later. The store must have the round as retired. */
     public final void releaseStoredBytes() {
         if (released) {
