@@ -89,7 +89,7 @@ final class RoundModel {
     /** Serialized, because offers are most of a round's memory and a decline may need them at any later time. */
     private final List<ByteString> offers = new ArrayList<>();
 
-    /** Empty unless the last event was {@code parked}. An attempt that directly follows it keeps these votes. */
+    /** Empty unless only releases and requests followed {@code parked}. An attempt that starts now keeps these votes. */
     private List<HomePledge> readyAtParking = List.of();
 
     private Map<String, Integer> indexesById = new HashMap<>();
@@ -118,7 +118,9 @@ final class RoundModel {
             violations.add(RULES_VERSION, "version 1 round %s logged %s", id, event.getKindCase());
         }
         List<HomePledge> unreleased = readyAtParking;
-        readyAtParking = List.of();
+        readyAtParking = event.hasLocksReleased() || event.hasVotesRequested()
+                ? removeReleased(unreleased, Set.copyOf(event.getLocksReleased().getNumbersList()))
+                : List.of();
         switch (event.getKindCase()) {
             case OFFER_ANSWERED -> applyOfferAnswered(event.getOfferAnswered(), sender, timeMillis);
             case WITHDRAW_ANSWERED -> {
@@ -250,6 +252,10 @@ final class RoundModel {
     @Nullable
     HomePledge findPledge(int number) {
         return number >= 1 && number <= pledges.size() ? pledges.get(number - 1) : null;
+    }
+
+    private static List<HomePledge> removeReleased(List<HomePledge> ready, Set<Integer> releasedNumbers) {
+        return ready.stream().filter(pledge -> !releasedNumbers.contains(pledge.number)).toList();
     }
 
     private boolean isOpen(long timeMillis) {

@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import org.jspecify.annotations.Nullable;
 import static dev.troth.proto.LockState.LOCK_STATE_LOCKED;
 import static dev.troth.proto.LockState.LOCK_STATE_RECALLED;
 import static dev.troth.proto.LockState.LOCK_STATE_SUBSCRIBED;
@@ -61,6 +62,10 @@ final class LockPass {
     /** A cache, because a pass does not change what an early request can attain. */
     private final Map<SharedClaim, Integer> firstExcessIndexes = new HashMap<>();
 
+    /** Caches {@link #findFirstPartlyFittingRound}. */
+    private @Nullable RoundPledges firstPartlyFittingRound;
+
+    private boolean hasSearchedClaims;
     private boolean mayBeTaken;
     private long changeCount;
     private long visitCount;
@@ -247,6 +252,9 @@ final class LockPass {
     }
 
     private boolean isTaken(OwnPledge request) {
+        if (isProvisional(request) && mayPassPartlyFittingClaim(request)) {
+            return true;
+        }
         if (!mayBeTaken) {
             return false;
         }
@@ -258,6 +266,43 @@ final class LockPass {
         return claim.sharedKw > attainableKw
                 && request.getIndex()
                         >= firstExcessIndexes.computeIfAbsent(claim, _ -> findFirstExcessIndex(claim, attainableKw));
+    }
+
+    /**
+     * A pledge behind one that does not fit leaves the queue until its round closes. A later round must not get that
+     * capacity early, so its early requests answer IDLE as well.
+     */
+    private boolean mayPassPartlyFittingClaim(OwnPledge request) {
+        if (!hasSearchedClaims) {
+            hasSearchedClaims = true;
+            firstPartlyFittingRound = findFirstPartlyFittingRound();
+        }
+        return firstPartlyFittingRound != null
+                && RoundPledges.PRIORITY.compare(firstPartlyFittingRound, request.getRound()) < 0;
+    }
+
+    /** Searches the claims that may compete with a request. */
+    private @Nullable RoundPledges findFirstPartlyFittingRound() {
+        Window requested = queue.listRequests().stream()
+                .map(requests -> requests.window)
+                .reduce(Windows::enclose)
+                .orElseThrow();
+        RoundPledges first = null;
+        for (WindowClaims claimed : holdings.getClaims().streamOverlapping(capacity.getConflictSpan(requested)).toList()) {
+            visitCount++;
+            long attainableKw = claimed.hasDivisibleClaim() ? getAttainableKw(claimed.getWindow()) : 0;
+            if (attainableKw <= 0) {
+                continue;
+            }
+            for (SharedClaim claim : claimed.listDivisibleAbove(attainableKw)) {
+                visitCount += claim.estimateFittingWork();
+                if (claim.getFittingKw(attainableKw) > 0
+                        && (first == null || RoundPledges.PRIORITY.compare(claim.round, first) < 0)) {
+                    first = claim.round;
+                }
+            }
+        }
+        return first;
     }
 
     /** Returns -1, as for an overdrawn budget, if the remaining energy of a budget in {@code window} is unknown. */

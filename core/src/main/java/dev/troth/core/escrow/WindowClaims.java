@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import java.util.Collection;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,7 +104,7 @@ final class WindowClaims implements WindowMap.Value {
         Rank firstFitting = new Rank(unreservedKw, Integer.MIN_VALUE, "");
         Rank largestWhole = sorted.ceilingKey(firstFitting);
         long largestKw = largestWhole == null ? 0 : largestWhole.sharedKw();
-        for (SharedClaim claim : divisible.headMap(firstFitting, false).values()) {
+        for (SharedClaim claim : listDivisibleAbove(unreservedKw)) {
             largestKw = Math.max(largestKw, claim.getFittingKw(unreservedKw));
         }
         return largestKw;
@@ -120,6 +121,12 @@ final class WindowClaims implements WindowMap.Value {
             work += claim.estimateFittingWork();
         }
         return work;
+    }
+
+    /** Returns the claims that have several pledges, and exceed {@code limitKw}. */
+    Collection<SharedClaim> listDivisibleAbove(long limitKw) {
+        sort();
+        return divisible.headMap(new Rank(limitKw, Integer.MIN_VALUE, ""), false).values();
     }
 
     /** Returns whether some claim has several pledges. */

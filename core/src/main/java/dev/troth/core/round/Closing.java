@@ -131,6 +131,10 @@ final class Closing {
         parked = true;
     }
 
+    VoteRetries getRetries() {
+        return retries;
+    }
+
     Solver getSolver() {
         return solver;
     }
@@ -186,9 +190,14 @@ final class Closing {
 
     /** Returns the possible pledges that have no vote and no outstanding request, and may be asked now. */
     BitSet getIdle(Rules blockRules) {
-        BitSet idle = retries.removeCompeting(findUnasked());
+        BitSet idle = findAskable();
         // The IDLE answers to early requests arrive separately, which must not decide who gets the capacity.
         return attempt == 1 && !parked && blockRules.has(Feature.VOTE_RETRIES) ? retries.removeOvertaking(idle) : idle;
+    }
+
+    /** As {@link #getIdle}, but ignores the order within a resource. */
+    BitSet findAskable() {
+        return retries.removeCompeting(findUnasked());
     }
 
     private BitSet findUnasked() {

@@ -91,6 +91,11 @@ final class RoundTimers {
                 && hasRemotePledge(round);
     }
 
+    /** Returns whether a round that waits until {@code millis} has time left to confirm its votes and finalize. */
+    static boolean canWaitUntil(RoundActor round, long millis) {
+        return millis + MAX_WAIT_MARGIN_MILLIS <= Math.min(getDecideByMillis(round), getDeliveryLimitMillis(round));
+    }
+
     /** Returns from when the round may leave out a shared pledge that has not voted, even if its grace has not elapsed. */
     static long getSharedVoteCutoffMillis(RoundActor round, Rules blockRules) {
         return blockRules.has(Feature.DELIVERY_MARGIN)

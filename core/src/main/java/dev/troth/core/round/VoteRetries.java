@@ -74,7 +74,7 @@ final class VoteRetries {
     }
 
     /** Returns the shared {@code candidates} that have the resource of one of {@code indexes}. */
-    private BitSet selectSiblings(BitSet candidates, BitSet indexes) {
+    BitSet selectSiblings(BitSet candidates, BitSet indexes) {
         BitSet owners = pledges.findOwners(indexes);
         Set<String> ids = indexes.stream().mapToObj(this::getResourceId).collect(Collectors.toSet());
         BitSet siblings = new BitSet();

@@ -1,5 +1,7 @@
 package dev.troth.core.machine;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.troth.proto.RoundTerms;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.OPERATOR;
@@ -178,16 +180,39 @@ class EarlyRequestTest extends Scenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void asksAgainWhileParkedIfTheLockHolderNeedsAnUnreachableOrganization(boolean isShared) {
-        closeWithALockThatNeedsEast(isShared ? createShared("east:plant", 1) : createFirm("east:plant", 1));
+        closeWithALockThatNeedsEast(createRoundTerms(20), isShared ? createShared("east:plant", 1) : createFirm("east:plant", 1));
 
         assertThat(getPledge("west:unconditional").getEffectIssued()).isTrue();
+    }
+
+    @Test
+    void asksAgainForAPledgeWhoseSiblingNeedsAnUnconfirmedPledge() {
+        closeWithALockThatNeedsEast(createRoundTerms(20), createShared("east:plant", 1), createFirm("home:plant", 20));
+
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(40);
+        assertThat(getPledge("west:unconditional").getEffectIssued()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, west:second", "90, home:p"})
+    void asksAgainForACheaperPledgeThatASurplusLockExcluded(long secondPrice, String calledId) {
+        openRound(ROUND, createRoundTerms(20).setCapKw(20));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 20).setPricePerMwh(50));
+        submitAccepted(ROUND, "first", createShared("west:plant", 20).setPricePerMwh(900));
+        submitAccepted(ROUND, "second", createShared("west:plant", 20).setPricePerMwh(secondPrice));
+        putResources(20, "west:plant");
+
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getPledge(calledId).getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasParked)).isEqualTo(secondPrice < 50);
     }
 
     /** Expected failure: the dependent pledge is released, so the unconditional one fits. */
     @Test
     @Tag("known-issue")
-    void leavesOutAPledgeWhoseSiblingNeededAnUnconfirmedPledge() {
-        closeWithALockThatNeedsEast(createShared("east:plant", 1), createFirm("home:plant", 20));
+    void leavesOutAPledgeWhoseSiblingNeededAnUnconfirmedPledgeIfNoTimeIsLeft() {
+        closeWithALockThatNeedsEast(createRoundTerms(20).setDecideByMillis(DEADLINE + 10_000), createShared("east:plant", 1), createFirm("home:plant", 20));
 
         assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(20);
         assertThat(getPledge("west:dependent").getDisposition()).isEqualTo(DISPOSITION_CONDITION_UNMET);
@@ -212,13 +237,12 @@ class EarlyRequestTest extends Scenario {
         assertThat(getPledge("west:first").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
     }
 
-    /** Expected failure: the second pledge fits, and its round has the higher priority. */
     @Test
-    @Tag("known-issue")
-    void givesTheCapacityToALaterRoundIfTheFirstPledgeDoesNotFit() {
+    void keepsTheCapacityFromALaterRoundIfTheFirstPledgeDoesNotFit() {
         closeBesideALaterRound(30, 20);
 
-        assertThat(getPledge("west:second").getTakenByList()).containsExactly("home:second");
+        assertThat(getPledge("west:second").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+        assertThat(getPledge("west:competing").getTakenByList()).containsExactly(ROUND);
     }
 
     @Test
@@ -313,8 +337,8 @@ class EarlyRequestTest extends Scenario {
         assertThat(getPledge("east:p").getReason()).isEqualTo("total_at_least_kw: 50 of 100 kW");
     }
 
-    private void closeWithALockThatNeedsEast(PledgeTerms.Builder... otherPledges) {
-        openRound(ROUND, createRoundTerms(20));
+    private void closeWithALockThatNeedsEast(RoundTerms.Builder roundTerms, PledgeTerms.Builder... otherPledges) {
+        openRound(ROUND, roundTerms);
         for (PledgeTerms.Builder terms : otherPledges) {
             submitAccepted(ROUND, "p", terms);
         }
