@@ -62,8 +62,11 @@ final class MeritOrder {
             remainingSteps -= search.carrying.getStepCount() + STEPS_PER_NODE_AND_PASS * graph.getSize();
         }
         if (best.getTotalKw() > terms.getCapKw() && blockRules.has(Feature.CAP_SUBSET_SEARCH)) {
-            return Objects.requireNonNullElse(
-                    new SubsetSearch(graph, terms, confirmed, order).findFitting(finalSet, 0, 0), best);
+            Selection fitting = new SubsetSearch(graph, terms, confirmed, order).findFitting(finalSet, 0, 0);
+            if (fitting == null) {
+                fitting = SubsetSums.findFitting(graph, terms, finalSet, confirmed, order);
+            }
+            return Objects.requireNonNullElse(fitting, best);
         }
         return best;
     }

@@ -1,5 +1,6 @@
 package dev.troth.core.clearing;
 
+import dev.troth.proto.Condition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
@@ -26,21 +27,52 @@ class CapSearchTest {
                 .isNotEmpty();
     }
 
-    /** Only the 15 pledges of 1,001 kW add up to the cap. This passes while the search ends before it finds them. */
+    /** Only the 15 pledges of 1,001 kW add up to the cap. */
+    @Test
+    void findsTheOnlySubsetThatFits() {
+        assertThat(selectTotalKw(createAlternatingPledges(30, 1_000), 15_015, Rules.NEWEST)).isEqualTo(15_015);
+    }
+
+    @Test
+    void findsTheOnlySubsetOf300PledgesThatFits750Megawatts() {
+        assertThat(selectTotalKw(createAlternatingPledges(300, 5_000), 750_150, Rules.NEWEST)).isEqualTo(750_150);
+    }
+
+    @Test
+    void completesTheOnlySubsetWithPartOfADivisiblePledge() {
+        List<Candidate> pledges = createAlternatingPledges(30, 1_000);
+        pledges.add(createCandidate(30, PledgeTerms.newBuilder().setKw(120).setMinKw(100)));
+
+        assertThat(LongStream.rangeClosed(15_100, 15_135)).allMatch(capKw -> selectTotalKw(pledges, capKw, Rules.NEWEST) == capKw);
+    }
+
+    @Test
+    void findsTheOnlySubsetBesideACheaperOneWithAFalseCondition() {
+        List<Candidate> pledges = createAlternatingPledges(30, 1_000);
+        pledges.add(createCandidate(30, PledgeTerms.newBuilder().setKw(1_001).setCondition(Condition.newBuilder().setTotalAtLeastKw(16_000))));
+
+        assertThat(selectTotalKw(pledges, 15_015, Rules.NEWEST)).isEqualTo(15_015);
+    }
+
+    /** Expected failure: the 15 larger pledges add up to the cap of 15 GW. */
     @Test
     @Tag("known-issue")
     void exceedsTheCapIfTheSearchReachesItsStepLimit() {
-        List<Candidate> pledges = new ArrayList<>();
-        for (int index = 0; index < 30; index++) {
-            PledgeTerms terms = PledgeTerms.newBuilder()
-                    .setResource("east:plant")
-                    .setKw(1_000L + index % 2)
-                    .setPricePerMwh(index)
-                    .build();
-            pledges.add(new Candidate("east:p" + index, terms, "shed", ""));
-        }
+        assertThat(selectTotalKw(createAlternatingPledges(30, 1_000_000), 15_000_015, Rules.NEWEST))
+                .isBetween(16_000_000L, 16_000_015L);
+    }
 
-        assertThat(selectTotalKw(pledges, 15_015, Rules.NEWEST)).isBetween(16_000L, 16_015L);
+    /** Every second pledge has 1 kW more than {@code kw}. The prices ascend. */
+    private static List<Candidate> createAlternatingPledges(int count, long kw) {
+        List<Candidate> pledges = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            pledges.add(createCandidate(index, PledgeTerms.newBuilder().setKw(kw + index % 2).setPricePerMwh(index)));
+        }
+        return pledges;
+    }
+
+    private static Candidate createCandidate(int index, PledgeTerms.Builder terms) {
+        return new Candidate("east:p" + index, terms.setResource("east:plant").build(), "shed", "");
     }
 
     /** The target and the cap are the sum of a random subset of the pledges. */
