@@ -1,8 +1,5 @@
 package dev.troth.core.escrow;
 
-import dev.troth.protocol.Identifiers;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static dev.troth.proto.LockState.LOCK_STATE_QUEUED;
 
 import dev.troth.core.actor.ActorTable;
@@ -22,12 +19,15 @@ import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.NoticeIssued;
 import dev.troth.proto.ParticipationEvent;
+import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Records the events of resources: it logs each, has its actor apply it, and derives the indexes, messages and output. */
@@ -199,7 +199,7 @@ final class EscrowRecorder {
         ResourceActor resource = resources.getOwner(pledge);
         LockState previousState = pledge.getLockState();
         appendEvent(resource, fields -> EscrowEventCodec.writePledgeEvent(fields, pledge.getNameBytes(), event));
-        if (resource.applyEvent(pledge, event, log.getHeight(), log.getRules())) {
+        if (resources.applyEvent(resource, pledge, event, log.getHeight(), log.getRules())) {
             resources.updateIndexes(resource);
         }
         locks.requestPass(resource, log.getTimeMillis());

@@ -1,16 +1,21 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.actor.ActorTable;
+import dev.troth.core.escrow.event.PledgeEvent;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.proto.Commitment;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourceRow;
+import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -131,6 +136,18 @@ public final class Resources {
         }
     }
 
+    /** Applies a later event of {@code pledge}, and returns the result of {@link ResourceActor#applyEvent}. */
+    boolean applyEvent(ResourceActor resource, OwnPledge pledge, PledgeEvent event, long height, Rules rules) {
+        boolean changesHoldings = resource.applyEvent(pledge, event, height, rules);
+        if (event instanceof PledgeEvent.Responded
+                && pledge.isDeclined()
+                && pledge.isCommitted()
+                && rules.has(Feature.CHECKED_BUDGET_CHANGES)) {
+            declineIfPruned(resource, pledge.getWindow(), pledge.getCommittedKw());
+        }
+        return changesHoldings;
+    }
+
     /** Updates the memory charge and the pruning timer. Call it after each change to {@code resource}. */
     void updateIndexes(ResourceActor resource) {
         memory.updateCharge(resource);
@@ -151,6 +168,21 @@ public final class Resources {
 
     PruningScheduler getPruning() {
         return pruning;
+    }
+
+    /** The history lacks the commitments that rules version 1 may have discarded. */
+    private void declineIfPruned(ResourceActor resource, Window window, long kw) {
+        PruningState pruning = resource.getHoldings().getPruning();
+        if (resource.getHoldings().getReservations().find(window) == null
+                && window.getEndMillis() > pruning.getDiscardedUntilMillis()) {
+            history.addCommitments(
+                    resource.getId(),
+                    List.of(Commitment.newBuilder()
+                            .setWindow(window)
+                            .setDeclinedKw(kw)
+                            .build()),
+                    pruning.getPrunedUntilMillis());
+        }
     }
 
     private void applyPut(ResourceActor resource, ResourcePut event) {

@@ -67,7 +67,7 @@ final class RebuiltResource {
             assertThat(pledgesByName)
                     .as("pledges in the log of %s", actor.getId())
                     .containsKey(body.getPledgeName());
-            actor.applyEvent(pledgesByName.get(body.getPledgeName()), pledgeEvent, event.getHeight(), rules);
+            resources.applyEvent(actor, pledgesByName.get(body.getPledgeName()), pledgeEvent, event.getHeight(), rules);
         } else if (body.hasRecorded()) {
             NewPledge recorded = EscrowEventCodec.decodeNewPledge(body);
             pledgesByName.put(

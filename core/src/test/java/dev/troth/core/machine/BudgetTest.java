@@ -65,6 +65,22 @@ class BudgetTest extends ResourceScenario {
     }
 
     @Test
+    void lowersABudgetByWhatIsDeclinedOnceItsCommitmentIsPruned() {
+        putAccepted(ADMIN, createDailyTerms(100));
+        commitPower(createWindow(1, 2), 30);
+        commitPower(createWindow(1, 2), 10);
+        federation.runUntil(START + 3 * HOUR);
+        federation.storeCheckpoints();
+        for (int count = 0; count < 2; count++) {
+            federation.execute("east", AGENT, createResponse("east:pledge-1", EFFECT_RESPONSE_DECLINED));
+        }
+
+        assertThat(listRemainingKwh()).as("declined energy stays consumed").containsExactly(60L);
+        assertThat(tryPut(ADMIN, createDailyTerms(9)).getCode()).isEqualTo(ERROR_CODE_CAPACITY_IN_USE);
+        putAccepted(ADMIN, createDailyTerms(10));
+    }
+
+    @Test
     void refusesABudgetBelowACommitmentWhoseWindowHasEnded() {
         putAccepted(ADMIN, createDailyTerms(100));
         commitPower(createWindow(1, 2), 40);

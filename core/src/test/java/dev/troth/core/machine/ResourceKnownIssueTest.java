@@ -44,17 +44,6 @@ class ResourceKnownIssueTest extends ResourceScenario {
     }
 
     @Test
-    void countsEnergyThatWasDeclinedAfterThePruning() {
-        activateNewestRules();
-        putAccepted(ADMIN, createTerms(createBudget(DAY, 100)));
-        commitPower(createWindow(1, 2), 40);
-        federation.runUntil(START + 3 * HOUR);
-        declineFirstPledge();
-
-        assertBudgetIsRefused(DAY, 39);
-    }
-
-    @Test
     void countsDeclinedEnergyInADividedQuarterHourOfVaryingPower() {
         activateNewestRules();
         Window period = createWindowAtOffsets(HOUR + 6 * MINUTE, 24 * HOUR);
