@@ -16,6 +16,11 @@ final class HomePledge {
     final long countedKw;
 
     boolean withdrawn;
+    /** Of the pledge that replaced this one, or 0. */
+    int successorNumber;
+    /** The pledge is {@link #cancelled} through the one that it replaced, and its own report has not arrived. */
+    boolean awaitsOwnReport;
+
     Vote vote = Vote.VOTE_IDLE;
 
     /** Of the last TAKEN vote; 0 unless only the round's own locks caused it. */

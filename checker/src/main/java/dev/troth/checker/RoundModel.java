@@ -255,7 +255,9 @@ final class RoundModel {
     }
 
     private static List<HomePledge> removeReleased(List<HomePledge> ready, Set<Integer> releasedNumbers) {
-        return ready.stream().filter(pledge -> !releasedNumbers.contains(pledge.number)).toList();
+        return ready.stream()
+                .filter(pledge -> !releasedNumbers.contains(pledge.number))
+                .toList();
     }
 
     private boolean isOpen(long timeMillis) {
@@ -293,7 +295,12 @@ final class RoundModel {
         pledges.add(new HomePledge(sender, pledges.size() + 1, offer, terms.getProduct()));
         pledgedKw += pledges.getLast().countedKw;
         if (!offer.getTerms().getReplaces().isEmpty()) {
-            applyWithdrawal(indexesById.getOrDefault(offer.getTerms().getReplaces(), -1) + 1, timeMillis);
+            int replacedNumber = indexesById.getOrDefault(offer.getTerms().getReplaces(), -1) + 1;
+            applyWithdrawal(replacedNumber, timeMillis);
+            HomePledge replaced = findPledge(replacedNumber);
+            if (replaced != null) {
+                replaced.successorNumber = pledges.size();
+            }
         }
     }
 

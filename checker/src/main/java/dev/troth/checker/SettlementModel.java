@@ -60,9 +60,22 @@ final class SettlementModel {
         if (!Terms.isCancelling(report.getResponse())) {
             return;
         }
+        if (pledge.awaitsOwnReport) {
+            pledge.awaitsOwnReport = false;
+            return;
+        }
         if (pledge.cancelled) {
             violations.add(EXACTLY_ONCE, "round %s logged two declines of %s", round.id, pledge.getId());
         }
+        cancelPledge(pledge);
+        HomePledge successor = round.findPledge(pledge.successorNumber);
+        if (successor != null && !successor.cancelled) {
+            successor.awaitsOwnReport = true;
+            cancelPledge(successor);
+        }
+    }
+
+    private void cancelPledge(HomePledge pledge) {
         pledge.cancelled = true;
         if (round.outcome != null) {
             noticeDue |= pledge.isCommitted();

@@ -28,8 +28,10 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
                 Objects.requireNonNull(decision.pledges().get(pledgeId)).committedKw() > 0;
         Long reportHeight = round.cancellationHeights.get(pledgeId);
         if (committed && reportHeight != null) {
+            // The decline of a replaced pledge applies to its replacement.
+            long declineHeight = round.cancellationHeights.getOrDefault(round.replacedIds.get(pledgeId), reportHeight);
             // A notice is timer work, which a busy block leaves to later ones.
-            long firstHeight = Math.max(reportHeight, decision.height());
+            long firstHeight = Math.max(declineHeight, decision.height());
             long lastHeight = home.log().findTimerCompletionHeight(firstHeight);
             if (lastHeight <= home.end().getHeight()
                     && round.notices.stream()

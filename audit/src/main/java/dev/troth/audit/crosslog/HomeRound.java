@@ -43,6 +43,9 @@ final class HomeRound {
     /** The height of the home's block that logged a decline or an expiry, by pledge id. */
     final Map<String, Long> cancellationHeights = new LinkedHashMap<>();
 
+    /** The id of the pledge that each replacement replaced. */
+    final Map<String, String> replacedIds = new HashMap<>();
+
     final List<SentNotice> notices = new ArrayList<>();
     boolean settled;
 
@@ -57,6 +60,9 @@ final class HomeRound {
             offers.add(new AcceptedOffer(
                     Identifiers.join(event.getCause().getSender(), offer.getName()),
                     offer.getTerms().getKw()));
+            if (!offer.getTerms().getReplaces().isEmpty()) {
+                replacedIds.put(offers.getLast().pledgeId(), offer.getTerms().getReplaces());
+            }
         } else if (event.hasDecided()) {
             decisions.add(new Decision(
                     event.getDecided().getSummary(),
