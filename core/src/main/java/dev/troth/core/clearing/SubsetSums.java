@@ -84,7 +84,8 @@ final class SubsetSums {
             if (rows.size() > candidates.length || remainingWork <= 0) {
                 return false;
             }
-            rows.add(addPledge(rows.getLast(), candidates[candidates.length - rows.size()], capUnits).and(mask));
+            rows.add(addPledge(rows.getLast(), candidates[candidates.length - rows.size()], capUnits)
+                    .and(mask));
         }
         int totalUnits = rows.removeLast().bitLength() - 1;
         while (!rows.isEmpty()) {

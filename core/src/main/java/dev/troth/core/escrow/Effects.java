@@ -10,7 +10,6 @@ import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.escrow.page.PledgeField;
-import dev.troth.core.escrow.page.PledgePage;
 import dev.troth.core.rules.Feature;
 import dev.troth.proto.ConditionInputs;
 import dev.troth.proto.EffectResponded;

@@ -1,6 +1,5 @@
 package dev.troth.core.escrow;
 
-import org.jspecify.annotations.Nullable;
 import static dev.troth.proto.LockState.LOCK_STATE_LOCKED;
 import static dev.troth.proto.LockState.LOCK_STATE_RECALLED;
 import static dev.troth.proto.LockState.LOCK_STATE_SUBSCRIBED;
@@ -23,6 +22,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a resource's lock queue, which decides the lock changes that its state allows (wound-wait). After a
@@ -288,7 +288,9 @@ final class LockPass {
                 .reduce(Windows::enclose)
                 .orElseThrow();
         RoundPledges first = null;
-        for (WindowClaims claimed : holdings.getClaims().streamOverlapping(capacity.getConflictSpan(requested)).toList()) {
+        for (WindowClaims claimed : holdings.getClaims()
+                .streamOverlapping(capacity.getConflictSpan(requested))
+                .toList()) {
             visitCount++;
             long attainableKw = claimed.hasDivisibleClaim() ? getAttainableKw(claimed.getWindow()) : 0;
             if (attainableKw <= 0) {

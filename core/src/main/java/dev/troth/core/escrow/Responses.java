@@ -18,7 +18,6 @@ import dev.troth.proto.EffectResponded;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.protocol.ApiErrors;
-import dev.troth.protocol.Identifiers;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.troth.core.escrow;
 
-import java.util.Collection;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SequencedCollection;
@@ -126,7 +126,9 @@ final class WindowClaims implements WindowMap.Value {
     /** Returns the claims that have several pledges, and exceed {@code limitKw}. */
     Collection<SharedClaim> listDivisibleAbove(long limitKw) {
         sort();
-        return divisible.headMap(new Rank(limitKw, Integer.MIN_VALUE, ""), false).values();
+        return divisible
+                .headMap(new Rank(limitKw, Integer.MIN_VALUE, ""), false)
+                .values();
     }
 
     /** Returns whether some claim has several pledges. */

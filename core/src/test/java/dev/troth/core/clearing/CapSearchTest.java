@@ -1,9 +1,9 @@
 package dev.troth.core.clearing;
 
-import dev.troth.proto.Condition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
+import dev.troth.proto.Condition;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
 import java.util.ArrayList;
@@ -30,12 +30,14 @@ class CapSearchTest {
     /** Only the 15 pledges of 1,001 kW add up to the cap. */
     @Test
     void findsTheOnlySubsetThatFits() {
-        assertThat(selectTotalKw(createAlternatingPledges(30, 1_000), 15_015, Rules.NEWEST)).isEqualTo(15_015);
+        assertThat(selectTotalKw(createAlternatingPledges(30, 1_000), 15_015, Rules.NEWEST))
+                .isEqualTo(15_015);
     }
 
     @Test
     void findsTheOnlySubsetOf300PledgesThatFits750Megawatts() {
-        assertThat(selectTotalKw(createAlternatingPledges(300, 5_000), 750_150, Rules.NEWEST)).isEqualTo(750_150);
+        assertThat(selectTotalKw(createAlternatingPledges(300, 5_000), 750_150, Rules.NEWEST))
+                .isEqualTo(750_150);
     }
 
     @Test
@@ -43,13 +45,18 @@ class CapSearchTest {
         List<Candidate> pledges = createAlternatingPledges(30, 1_000);
         pledges.add(createCandidate(30, PledgeTerms.newBuilder().setKw(120).setMinKw(100)));
 
-        assertThat(LongStream.rangeClosed(15_100, 15_135)).allMatch(capKw -> selectTotalKw(pledges, capKw, Rules.NEWEST) == capKw);
+        assertThat(LongStream.rangeClosed(15_100, 15_135))
+                .allMatch(capKw -> selectTotalKw(pledges, capKw, Rules.NEWEST) == capKw);
     }
 
     @Test
     void findsTheOnlySubsetBesideACheaperOneWithAFalseCondition() {
         List<Candidate> pledges = createAlternatingPledges(30, 1_000);
-        pledges.add(createCandidate(30, PledgeTerms.newBuilder().setKw(1_001).setCondition(Condition.newBuilder().setTotalAtLeastKw(16_000))));
+        pledges.add(createCandidate(
+                30,
+                PledgeTerms.newBuilder()
+                        .setKw(1_001)
+                        .setCondition(Condition.newBuilder().setTotalAtLeastKw(16_000))));
 
         assertThat(selectTotalKw(pledges, 15_015, Rules.NEWEST)).isEqualTo(15_015);
     }
@@ -66,7 +73,8 @@ class CapSearchTest {
     private static List<Candidate> createAlternatingPledges(int count, long kw) {
         List<Candidate> pledges = new ArrayList<>();
         for (int index = 0; index < count; index++) {
-            pledges.add(createCandidate(index, PledgeTerms.newBuilder().setKw(kw + index % 2).setPricePerMwh(index)));
+            pledges.add(createCandidate(
+                    index, PledgeTerms.newBuilder().setKw(kw + index % 2).setPricePerMwh(index)));
         }
         return pledges;
     }

@@ -1,13 +1,12 @@
 package dev.troth.core.machine;
 
-import java.util.stream.IntStream;
-import static dev.troth.core.machine.Requests.createSubmit;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.createSubmit;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
@@ -31,9 +30,9 @@ import dev.troth.proto.RoundEvent;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -161,7 +160,7 @@ class DeclineTest extends Scenario {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {62, 63, 3_000})
+    @ValueSource(ints = {62, 63, 900})
     void notifiesTheOwnersIssuedDependentsWhileTheHomeIsDown(int unaffectedCount) {
         declineWhileTheHomeIsDown(unaffectedCount);
 
@@ -174,8 +173,19 @@ class DeclineTest extends Scenario {
     private void declineWhileTheHomeIsDown(int unaffectedCount) {
         putResources(10_000, "west:plant");
         openRoundWithPledges(80);
-        PledgeTerms.Builder unaffected = createFirm("west:plant", 1).setCondition(requirePledge("home:p"));
-        federation.executeCommands("west", AGENT, IntStream.range(0, unaffectedCount).mapToObj(index -> createSubmit(ROUND, "u" + index, unaffected)).toList());
+        // 900 of them have over 16 KiB of conditions.
+        PledgeTerms.Builder unaffected = createFirm("west:plant", 1);
+        unaffected
+                .getConditionBuilder()
+                .getAnyOfBuilder()
+                .addConditions(requirePledge("home:p"))
+                .addConditions(requirePledge("west:p"));
+        federation.executeCommands(
+                "west",
+                AGENT,
+                IntStream.range(0, unaffectedCount)
+                        .mapToObj(index -> createSubmit(ROUND, "u" + index, unaffected))
+                        .toList());
         submitAccepted(ROUND, "dependent", createFirm("west:plant", 1).setCondition(requirePledge("west:p")));
         federation.runUntil(DEADLINE + 1_000);
         assertThat(listEffects("west")).hasSize(unaffectedCount + 2);

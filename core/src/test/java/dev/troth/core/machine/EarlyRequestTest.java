@@ -1,7 +1,5 @@
 package dev.troth.core.machine;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.troth.proto.RoundTerms;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.OPERATOR;
@@ -29,11 +27,13 @@ import dev.troth.proto.Condition;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundTerms;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A one-way trip takes 25 to 35 ms. An earlier round has given the home its round trips. */
@@ -180,7 +180,8 @@ class EarlyRequestTest extends Scenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void asksAgainWhileParkedIfTheLockHolderNeedsAnUnreachableOrganization(boolean isShared) {
-        closeWithALockThatNeedsEast(createRoundTerms(20), isShared ? createShared("east:plant", 1) : createFirm("east:plant", 1));
+        closeWithALockThatNeedsEast(
+                createRoundTerms(20), isShared ? createShared("east:plant", 1) : createFirm("east:plant", 1));
 
         assertThat(getPledge("west:unconditional").getEffectIssued()).isTrue();
     }
@@ -212,7 +213,10 @@ class EarlyRequestTest extends Scenario {
     @Test
     @Tag("known-issue")
     void leavesOutAPledgeWhoseSiblingNeededAnUnconfirmedPledgeIfNoTimeIsLeft() {
-        closeWithALockThatNeedsEast(createRoundTerms(20).setDecideByMillis(DEADLINE + 10_000), createShared("east:plant", 1), createFirm("home:plant", 20));
+        closeWithALockThatNeedsEast(
+                createRoundTerms(20).setDecideByMillis(DEADLINE + 10_000),
+                createShared("east:plant", 1),
+                createFirm("home:plant", 20));
 
         assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(20);
         assertThat(getPledge("west:dependent").getDisposition()).isEqualTo(DISPOSITION_CONDITION_UNMET);
