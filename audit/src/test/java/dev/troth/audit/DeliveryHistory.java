@@ -118,13 +118,13 @@ public final class DeliveryHistory extends ScriptedHistory {
 
     /** One round needs b and expires. The other finalizes without it, and its effect at b expires. */
     private void outlastWindows() {
-        openRound(a, "a:expired", createRoundTerms(10, 90_000, createShortWindow(90_000, 91_000)));
-        openRound(a, "a:too-late", createRoundTerms(10, 90_000, createShortWindow(90_000, 91_000)));
+        openRound(a, "a:expired", createRoundTerms(10, 90_000, createShortWindow(90_000, 98_000)));
+        openRound(a, "a:too-late", createRoundTerms(10, 90_000, createShortWindow(90_000, 98_000)));
         submit(b, createPledge("a:expired", "needed", createTerms("b:plant", 10)));
         submit(b, createPledge("a:too-late", "expired", createTerms("b:plant", 10)));
         submit(c, createPledge("a:too-late", "punctual", createTerms("c:plant", 10)));
-        isolateUntil(b, 92_000);
-        skipTo(92_000);
+        isolateUntil(b, 99_000);
+        skipTo(99_000);
     }
 
     /** The first commitment is 100 kWh, so the budget of 120 kWh leaves no room for the second. */

@@ -65,7 +65,8 @@ class RandomVersion2Test {
     @ParameterizedTest
     @EnumSource
     void keepsThePromisesWhenPlantsFailToDeliver(Rules initialRules) {
-        Set<Object> observed = checkSeeds(seed -> {
+        // Version 3 refuses most pledges to this workload's short windows, so its rare events need more seeds.
+        Set<Object> observed = checkSeeds(3 * SEED_COUNT, seed -> {
             DisruptedWorkload workload = new DisruptedWorkload(seed, initialRules);
             return runWithUpgrades(seed, workload.federation, workload::run);
         });
@@ -163,8 +164,12 @@ class RandomVersion2Test {
 
     /** Returns the kinds of events that the seeds reached. */
     private static Set<Object> checkSeeds(LongFunction<TestFederation> runSeed) {
+        return checkSeeds(SEED_COUNT, runSeed);
+    }
+
+    private static Set<Object> checkSeeds(int seedCount, LongFunction<TestFederation> runSeed) {
         Set<Object> observed = ConcurrentHashMap.newKeySet();
-        (SELECTED_SEED == null ? LongStream.range(0, SEED_COUNT) : LongStream.of(SELECTED_SEED))
+        (SELECTED_SEED == null ? LongStream.range(0, seedCount) : LongStream.of(SELECTED_SEED))
                 .parallel()
                 .forEach(seed -> {
                     try {
