@@ -14,8 +14,10 @@ period has not ended, against all energy that is not declined. If version 1 disc
 A budget that the put keeps or raises is not tested. Testing all of them would bring the first fault back for each resource that older
 rules left overdrawn or without a history. Skipping the kept budgets alone would have cured the reported case, but not a budget that is lowered after the pruning.
 
-A put still counts declined energy where the history cannot tell: if version 2 pruned it, if the decline followed the pruning, or if the
-period divides a quarter hour of varying power. That can only refuse a lower budget. `ResourceKnownIssueTest` shows the three cases.
+A put still counts declined energy where the history cannot tell: if version 2 pruned it, or if the
+period divides a quarter hour of varying power. That can only refuse a lower budget. `ResourceKnownIssueTest` shows both cases. The state no longer has those windows.
+
+A decline that followed the pruning was a third case. It is now added to the history, and `BudgetTest.lowersABudgetByWhatIsDeclinedOnceItsCommitmentIsPruned` failed before that.
 
 **Tests.** `BudgetTest` and `PruningTest.keepsButDoesNotLowerABudgetWhoseEnergyVersion1Discarded`. `EscrowOracle` applies the new rule to
 every put of the random histories.

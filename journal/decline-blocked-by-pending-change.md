@@ -17,3 +17,18 @@ and consume the larger amount.
 **Other attempts.** The first run failed because the home still rejected the report for a withdrawn pledge.
 
 **Cost.** A declined pending pledge keeps its hold, and so prevents a lower capacity, until the home answers.
+
+## The home ignored the decline of a replaced pledge
+
+**Found by** a model that read the code.
+
+**Symptom.** The home had accepted a replacement, and its answer was on the way when the plant tripped. The home logged the decline of the original, and then finalized on the
+replacement and issued its dependent's effect.
+
+**Cause.** The owner declines both, but can report the replacement only once it has its number.
+
+**Fix.** The home applies the decline of a replaced pledge to its replacement, and the second report changes nothing. The history checker and the audit follow that rule.
+
+**Tests.** Both cases of `ReplacementDeclineTest`, before and after the decision, failed before.
+
+**Cost.** Such a decline rebuilds the round's index of names.

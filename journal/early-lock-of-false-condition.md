@@ -62,8 +62,20 @@ expired, although the battery's other pledge met the target alone.
 
 **Test.** `EarlyRequestTest.asksAgainWhileParkedIfTheLockHolderNeedsAnUnreachableOrganization`.
 
-**Still open.** If other pledges meet the target, and the missing pledge is shared, the round finalizes when its grace ends, and leaves out
-both of the battery's pledges. A retry at that point would hold back a round that can finalize, for a second attempt in which it could expire.
+## A lock that the outcome did not use excluded another pledge
+
+If other pledges met the target, and the missing pledge was shared, the round finalized when its grace ended, and left out both of the battery's pledges. A model that read the
+code found the same fault with a cap: an expensive pledge took the lock and became `SURPLUS`, and the cheapest one was `CAPACITY_TAKEN`.
+
+**Fix.** `LockReassignment` computes the outcome with and without such locks. If an excluded pledge would be committed, the round parks, releases only those locks, retries that pledge
+and starts its second attempt, all in one block. Parking carries the step from one event to the next, so it needs no new state or message.
+
+**Tests.** `EarlyRequestTest.asksAgainForAPledgeWhoseSiblingNeedsAnUnconfirmedPledge` and `asksAgainForACheaperPledgeThatASurplusLockExcluded` failed before. The history checker now
+keeps the votes that a parked round did not release.
+
+**Cost.** Two round trips, or twice the grace if an organization is still silent.
+
+**Still open.** A round does not do this if the second attempt could make it expire, if it has precommitted, or from a later attempt, since one agent could then delay it again and again.
 `EarlyRequestTest` has the expected failure.
 
 ## An `IDLE` answer let a later round pass
@@ -79,6 +91,7 @@ deadline would lock them as well, whichever conditions hold.
 
 **Test.** `EarlyRequestTest.locksTheFirstPledgesOfAClaimThatDoesNotFitAheadOfALaterRound`.
 
-**Still open.** A pledge behind one that does not fit still leaves the queue, and `EarlyRequestTest` has the expected failure. Locking it would let it pass its
+A pledge behind one that does not fit still left the queue, and a later round took its capacity. Locking it would let it pass its
 earlier sibling if capacity becomes free. Keeping it queued needs a message that tells the owner of the deadline, because the home sends no
-`Prepare` for an outstanding request.
+`Prepare` for an outstanding request. So the later round's early request now answers `IDLE` too, and both are asked again at their deadlines, for one more round trip.
+`EarlyRequestTest.keepsTheCapacityFromALaterRoundIfTheFirstPledgeDoesNotFit` failed before.

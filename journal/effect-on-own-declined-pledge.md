@@ -39,7 +39,16 @@ the plant's instruction stood throughout the window.
 With 3,000 seeds, the random suite then found that an owner can show `condition_lost` for a pledge whose home shows only its decline. The pledge was declined
 after the owner's notice and before the home's. The comparison of the two views now allows that case, and the history checker solves the condition to verify the loss.
 
-**Still open** above 64 pledges of the owner in the round, or 16 KiB of conditions, with an expected failure in that class. A decline is never refused for load, so it
-must not read and solve 600,000 stored pledges. A retired round has no `condition_inputs` either, so leaves about other organizations count as true.
+A retired round has no `condition_inputs`, so leaves about other organizations count as true. That notice's `remaining_kw` is an upper bound.
 
-**Cost.** One small solve for each decline. That notice's `remaining_kw` is an upper bound.
+## The notice stopped at 64 pledges
+
+The fix above solved the conditions for each decline. A decline is never refused for load, so it skipped an owner with over 64 pledges or 16 KiB of conditions in the
+round. A utility has about 70 agents.
+
+**Fix.** The owner solves each affected round once, at the end of the block, as the home does, and has no limit. It does not cache the stored pages that it only reads.
+
+**Test.** The same test with 65 and 902 pledges failed before.
+
+**Cost.** A block with a decline reads all of the owner's pledges in that round, and solves them if an issued effect has a condition. That work is not split, so a very large round
+now stalls its owner's block as it does its home's.
