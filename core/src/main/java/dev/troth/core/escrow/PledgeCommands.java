@@ -36,6 +36,7 @@ import dev.troth.protocol.Identifiers;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,7 @@ final class PledgeCommands {
             SubmitPledgeRequest request,
             Map<String, PledgeNameRow> storedNames,
             List<String> memberIds,
+            Function<String, @Nullable ApiError> checkHome,
             BlockContext block,
             WorkBudget work) {
         PledgeTerms terms = request.getTerms();
@@ -99,6 +101,9 @@ final class PledgeCommands {
         ApiError overload = block.rules().has(Feature.ESCROW_LIMITS) && !round.isClosed()
                 ? checkCost(caller, request, resource, round, work)
                 : null;
+        if (overload == null && !round.isClosed()) {
+            overload = checkHome.apply(round.getHomeId());
+        }
         if (overload != null) {
             return refuse(overload);
         }

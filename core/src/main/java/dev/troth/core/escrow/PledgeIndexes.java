@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.clearing.OfferMemory;
 import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.state.Table;
@@ -17,6 +18,7 @@ final class PledgeIndexes {
 
     private static final class ByteCounter {
         long byteCount;
+        long chargeBytes;
     }
 
     private final WriteOnceIndex<NameBinding, PledgeNameRow> names;
@@ -36,6 +38,11 @@ final class PledgeIndexes {
     long getPendingBytes(String homeId) {
         ByteCounter counter = pendingBytesByHome.get(homeId);
         return counter == null ? 0 : counter.byteCount;
+    }
+
+    long getPendingChargeBytes(String homeId) {
+        ByteCounter counter = pendingBytesByHome.get(homeId);
+        return counter == null ? 0 : counter.chargeBytes;
     }
 
     long getTotalPendingBytes() {
@@ -62,7 +69,13 @@ final class PledgeIndexes {
 
     private void addPendingBytes(Participation round, OwnPledge pledge, int sign) {
         long bytes = sign * (PENDING_OVERHEAD_BYTES + pledge.get(PledgeField.OPTIONS_LENGTH));
-        pendingBytesByHome.computeIfAbsent(round.getHomeId(), _ -> new ByteCounter()).byteCount += bytes;
+        ByteCounter counter = pendingBytesByHome.computeIfAbsent(round.getHomeId(), _ -> new ByteCounter());
+        counter.byteCount += bytes;
+        counter.chargeBytes += sign
+                * OfferMemory.computeMaxCharge(
+                        pledge.get(PledgeField.NAME_LENGTH)
+                                + pledge.getResourceId().length(),
+                        pledge.get(PledgeField.OPTIONS_LENGTH));
         totalPendingBytes += bytes;
     }
 }

@@ -42,8 +42,10 @@ final class Dispatcher {
     private final Actors actors;
     private final PreparedInput input;
     private final InputPrefetcher prefetcher;
+    private final FlowController flow;
 
-    Dispatcher(Actors actors, PreparedInput input) {
+    Dispatcher(Actors actors, PreparedInput input, FlowController flow) {
+        this.flow = flow;
         this.actors = actors;
         this.input = input;
         prefetcher = new InputPrefetcher(actors);
@@ -134,6 +136,7 @@ final class Dispatcher {
             } else if (!message.hasControl()) {
                 actors.escrow.handleMessage(inbound);
             }
+            flow.onMessageDelivered(inbound);
         } catch (InvalidMessageException e) {
             rejectMessage(inbound, e.getReason());
         }
@@ -185,7 +188,11 @@ final class Dispatcher {
         return switch (command.getKindCase()) {
             case SUBMIT_PLEDGE ->
                 actors.escrow.submitPledge(
-                        caller, command.getSubmitPledge(), input.storedNames, organization.getOrganizationIds());
+                        caller,
+                        command.getSubmitPledge(),
+                        input.storedNames,
+                        organization.getOrganizationIds(),
+                        flow::checkOffer);
             case WITHDRAW_PLEDGE ->
                 actors.escrow.withdrawPledge(caller, command.getWithdrawPledge(), input.storedNames);
             case RESPOND_TO_EFFECT ->

@@ -93,14 +93,12 @@ public final class StateMachine {
     /** Executes a block's messages, then its commands, then the due timers. */
     public BlockOutput execute(PreparedInput input) {
         beginBlock(input);
-        actors.rounds.setMaxOfferBytes(
-                rules.has(Feature.BLOCK_OFFER_BUDGET) && input.block.hasMaxOfferBytes()
-                        ? input.block.getMaxOfferBytes()
-                        : Long.MAX_VALUE);
-        Dispatcher dispatcher = new Dispatcher(actors, input);
+        FlowController flow = new FlowController(actors, input.block);
+        Dispatcher dispatcher = new Dispatcher(actors, input, flow);
         dispatcher.deliverMessages();
         List<List<CommandResult>> results = dispatcher.executeCommands();
         dispatcher.fireTimers(discontinuityMillis);
+        flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
         List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);

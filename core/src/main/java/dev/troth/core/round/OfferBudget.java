@@ -2,10 +2,7 @@ package dev.troth.core.round;
 
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_FULL;
 
-import dev.troth.core.clearing.Conditions;
 import dev.troth.proto.ApiError;
-import dev.troth.proto.Condition;
-import dev.troth.proto.Offer;
 import dev.troth.protocol.ApiErrors;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,17 +12,14 @@ import java.util.Map;
  * peak, when the round closes and its condition is compiled. The charges are part of the rules.
  */
 final class OfferBudget {
-    /** The answer of a home whose budget is spent. It has no figure, because a bundle could not show one. */
+    /**
+     * The answer beyond a round's own limit, and to an owner without flow control when the budget is spent. It has no
+     * figure, because a bundle could not show one.
+     */
     static final ApiError REFUSAL = ApiErrors.create(
             ERROR_CODE_ROUND_FULL,
             "the home's memory for the pledges of this organization or this round is in use until rounds settle;"
                     + " a smaller condition needs less");
-
-    private static final int PLEDGE_BYTES = 128;
-    private static final int NODE_BYTES = 64;
-
-    /** For the counter of a leaf that names a pledge, a resource or a zone. */
-    private static final int NAME_BYTES = 192;
 
     /** An organization may use this multiple of what is free. One alone gets two thirds, and leaves the rest to others. */
     private static final int SHARE_OF_FREE_BYTES = 2;
@@ -43,15 +37,6 @@ final class OfferBudget {
         this.maxBytes = maxBytes;
     }
 
-    static int computeCharge(Offer offer) {
-        // The array that holds the offers doubles when it grows.
-        int plainBytes = PLEDGE_BYTES + 2 * offer.getSerializedSize();
-        return plainBytes
-                + (offer.getTerms().hasCondition()
-                        ? computeCharge(offer.getTerms().getCondition())
-                        : 0);
-    }
-
     void setRemainingBlockBytes(long bytes) {
         remainingBlockBytes = bytes;
     }
@@ -59,9 +44,21 @@ final class OfferBudget {
     boolean canAdmit(RoundActor round, String ownerId, int charge) {
         return charge <= remainingBlockBytes
                 && getCounter(ownerId)[0] + charge <= SHARE_OF_FREE_BYTES * (maxBytes - usedBytes - charge)
-                && round.getCharges().getTotalBytes() + charge
-                        <= maxBytes / ROUNDS_PER_BUDGET
-                                + ORDINARY_PLEDGE_BYTES * round.getPledges().size();
+                && fitsRound(round, charge);
+    }
+
+    /** This limit is final, because an open round frees no memory. */
+    boolean fitsRound(RoundActor round, int charge) {
+        return round.getCharges().getTotalBytes() + charge
+                <= maxBytes / ROUNDS_PER_BUDGET
+                        + ORDINARY_PLEDGE_BYTES * round.getPledges().size();
+    }
+
+    /** Returns what the heap and the share of {@code ownerId} still allow. Offers in flight can make it negative. */
+    long getHeadroomBytes(String ownerId) {
+        long freeBytes = maxBytes - usedBytes;
+        return Math.min(
+                remainingBlockBytes, freeBytes - (freeBytes + getCounter(ownerId)[0]) / (SHARE_OF_FREE_BYTES + 1));
     }
 
     long getUsedBytes() {
@@ -93,15 +90,5 @@ final class OfferBudget {
 
     private long[] getCounter(String ownerId) {
         return usedBytesByOwner.computeIfAbsent(ownerId, _ -> new long[1]);
-    }
-
-    private static int computeCharge(Condition condition) {
-        boolean hasName =
-                condition.hasRequiresPledge() || condition.hasRequiresResource() || condition.hasZoneTotalAtLeast();
-        int bytes = NODE_BYTES + (hasName ? NAME_BYTES : 0);
-        for (Condition child : Conditions.getChildren(condition)) {
-            bytes += computeCharge(child);
-        }
-        return bytes;
     }
 }

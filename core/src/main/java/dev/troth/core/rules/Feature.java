@@ -107,8 +107,8 @@ public enum Feature {
     /** A home bounds the memory of the pledges that it has accepted, for each organization and in total. */
     OFFER_BUDGET(2),
 
-    /** A block's {@code max_offer_bytes} bounds the memory of the pledges that it accepts. */
-    BLOCK_OFFER_BUDGET(3),
+    /** A receiver limits its peers' offers and announcements to its memory, which a block's {@code max_charged_bytes} bounds. */
+    FLOW_CONTROL(3),
 
     /** A timer prunes commitments and logs that. Version 1 prunes while it captures a checkpoint. */
     LOGGED_PRUNING(2),

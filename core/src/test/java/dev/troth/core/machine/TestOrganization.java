@@ -61,6 +61,8 @@ final class TestOrganization {
 
     final Map<Long, Rules> rulesByHeight = new TreeMap<>();
     long leaderTerm = 1;
+    /** What the leader's heap allows, from rules version 3. */
+    long maxChargedBytes = Long.MAX_VALUE;
 
     /** How far the organization's clock is ahead of the federation's. */
     long clockOffsetMillis;
@@ -114,6 +116,9 @@ final class TestOrganization {
                 .setSaltSeed(Hashes.sha256(ByteString.copyFromUtf8(id + height)))
                 .setCheckpoint(checkpoint)
                 .addAllCommandBatches(batches);
+        if (rules.has(Feature.FLOW_CONTROL)) {
+            builder.setMaxChargedBytes(maxChargedBytes);
+        }
         Block block = (++height == 1 ? builder.setGenesis(genesis) : builder).build();
         PreparedInput input = machine.prepare(height, block, deliveries, storedHeight);
         // The store advances between prepare and execute, as it can in a pipeline.
@@ -242,6 +247,7 @@ final class TestOrganization {
                 answered,
                 output.effects(),
                 output.notices(),
+                output.chargedBytes(),
                 output.nextTimerMillis());
     }
 

@@ -17,8 +17,6 @@ final class BlockPacer {
      */
     private static final int MAX_UNCERTIFIED_COUNT = 4;
 
-    static final int MAX_LOADED_UNCERTIFIED_COUNT = 2 * MAX_UNCERTIFIED_COUNT;
-
     /** Above this latency one stage is the bottleneck, and further blocks would only queue ahead of a closing round's. */
     private static final long MAX_PIPELINE_LATENCY_NANOS =
             Duration.ofMillis(250).toNanos();

@@ -176,7 +176,6 @@ final class BlockProposer {
 
     /** Called on the seal executor. */
     void onSealed(SealedBlock block) {
-        heap.setChargedBytes(block.getOutput().chargedBytes());
         long previousTimerMillis = sealed.nextTimerMillis();
         long nextTimerMillis = block.getOutput().nextTimerMillis();
         sealed = new Sealed(block.getHeight(), block.getBlock().getLeaderTerm(), nextTimerMillis);
@@ -301,9 +300,8 @@ final class BlockProposer {
                 .setLeaderTerm(current.term)
                 .setRulesVersion(rules.getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed));
-        if (rules.has(Feature.BLOCK_OFFER_BUDGET)) {
-            // The charges of the other blocks in flight are not known yet.
-            block.setMaxOfferBytes(heap.getRemainingStateBytes() / BlockPacer.MAX_LOADED_UNCERTIFIED_COUNT);
+        if (rules.has(Feature.FLOW_CONTROL)) {
+            block.setMaxChargedBytes(heap.getMaxChargedBytes());
         }
         if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())) {
             current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);

@@ -32,9 +32,8 @@ public final class HeapBudget {
         return chargedBytes >= maxChargedBytes;
     }
 
-    /** Returns how much more the state may be charged. */
-    public long getRemainingStateBytes() {
-        return Math.max(0, maxChargedBytes - chargedBytes);
+    public long getMaxChargedBytes() {
+        return maxChargedBytes;
     }
 
     /** Returns what the API's pools may hold together: half of the heap that the state leaves. */

@@ -1,16 +1,15 @@
 package dev.troth.testkit.simulation.federation;
 
-import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.node.api.Futures;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
-import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
-import org.junit.jupiter.api.Tag;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A home whose one open round has exhausted the budget of its heap. */
@@ -30,36 +29,34 @@ class SmallHeapTest extends AgentScenario {
     void refusesAnOfferOfAnotherOrganizationBeyondTheBudget() {
         exhaustHeapOfHome();
 
-        assertRefused(getReplica(0), submit("excess"), ErrorCode.ERROR_CODE_ROUND_FULL);
+        assertRefused(getReplica(0), submit("excess"), ErrorCode.ERROR_CODE_OVERLOADED);
     }
 
-    /** Passes while the fault exists: an organization cannot refuse a peer's announcement for lack of heap. */
     @Test
-    @Tag("known-issue")
-    void storesARoundOfAnotherOrganizationBeyondTheBudget() {
+    void acceptsARefusedPledgeAfterTheHeapHasGrown() {
         exhaustHeapOfHome();
-
-        String roundId =
-                call(getReplica(0), openRound("excess", 1, Duration.ofHours(1))).getId();
-        simulation.runFor(Duration.ofSeconds(2));
-
-        var request = GetRoundRequest.newBuilder().setRoundId(roundId).build();
-        assertThat(call(home.findLeader(), service -> service.getRound(ADMIN, request))
-                        .getId())
-                .isEqualTo(roundId);
-    }
-
-    /** Passes while the fault exists: the overload has ended, but its refusal has bound the pledge's name. */
-    @Test
-    @Tag("known-issue")
-    void repeatsARefusalForLackOfMemoryAfterTheHeapHasGrown() {
-        exhaustHeapOfHome();
-        assertRefused(getReplica(0), submit("excess"), ErrorCode.ERROR_CODE_ROUND_FULL);
+        assertRefused(getReplica(0), submit("excess"), ErrorCode.ERROR_CODE_OVERLOADED);
 
         restartHome(8L << 30);
 
-        assertThat(call(getReplica(0), submit("renamed")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
-        assertRefused(getReplica(0), submit("excess"), ErrorCode.ERROR_CODE_ROUND_FULL);
+        assertThat(call(getReplica(0), submit("excess")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+    }
+
+    @Test
+    void limitsTheRoundsOfAnotherOrganizationUntilTheHeapHasGrown() {
+        exhaustHeapOfHome();
+        var responses = IntStream.range(0, 1_024)
+                .mapToObj(index -> send(getReplica(0), openRound("r" + index, 1, Duration.ofHours(1))))
+                .toList();
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(responses).allMatch(response -> response.state() == Future.State.SUCCESS);
+
+        assertRefused(getReplica(0), openRound("excess", 1, Duration.ofHours(1)), ErrorCode.ERROR_CODE_OVERLOADED);
+
+        restartHome(8L << 30);
+        assertThat(call(getReplica(0), openRound("excess", 1, Duration.ofHours(1)))
+                        .getId())
+                .endsWith(":excess");
     }
 
     private void exhaustHeapOfHome() {

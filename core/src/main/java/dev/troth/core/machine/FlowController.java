@@ -1,0 +1,121 @@
+package dev.troth.core.machine;
+
+import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
+import static dev.troth.proto.StreamControl.STREAM_CONTROL_FLOW;
+
+import dev.troth.core.actor.FlowWindows;
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.RoundBudget;
+import dev.troth.core.escrow.Participation;
+import dev.troth.core.rules.Feature;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Block;
+import dev.troth.proto.FlowControl;
+import dev.troth.proto.StreamMessage;
+import dev.troth.protocol.ApiErrors;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Relates the organization's memory to the {@link FlowWindows} of its peers, during one block. */
+final class FlowController {
+    /** Above the sum of the rules' limits, so a heap that allows this needs no window of its own. */
+    private static final long SUFFICIENT_CHARGED_BYTES = 5L << 30;
+
+    /** The windows of all peers together are the heap's budget divided by this. */
+    private static final int WINDOW_DIVISOR = 16;
+
+    /** Announcements may take half of the heap's budget, so that the organization can still pledge. */
+    private static final int ROUND_DIVISOR = 2;
+
+    private final Actors actors;
+    private final long maxChargedBytes;
+
+    /** Call it before the block's first input. */
+    FlowController(Actors actors, Block block) {
+        this.actors = actors;
+        maxChargedBytes = isEnabled() && block.hasMaxChargedBytes() ? block.getMaxChargedBytes() : Long.MAX_VALUE;
+        updateRemainingHeapBytes();
+    }
+
+    /** Call it after a valid message has been executed. */
+    void onMessageDelivered(InboundMessage inbound) {
+        StreamMessage message = inbound.message();
+        boolean isFlowControl = message.getControl() == STREAM_CONTROL_FLOW;
+        FlowWindows windows =
+                isFlowControl || message.hasAnnounce() || message.hasOutcome() ? findWindows(inbound.sender()) : null;
+        if (windows == null) {
+            return;
+        }
+        if (isFlowControl) {
+            windows.applyMessage(message.getFlowControl());
+        } else {
+            Participation round =
+                    Objects.requireNonNull(actors.participations.getTable().find(inbound.roundId()));
+            long bytes = RoundBudget.estimateBytes(round.getTerms());
+            windows.addReceivedRoundBytes(message.hasAnnounce() ? bytes : -bytes);
+        }
+    }
+
+    /** Returns why no new pledge can be offered to {@code homeId} now, or null. */
+    @Nullable
+    ApiError checkOffer(String homeId) {
+        FlowWindows windows = findWindows(homeId);
+        boolean admitted = windows != null
+                ? windows.canSendOffer(actors.escrow.getPendingChargeBytes(homeId), getPeerCount())
+                : !isEnabled()
+                        || !homeId.equals(actors.organizationId)
+                        || actors.rounds.getOfferHeadroomBytes(homeId) > 0;
+        return admitted
+                ? null
+                : ApiErrors.create(
+                        ERROR_CODE_OVERLOADED,
+                        "the round's home, " + homeId + ", has no memory for more pledges of this organization; retry"
+                                + " after it has answered the pending ones, or after its rounds have settled");
+    }
+
+    /** Tells each peer whose limits have changed. The message is in the same batch as the block's answers. */
+    void sendUpdates() {
+        if (!isEnabled()) {
+            return;
+        }
+        boolean roundsFit = updateRemainingHeapBytes() > 0
+                && actors.participations.getChargedBytes() < maxChargedBytes / ROUND_DIVISOR;
+        long heapWindowBytes = maxChargedBytes >= SUFFICIENT_CHARGED_BYTES
+                ? 0
+                : Math.max(1, maxChargedBytes / WINDOW_DIVISOR / getPeerCount());
+        for (String peerId : actors.organization.getOrganizationIds()) {
+            FlowWindows windows = findWindows(peerId);
+            FlowControl update = windows == null
+                    ? null
+                    : windows.updateReceiveLimits(
+                            heapWindowBytes, actors.rounds.getOfferHeadroomBytes(peerId), roundsFit);
+            if (update != null) {
+                actors.streams.send(
+                        peerId,
+                        "",
+                        StreamMessage.newBuilder()
+                                .setControl(STREAM_CONTROL_FLOW)
+                                .setFlowControl(update)
+                                .build());
+            }
+        }
+    }
+
+    private long updateRemainingHeapBytes() {
+        long remainingBytes = maxChargedBytes - actors.getChargedBytes();
+        actors.rounds.setOfferLimits(remainingBytes, getPeerCount());
+        return remainingBytes;
+    }
+
+    private boolean isEnabled() {
+        return actors.log.getRules().has(Feature.FLOW_CONTROL);
+    }
+
+    private @Nullable FlowWindows findWindows(String peerId) {
+        return actors.streams.findFlowWindows(peerId, actors.log.getRules());
+    }
+
+    private int getPeerCount() {
+        return Math.max(1, actors.organization.getOrganizationIds().size() - 1);
+    }
+}
