@@ -61,6 +61,12 @@ public final class PledgeIntake {
         dispatcher.dispatch(group, submissions);
     }
 
+    /** Gives the stream's next pledge, which was not parsed, the result {@code error}. */
+    public void refusePledge(ApiError error) {
+        receivedCount++;
+        refuse(receivedCount - 1, receivedCount, error);
+    }
+
     /** Says that no batch follows. The stream ends after its last result. */
     public void finish() {
         finish(null);

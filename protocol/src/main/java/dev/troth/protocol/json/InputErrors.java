@@ -17,6 +17,11 @@ public final class InputErrors {
 
     private InputErrors() {}
 
+    /** {@code path} is that of the first node beyond {@code maxNodeCount}. */
+    public static ApiException createConditionSizeError(String path, int maxNodeCount) {
+        return create(path + " makes the condition too large; the limit is " + maxNodeCount + " nodes");
+    }
+
     public static ApiException create(String message) {
         return ApiErrors.createException(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, message);
     }

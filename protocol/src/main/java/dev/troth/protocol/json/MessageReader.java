@@ -92,8 +92,7 @@ final class MessageReader {
         }
         Message.Builder child = owner.newBuilderForField(field.descriptor());
         if (child instanceof Condition.Builder && ++conditionNodeCount > maxConditionNodeCount) {
-            throw InputErrors.create(
-                    path + " makes the condition too large; the limit is " + maxConditionNodeCount + " nodes");
+            throw InputErrors.createConditionSizeError(path, maxConditionNodeCount);
         }
         readObject(child, path + '.', depth + 1);
         return child.build();

@@ -137,7 +137,7 @@ final class GrpcCall<R> implements ResponseStream<R> {
                     }
                     input.getAccount().clear();
                     byte[] bytes = messages.removeFirst();
-                    onRequest.accept(GrpcPayloads.parse(parser, bytes, 0, bytes.length));
+                    onRequest.accept(GrpcPayloads.parseRequest(parser, bytes));
                 });
     }
 

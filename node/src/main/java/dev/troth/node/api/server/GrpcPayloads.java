@@ -1,6 +1,8 @@
 package dev.troth.node.api.server;
 
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.troth.node.api.ApiLimits;
 import dev.troth.proto.ErrorCode;
@@ -49,6 +51,17 @@ final class GrpcPayloads {
         } catch (InvalidProtocolBufferException e) {
             throw createMalformedError(e);
         }
+    }
+
+    /** As {@link #parse}, but refuses an oversized condition before its nodes are built. */
+    static <T extends Message> T parseRequest(Parser<T> parser, byte[] bytes) {
+        requireParsableSize(bytes.length);
+        Descriptor type = parse(parser, bytes, 0, 0).getDescriptorForType();
+        ApiException excess = ConditionNodeCounter.findExcess(type, bytes, 0, bytes.length);
+        if (excess != null) {
+            throw excess;
+        }
+        return parse(parser, bytes, 0, bytes.length);
     }
 
     static void requireParsableSize(int length) {

@@ -28,10 +28,16 @@ final class PledgeStreamCall {
             intake.finish(error);
         });
         call.readStream(
-                bytes -> PledgeBatchSlices.parse(bytes, slice -> {
-                    intake.submit(slice);
-                    addOutstanding(slice.getPledgesCount());
-                }),
+                bytes -> PledgeBatchSlices.parse(
+                        bytes,
+                        slice -> {
+                            intake.submit(slice);
+                            addOutstanding(slice.getPledgesCount());
+                        },
+                        error -> {
+                            intake.refusePledge(error);
+                            addOutstanding(1);
+                        }),
                 intake::finish);
     }
 
