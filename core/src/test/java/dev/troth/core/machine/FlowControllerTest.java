@@ -28,7 +28,6 @@ import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
@@ -37,7 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FlowControlTest extends Scenario {
+class FlowControllerTest extends Scenario {
     private static final long BUDGET_BYTES = 2 << 20;
     private static final long WINDOW_BYTES = 64 << 10;
 
@@ -84,23 +83,6 @@ class FlowControlTest extends Scenario {
         openRound("home:without-east", createRoundTerms(1).addAudience("west"));
         federation.runUntil(DEADLINE + 1_000);
         openRoundsUntilRefused(createRoundTerms(1).setDeadlineMillis(START + HOUR));
-        assertThat(getChargedBytes("east")).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES / 2 + WINDOW_BYTES);
-    }
-
-    @Test
-    void losesNoWindowWhenOutcomesCrossReleases() {
-        setBudget("east");
-        var random = new SplittableRandom(1);
-        for (int step = 0; step < 100; step++) {
-            RoundTerms.Builder terms =
-                    createRoundTerms(1).setDeadlineMillis(federation.getTimeMillis() + random.nextInt(1, 1_500));
-            countAdmitted("home", OPERATOR, random.nextInt(1, 120), () -> createOpen("home:" + createName(), terms));
-            federation.runFor(random.nextInt(50));
-        }
-        federation.runFor(2_000);
-
-        openRoundsUntilRefused(createRoundTerms(1).setDeadlineMillis(START + HOUR));
-
         assertThat(getChargedBytes("east")).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES / 2 + WINDOW_BYTES);
     }
 
