@@ -87,12 +87,20 @@ final class Dispatcher {
         return results;
     }
 
-    /** Fires timers in waves, so that a resource sees all the requests of a wave before it grants any. */
-    void fireTimers(long discontinuityMillis) {
+    /** @param behindStall the requests of earlier blocks had not left at this block's time, so no round may time out */
+    void fireTimers(long discontinuityMillis, boolean behindStall) {
         exchangeLocalMessages();
-        long remainingWork = BASE_TIMER_WORK
-                + TIMER_WORK_PER_INPUT * input.countOffersAndCommands()
-                - actors.rounds.takeCancelledPledgeCount();
+        long cancelledPledgeCount = actors.rounds.takeCancelledPledgeCount();
+        if (!behindStall) {
+            fireRoundTimers(discontinuityMillis, cancelledPledgeCount);
+        }
+        actors.escrow.pruneCommitments();
+    }
+
+    /** Fires timers in waves, so that a resource sees all the requests of a wave before it grants any. */
+    private void fireRoundTimers(long discontinuityMillis, long cancelledPledgeCount) {
+        long remainingWork =
+                BASE_TIMER_WORK + TIMER_WORK_PER_INPUT * input.countOffersAndCommands() - cancelledPledgeCount;
         while (remainingWork > 0 && actors.rounds.getNextTimerMillis() <= actors.log.getTimeMillis()) {
             remainingWork -= actors.rounds.fireTimers(remainingWork, discontinuityMillis);
             exchangeLocalMessages();
@@ -102,7 +110,6 @@ final class Dispatcher {
             actors.rounds.fireRecentTimers(BASE_TIMER_WORK, discontinuityMillis);
             exchangeLocalMessages();
         }
-        actors.escrow.pruneCommitments();
     }
 
     /** Returns whether there was a message. */

@@ -48,6 +48,9 @@ public final class StateMachine {
     private long leaderTerm;
     private Rules rules;
     private long discontinuityMillis;
+    /** How far block time has advanced since the last block that was not behind a stall. */
+    private long stalledMillis;
+
     private long evictedHeight;
 
     private StateMachine(
@@ -60,6 +63,7 @@ public final class StateMachine {
         leaderTerm = machineRow.getLeaderTerm();
         rules = Rules.decode(machineRow.getRulesVersion());
         discontinuityMillis = machineRow.getDiscontinuityMillis();
+        stalledMillis = machineRow.getStalledMillis();
     }
 
     /** Loads the last stored checkpoint. An empty store is the state before genesis. */
@@ -97,7 +101,7 @@ public final class StateMachine {
         Dispatcher dispatcher = new Dispatcher(actors, input, flow);
         dispatcher.deliverMessages();
         List<List<CommandResult>> results = dispatcher.executeCommands();
-        dispatcher.fireTimers(discontinuityMillis);
+        dispatcher.fireTimers(discontinuityMillis, isBehindStall(input.block));
         flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
@@ -154,7 +158,9 @@ public final class StateMachine {
         resourceViews.clear();
         Block block = input.block;
         long blockTimeMillis = Math.max(timeMillis, block.getTimeMillis());
-        if (block.getLeaderTerm() != leaderTerm || blockTimeMillis - timeMillis > MAX_CONTINUOUS_GAP_MILLIS) {
+        long gapMillis = stalledMillis + blockTimeMillis - timeMillis;
+        stalledMillis = isBehindStall(block) ? gapMillis : 0;
+        if (block.getLeaderTerm() != leaderTerm || gapMillis > MAX_CONTINUOUS_GAP_MILLIS) {
             discontinuityMillis = blockTimeMillis;
         }
         timeMillis = blockTimeMillis;
@@ -192,6 +198,10 @@ public final class StateMachine {
         }
     }
 
+    private static boolean isBehindStall(Block block) {
+        return block.getBehindStall() && Rules.decode(block.getRulesVersion()).has(Feature.STALL_BLOCKS);
+    }
+
     private List<RowSource> captureChanges(long height) {
         MachineRow row = MachineRow.newBuilder()
                 .setTimeMillis(timeMillis)
@@ -199,6 +209,7 @@ public final class StateMachine {
                 .setRulesVersion(rules.encode())
                 .setInitialRulesVersion(actors.streams.getInitialRules().encode())
                 .setDiscontinuityMillis(discontinuityMillis)
+                .setStalledMillis(stalledMillis)
                 .setDecidedRoundCount(actors.participations.getDecidedCount())
                 .addAllStreams(actors.streams.toRows())
                 .addAllRoundTrips(actors.rounds.captureRoundTrips())

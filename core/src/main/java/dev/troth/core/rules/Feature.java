@@ -110,6 +110,9 @@ public enum Feature {
     /** A receiver limits its peers' offers and announcements to its memory, which a block's {@code max_charged_bytes} bounds. */
     FLOW_CONTROL(3),
 
+    /** A block can have {@code behind_stall}. */
+    STALL_BLOCKS(3),
+
     /** A timer prunes commitments and logs that. Version 1 prunes while it captures a checkpoint. */
     LOGGED_PRUNING(2),
 

@@ -75,7 +75,7 @@ final class BlockProposer {
 
     private record Certified(@Nullable ChainState state, long timeNanos) {}
 
-    private record Sealed(long height, long leaderTerm, long nextTimerMillis) {}
+    private record Sealed(long height, long leaderTerm, long nextTimerMillis, long timeNanos) {}
 
     /** The state of one term as leader. */
     private static final class Leadership {
@@ -83,6 +83,7 @@ final class BlockProposer {
         final long inheritedHeight;
         final BlockPacer pacer;
         final BlockTimeGate timeGate;
+        final StallPacer stallPacer = new StallPacer();
         final CheckpointPacer checkpointPacer = new CheckpointPacer();
         long proposedHeight;
         long proposedTimeMillis;
@@ -129,8 +130,11 @@ final class BlockProposer {
         this.heap = new HeapBudget(environment.getMaxHeapBytes());
         this.downlink = new DownlinkMonitor(environment.getMonotonicNanos());
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
-        this.sealed =
-                new Sealed(loadedState.getLoadedHeight(), /* leaderTerm= */ 0, loadedState.getLoadedNextTimerMillis());
+        this.sealed = new Sealed(
+                loadedState.getLoadedHeight(),
+                /* leaderTerm= */ 0,
+                loadedState.getLoadedNextTimerMillis(),
+                environment.getMonotonicNanos());
         clock.setConfirmationListener(this::wakeIfLeading);
     }
 
@@ -178,7 +182,8 @@ final class BlockProposer {
     void onSealed(SealedBlock block) {
         long previousTimerMillis = sealed.nextTimerMillis();
         long nextTimerMillis = block.getOutput().nextTimerMillis();
-        sealed = new Sealed(block.getHeight(), block.getBlock().getLeaderTerm(), nextTimerMillis);
+        sealed = new Sealed(
+                block.getHeight(), block.getBlock().getLeaderTerm(), nextTimerMillis, environment.getMonotonicNanos());
         if (nextTimerMillis != previousTimerMillis
                 || nextTimerMillis <= block.getHeader().getTimeMillis()) {
             wakeIfLeading();
@@ -232,8 +237,10 @@ final class BlockProposer {
         Certified lastCertified = certified;
         ChainState state = lastCertified.state();
         long certifiedHeight = state == null ? 0 : state.getHeight();
+        current.stallPacer.setCertifiedHeight(certifiedHeight);
         current.pacer.setUncertifiedCount(
-                Math.max(0, current.proposedHeight - certifiedHeight), lastCertified.timeNanos());
+                Math.max(0, current.proposedHeight - certifiedHeight - current.stallPacer.getUncertifiedCount()),
+                lastCertified.timeNanos());
         boolean caughtUp = certifiedHeight >= current.inheritedHeight;
         // After a suspension, a correct wall clock differs from the estimate until that is confirmed again.
         boolean outlier = clockMillis.isPresent() && clock.isOutlier();
@@ -245,8 +252,16 @@ final class BlockProposer {
             current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
             log.transferLeadership();
         }
-        if (!caughtUp || clockMillis.isEmpty() || current.pacer.isPipelineFull()) {
+        if (!caughtUp || clockMillis.isEmpty()) {
             scheduleWakeUp(nowNanos, MAX_SLEEP.toNanos());
+            return;
+        }
+        long minTimeMillis = state == null ? 0 : state.getTimeMillis();
+        if (current.pacer.isPipelineFull()) {
+            if (isStallBlockDue(current, nowNanos)) {
+                current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ true), minTimeMillis);
+            }
+            scheduleWakeUp(nowNanos, StallPacer.INTERVAL.toNanos());
             return;
         }
         // Receiving needs the state of a certified block.
@@ -255,14 +270,24 @@ final class BlockProposer {
             current.receiving = true;
             peers.startReceiving(state.getInboxState(), this::onSliceQueued);
         }
-        long minTimeMillis = state == null ? 0 : state.getTimeMillis();
         long timeMillis = Math.max(clockMillis.getAsLong(), minTimeMillis);
         long delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         if (delayNanos == 0) {
-            current.timeGate.submitBlock(draftBlock(current, timeMillis, nowNanos), minTimeMillis);
+            current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis);
+            current.proposedTimeMillis = timeMillis;
             delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         }
         scheduleWakeUp(nowNanos, delayNanos);
+    }
+
+    /** Only execution may lag: if the log or the certificates do, further blocks would add to their load. */
+    private boolean isStallBlockDue(Leadership current, long nowNanos) {
+        Sealed last = sealed;
+        return current.stallPacer.isDue(nowNanos, last.timeNanos())
+                && last.height() < current.proposedHeight
+                && log.getStatus().committedHeight() >= current.proposedHeight
+                && getLastRules(current).has(Feature.STALL_BLOCKS)
+                && hasInputs(current);
     }
 
     /** Returns the time until the next block, as far as is known now. */
@@ -292,12 +317,13 @@ final class BlockProposer {
         return commands.hasBatches(current.term) || (current.receiving && peers.hasSlices());
     }
 
-    private BlockDraft draftBlock(Leadership current, long timeMillis, long nowNanos) {
+    private BlockDraft draftBlock(Leadership current, long nowNanos, boolean behindStall) {
         byte[] saltSeed = new byte[SALT_SEED_BYTES];
         environment.getRandom().nextBytes(saltSeed);
         Rules rules = selectNextRules(current);
         Block.Builder block = Block.newBuilder()
                 .setLeaderTerm(current.term)
+                .setBehindStall(behindStall)
                 .setRulesVersion(rules.getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed));
         if (rules.has(Feature.FLOW_CONTROL)) {
@@ -325,7 +351,6 @@ final class BlockProposer {
         BlockDraft draft = new BlockDraft(withoutCommands, batches);
         current.proposedHeight++;
         current.proposedRules = rules;
-        current.proposedTimeMillis = timeMillis;
         if (hasInputs(current)) {
             inputs.raisePriority(InputPriority.NORMAL);
         }
@@ -334,7 +359,12 @@ final class BlockProposer {
         // An input that arrived just now is not left over, so a budget must also have been mostly used.
         boolean full = (commandBytes >= MAX_COMMAND_BYTES && commands.hasBatches(current.term))
                 || (sliceBytes > MAX_SLICE_BYTES / 2 && peers.hasSlices());
-        current.pacer.onProposed(nowNanos, commandBytes + countMessageBytes(withoutCommands), full);
+        long payloadBytes = commandBytes + countMessageBytes(withoutCommands);
+        if (behindStall) {
+            current.stallPacer.onProposed(nowNanos, current.proposedHeight, payloadBytes);
+        } else {
+            current.pacer.onProposed(nowNanos, payloadBytes, full);
+        }
         return draft;
     }
 

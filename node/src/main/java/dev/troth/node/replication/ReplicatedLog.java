@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An organization's agreed sequence of opaque blocks, numbered by height from 1. Any thread may call these methods. */
 public interface ReplicatedLog {
-    /** The leader never has more blocks than this proposed and not yet certified. */
+    /** The leader never has more blocks than this proposed and not yet certified, apart from those behind a stall. */
     int MAX_UNCERTIFIED_BLOCKS = 16;
 
     /**

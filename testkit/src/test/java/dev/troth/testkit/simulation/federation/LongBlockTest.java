@@ -1,0 +1,84 @@
+package dev.troth.testkit.simulation.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Escrow;
+import dev.troth.proto.PledgeStatus;
+import dev.troth.testkit.simulation.Profile;
+import java.time.Duration;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One block takes seconds on every replica of an organization, as the closing of a very large round does. */
+class LongBlockTest extends AgentScenario {
+    private static final int PLEDGE_COUNT = 15;
+
+    @Override
+    Profile getProfile() {
+        return Profile.PRODUCTION;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsThePledgesThatReachAStalledHomeInTime(boolean local) {
+        call(home.findLeader(), putResource("plant"));
+        SimulatedReplica replica = local ? home.findLeader() : getReplica(0);
+        String resourceId = local ? "org-1:plant" : "org-2:plant";
+
+        submitDuringStall(home, replica, resourceId);
+
+        for (int index = 0; index < PLEDGE_COUNT; index++) {
+            assertThat(call(replica, submit(ROUND_ID, "p" + index, resourceId)).getStatus())
+                    .isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+        }
+        assertThat(readRound().getCommittedKw()).isEqualTo(PLEDGE_COUNT);
+    }
+
+    @Test
+    void graceDoesNotElapseWhileItsRequestIsStalled() {
+        call(home.findLeader(), putResource("plant"));
+        openRound(Duration.ofSeconds(5));
+        long deadlineMillis = readRound().getTerms().getDeadlineMillis();
+        call(home.findLeader(), submit(ROUND_ID, "firm", "org-1:plant"));
+        submit(ROUND_ID, "shared", createTerms("plant", 1).setEscrow(Escrow.ESCROW_SHARED));
+        simulation.runFor(Duration.ofMillis(deadlineMillis - 100 - simulation.getWallMillis()));
+
+        SimulatedReplica leader = home.findLeader();
+        stallExecution(home);
+        for (int index = 0; index < 50; index++) {
+            var _ = send(leader, putResource("filler-" + index));
+            simulation.runFor(Duration.ofMillis(100));
+        }
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(listEffectIds()).containsExactly("org-2:shared");
+    }
+
+    /** Passes while the fault exists: an owner sends no offer while it applies a very large outcome in one block. */
+    @Test
+    @Tag("known-issue")
+    void refusesThePledgesOfAStalledOwnerAsLate() {
+        submitDuringStall(participant, getReplica(0), "org-2:plant");
+
+        assertRefused(getReplica(0), submit("p0"), ErrorCode.ERROR_CODE_DEADLINE_PASSED);
+    }
+
+    /** The round's deadline is 1 s after the last pledge, and 2 s before the stall ends. */
+    private void submitDuringStall(SimulatedOrganization stalled, SimulatedReplica replica, String resourceId) {
+        openRound(Duration.ofMillis(4_500));
+        simulation.runFor(Duration.ofSeconds(2));
+        stallExecution(stalled);
+        for (int index = 0; index < PLEDGE_COUNT; index++) {
+            var _ = send(replica, submit(ROUND_ID, "p" + index, resourceId));
+            simulation.runFor(Duration.ofMillis(100));
+        }
+        simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    private static void stallExecution(SimulatedOrganization organization) {
+        organization.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, Duration.ofMillis(4_500)));
+    }
+}
