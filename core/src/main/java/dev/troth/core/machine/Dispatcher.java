@@ -33,6 +33,8 @@ final class Dispatcher {
      */
     private static final long BASE_TIMER_WORK = 10_000;
 
+    private static final long THROTTLED_TIMER_WORK = BASE_TIMER_WORK / 10;
+
     /**
      * For each offer and command. A round is evaluated a few times, so with less than this, large blocks would add timer
      * work faster than they do it. Votes earn none: they come in bursts, which would make the longest blocks longer still.
@@ -87,11 +89,14 @@ final class Dispatcher {
         return results;
     }
 
-    /** @param behindStall the requests of earlier blocks had not left at this block's time, so no round may time out */
-    void fireTimers(long discontinuityMillis, boolean behindStall) {
+    void fireTimers(long discontinuityMillis) {
         exchangeLocalMessages();
         long cancelledPledgeCount = actors.rounds.takeCancelledPledgeCount();
-        if (!behindStall) {
+        if (input.isBehindStall()) {
+            // The requests of earlier blocks had not left at this block's time, so no closing round may time out.
+            actors.rounds.fireNoticeTimers(BASE_TIMER_WORK, discontinuityMillis);
+            exchangeLocalMessages();
+        } else {
             fireRoundTimers(discontinuityMillis, cancelledPledgeCount);
         }
         actors.escrow.pruneCommitments();
@@ -99,15 +104,15 @@ final class Dispatcher {
 
     /** Fires timers in waves, so that a resource sees all the requests of a wave before it grants any. */
     private void fireRoundTimers(long discontinuityMillis, long cancelledPledgeCount) {
-        long remainingWork =
-                BASE_TIMER_WORK + TIMER_WORK_PER_INPUT * input.countOffersAndCommands() - cancelledPledgeCount;
+        long baseWork = input.throttlesTimers() ? THROTTLED_TIMER_WORK : BASE_TIMER_WORK;
+        long remainingWork = baseWork + TIMER_WORK_PER_INPUT * input.countOffersAndCommands() - cancelledPledgeCount;
         while (remainingWork > 0 && actors.rounds.getNextTimerMillis() <= actors.log.getTimeMillis()) {
             remainingWork -= actors.rounds.fireTimers(remainingWork, discontinuityMillis);
             exchangeLocalMessages();
         }
         if (actors.rounds.getNextTimerMillis() <= actors.log.getTimeMillis()
                 && actors.log.getRules().has(Feature.RECENT_TIMERS)) {
-            actors.rounds.fireRecentTimers(BASE_TIMER_WORK, discontinuityMillis);
+            actors.rounds.fireRecentTimers(baseWork, discontinuityMillis);
             exchangeLocalMessages();
         }
     }

@@ -1,6 +1,8 @@
 package dev.troth.core.machine;
 
 import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Block;
@@ -64,5 +66,14 @@ public final class PreparedInput {
             count += batch.commands().size();
         }
         return count;
+    }
+
+    boolean isBehindStall() {
+        return block.getBehindStall() && Rules.decode(block.getRulesVersion()).has(Feature.STALL_BLOCKS);
+    }
+
+    boolean throttlesTimers() {
+        return block.getThrottlesTimers()
+                && Rules.decode(block.getRulesVersion()).has(Feature.THROTTLED_TIMERS);
     }
 }

@@ -101,10 +101,11 @@ public final class StateMachine {
         Dispatcher dispatcher = new Dispatcher(actors, input, flow);
         dispatcher.deliverMessages();
         List<List<CommandResult>> results = dispatcher.executeCommands();
-        dispatcher.fireTimers(discontinuityMillis, isBehindStall(input.block));
+        dispatcher.fireTimers(discontinuityMillis);
         flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
+        actors.rounds.endBlock();
         List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);
         EscrowOutput pledges = actors.escrow.endBlock();
         return new BlockOutput(
@@ -159,7 +160,7 @@ public final class StateMachine {
         Block block = input.block;
         long blockTimeMillis = Math.max(timeMillis, block.getTimeMillis());
         long gapMillis = stalledMillis + blockTimeMillis - timeMillis;
-        stalledMillis = isBehindStall(block) ? gapMillis : 0;
+        stalledMillis = input.isBehindStall() ? gapMillis : 0;
         if (block.getLeaderTerm() != leaderTerm || gapMillis > MAX_CONTINUOUS_GAP_MILLIS) {
             discontinuityMillis = blockTimeMillis;
         }
@@ -196,10 +197,6 @@ public final class StateMachine {
             evictedHeight = input.storedHeight;
             actors.evictStored(evictedHeight);
         }
-    }
-
-    private static boolean isBehindStall(Block block) {
-        return block.getBehindStall() && Rules.decode(block.getRulesVersion()).has(Feature.STALL_BLOCKS);
     }
 
     private List<RowSource> captureChanges(long height) {

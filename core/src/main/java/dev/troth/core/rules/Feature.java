@@ -113,6 +113,9 @@ public enum Feature {
     /** A block can have {@code behind_stall}. */
     STALL_BLOCKS(3),
 
+    /** A block can have {@code throttles_timers}. */
+    THROTTLED_TIMERS(3),
+
     /** A timer prunes commitments and logs that. Version 1 prunes while it captures a checkpoint. */
     LOGGED_PRUNING(2),
 

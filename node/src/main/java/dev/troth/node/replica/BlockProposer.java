@@ -42,6 +42,9 @@ final class BlockProposer {
     /** The clock counts whole milliseconds, so the last one before a timer is polled. */
     private static final Duration TIMER_POLL_INTERVAL = Duration.ofNanos(250_000);
 
+    /** With the reduced timer work of such blocks, about 2,000 rounds a second. */
+    private static final Duration THROTTLED_INTERVAL = Duration.ofMillis(50);
+
     private static final Duration HANDOVER_DELAY = Duration.ofSeconds(1);
 
     /** By then, a follower that shares this leader's slow link has reported that it is unfit too. */
@@ -75,7 +78,8 @@ final class BlockProposer {
 
     private record Certified(@Nullable ChainState state, long timeNanos) {}
 
-    private record Sealed(long height, long leaderTerm, long nextTimerMillis, long timeNanos) {}
+    private record Sealed(
+            long height, long leaderTerm, long nextTimerMillis, boolean hasTimerBacklog, long timeNanos) {}
 
     /** The state of one term as leader. */
     private static final class Leadership {
@@ -87,6 +91,7 @@ final class BlockProposer {
         final CheckpointPacer checkpointPacer = new CheckpointPacer();
         long proposedHeight;
         long proposedTimeMillis;
+        long proposedNanos;
 
         /** Null until this term has a block. */
         @Nullable
@@ -134,6 +139,7 @@ final class BlockProposer {
                 loadedState.getLoadedHeight(),
                 /* leaderTerm= */ 0,
                 loadedState.getLoadedNextTimerMillis(),
+                /* hasTimerBacklog= */ false,
                 environment.getMonotonicNanos());
         clock.setConfirmationListener(this::wakeIfLeading);
     }
@@ -182,10 +188,14 @@ final class BlockProposer {
     void onSealed(SealedBlock block) {
         long previousTimerMillis = sealed.nextTimerMillis();
         long nextTimerMillis = block.getOutput().nextTimerMillis();
+        boolean hasTimerBacklog = nextTimerMillis <= block.getHeader().getTimeMillis();
         sealed = new Sealed(
-                block.getHeight(), block.getBlock().getLeaderTerm(), nextTimerMillis, environment.getMonotonicNanos());
-        if (nextTimerMillis != previousTimerMillis
-                || nextTimerMillis <= block.getHeader().getTimeMillis()) {
+                block.getHeight(),
+                block.getBlock().getLeaderTerm(),
+                nextTimerMillis,
+                hasTimerBacklog,
+                environment.getMonotonicNanos());
+        if (nextTimerMillis != previousTimerMillis || hasTimerBacklog) {
             wakeIfLeading();
         }
     }
@@ -297,8 +307,18 @@ final class BlockProposer {
         long delayNanos = Math.max(
                 needsBlock ? 0 : getTimerDelayNanos(current, timeMillis),
                 current.pacer.getDelayNanos(nowNanos, InputPriority.IMMEDIATE));
+        if (mustThrottleTimers(current, nowNanos)) {
+            delayNanos = Math.max(delayNanos, current.proposedNanos + THROTTLED_INTERVAL.toNanos() - nowNanos);
+        }
         InputPriority priority = inputs.findPriority(() -> hasInputs(current));
         return priority == null ? delayNanos : Math.min(delayNanos, current.pacer.getDelayNanos(nowNanos, priority));
+    }
+
+    /** A backlog can change rows faster than they are stored, and the next checkpoint would then stall every round. */
+    private boolean mustThrottleTimers(Leadership current, long nowNanos) {
+        return sealed.hasTimerBacklog()
+                && current.checkpointPacer.isPostponed(nowNanos, checkpoints.getStoredHeight())
+                && getLastRules(current).has(Feature.THROTTLED_TIMERS);
     }
 
     private long getTimerDelayNanos(Leadership current, long timeMillis) {
@@ -324,6 +344,7 @@ final class BlockProposer {
         Block.Builder block = Block.newBuilder()
                 .setLeaderTerm(current.term)
                 .setBehindStall(behindStall)
+                .setThrottlesTimers(mustThrottleTimers(current, nowNanos))
                 .setRulesVersion(rules.getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed));
         if (rules.has(Feature.FLOW_CONTROL)) {
@@ -351,6 +372,7 @@ final class BlockProposer {
         BlockDraft draft = new BlockDraft(withoutCommands, batches);
         current.proposedHeight++;
         current.proposedRules = rules;
+        current.proposedNanos = nowNanos;
         if (hasInputs(current)) {
             inputs.raisePriority(InputPriority.NORMAL);
         }

@@ -24,6 +24,11 @@ final class CheckpointPacer {
         return lastHeight == 0 || nowNanos - lastNanos >= intervalNanos;
     }
 
+    /** Returns whether the next checkpoint waits for the store. */
+    boolean isPostponed(long nowNanos, long storedHeight) {
+        return storedHeight < lastHeight && nowNanos - lastNanos >= MIN_INTERVAL_NANOS;
+    }
+
     void onProposed(long nowNanos, long height) {
         lastHeight = height;
         lastNanos = nowNanos;

@@ -1,10 +1,13 @@
 package dev.troth.testkit.simulation.federation;
 
+import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Escrow;
+import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.RoundTerms;
 import dev.troth.testkit.simulation.Profile;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
@@ -55,6 +58,34 @@ class LongBlockTest extends AgentScenario {
         simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(listEffectIds()).containsExactly("org-2:shared");
+    }
+
+    @Test
+    void throttlesATimerBacklogWhileTheStoreIsBehind() {
+        int roundCount = 6_000;
+        SimulatedReplica leader = home.findLeader();
+        long deadlineMillis = simulation.getWallMillis() + 10_000;
+        RoundTerms.Builder terms = RoundTerms.newBuilder()
+                .setTargetKw(1)
+                .setDeadlineMillis(deadlineMillis)
+                .addAudience("org-1");
+        terms.getWindowBuilder().setStartMillis(deadlineMillis).setEndMillis(deadlineMillis + 60_000);
+        for (int index = 0; index < roundCount; index++) {
+            var request = OpenRoundRequest.newBuilder()
+                    .setName("r" + index)
+                    .setTerms(terms)
+                    .build();
+            var _ = send(leader, service -> service.openRound(ADMIN, request));
+        }
+        simulation.runFor(Duration.ofSeconds(7));
+        home.getMachines().forEach(machine -> machine.stallThreads("checkpoint"::equals, Duration.ofSeconds(4)));
+        call(leader, putResource("checkpointed"));
+
+        simulation.runFor(Duration.ofMillis(deadlineMillis + 500 - simulation.getWallMillis()));
+        assertThat(monitor.getUnsettledRoundIds().size()).isBetween(roundCount / 2, roundCount - 1_500);
+
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(monitor.getUnsettledRoundIds()).isEmpty();
     }
 
     /** Passes while the fault exists: an owner sends no offer while it applies a very large outcome in one block. */
