@@ -108,7 +108,7 @@ final class ReplicaChannel {
             lastProgressNanos = getNanos();
         }
         var call = new Call<>(
-                channel.newCall(method, options.withStreamTracerFactory(new ProgressTracers(listener))), listener);
+                createCall(method, options.withStreamTracerFactory(new ProgressTracers(listener))), listener);
         call.start(token, true);
         return call;
     }
@@ -116,9 +116,15 @@ final class ReplicaChannel {
     /** Starts a call that does not count as outstanding work. */
     <Q, R> Call<Q, R> startProbe(
             MethodDescriptor<Q, R> method, CallOptions options, String token, Listener<R> listener) {
-        var call = new Call<>(channel.newCall(method, options), listener);
+        var call = new Call<>(createCall(method, options), listener);
         call.start(token, false);
         return call;
+    }
+
+    /** gRPC starts to connect, on another thread, as soon as a call is created. */
+    private <Q, R> ClientCall<Q, R> createCall(MethodDescriptor<Q, R> method, CallOptions options) {
+        FrameLogFilter.install();
+        return channel.newCall(method, options);
     }
 
     void recordProgress() {
@@ -228,7 +234,6 @@ final class ReplicaChannel {
             if (watched) {
                 openCalls.add(this);
             }
-            FrameLogFilter.install();
             var headers = new Metadata();
             headers.put(AUTHORIZATION, "Bearer " + token);
             delegate.start(new Adapter(), headers);

@@ -3,17 +3,25 @@ package dev.troth.client;
 import static dev.troth.client.TrothClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.TrothGrpc;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import io.netty.util.internal.logging.JdkLoggerFactory;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
@@ -56,6 +64,31 @@ class FrameLogFilterTest extends TwoReplicaFixture {
         await(client.withToken(TOKEN).createToken(REQUEST));
 
         assertThat(readLog()).isNotEmpty().doesNotContain(TOKEN, REQUEST.getSecret(), SECRET_HEX);
+    }
+
+    @Test
+    void installsTheFilterBeforeACallCanConnect() {
+        List<InternalLoggerFactory> factories = new ArrayList<>();
+        var interceptor = new ClientInterceptor() {
+            @Override
+            public <Q, R> ClientCall<Q, R> interceptCall(
+                    MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+                factories.add(InternalLoggerFactory.getDefaultFactory());
+                throw new UnsupportedOperationException();
+            }
+        };
+        var channel = new ReplicaChannel(
+                first.getUrl(),
+                NettyChannelBuilder.forAddress(
+                                "127.0.0.1", URI.create(first.getUrl()).getPort())
+                        .intercept(interceptor)::build,
+                Scheduler.SYSTEM);
+
+        assertThatThrownBy(() -> channel.startCall(TrothGrpc.getGetStatusMethod(), TOKEN, null))
+                .isInstanceOf(UnsupportedOperationException.class);
+        channel.close();
+
+        assertThat(factories).singleElement().isInstanceOf(FrameLogFilter.class);
     }
 
     @Test
