@@ -14,4 +14,4 @@ The error itself stays retryable, so that an agent outlives a proxy's fault. An 
 
 **With one replica down,** the command still timed out with 75. A read that times out after at least half of the URLs answered `UNIMPLEMENTED` now ends in the
 same way. It waits for the timeout first, because the missing replica may be restarting on the new release.
-`SlowLinkTest.reportsAnUnimplementedReadWhileAnotherReplicaIsDown` shows it.
+`SlowLinkTest.reportsAnUnimplementedReadWhileAnotherReplicaIsDown` fails without the fix.

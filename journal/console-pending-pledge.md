@@ -10,6 +10,6 @@ bound. The home answers in order, so they are the end of the round's offers. The
 the two reads is not missed. Adding them to the usual list would change what released clients count. A first fix read a pending pledge only
 when a search named it, so the operator had to know the name.
 
-**Test.** `ConsoleAccuracyTest.listsAndDeclinesAPendingPledge`.
+**Test.** `ConsoleAccuracyTest.listsAndDeclinesAPendingPledge`, which fails without the fix.
 
 **Cost.** One parameter in the API, and one more read for each refresh of an undecided round at a participant.

@@ -16,7 +16,7 @@ The summary claims every event *before* the last block's height, and says that l
 `AuditCommandTest.claimsCompletenessOnlyBeforeTheLastBlock` checks it.
 
 `explain` said so only as text. Its JSON and CSV showed a pledge without a response, and no bound. They now have `complete_before`.
-`ExplanationAccuracyTest.statesOnlyWhatAPrefixOfTheLogProves` checks that for every prefix of every round's log in ten histories. It also checks that no prefix
+`ExplanationAccuracyTest.statesOnlyWhatAPrefixOfTheLogProves` checks that for every prefix of every round's log in ten histories, and fails without it. It also checks that no prefix
 gives an `effect_state` that the owner's log contradicts, and found none.
 
 ## What remains

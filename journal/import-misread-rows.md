@@ -36,5 +36,5 @@ A model that tested the check for split numbers found that it refuses common exp
 The second row alone has two readings, so the rest of the file must decide. It is read as two cells if the file is as a spreadsheet saves it without
 thousands separators: every row fills the last column, both columns hold only plain numbers, no later column mixes numbers and text, and one number in the
 first of the two has four or more digits. `000` is no plain number, so `40,000` is always refused. A long number in the second column is no evidence, because nobody
-groups the digits of a zone. `readsCompleteRowsWithANumberAfterTheCapacity` shows it, and `refusesAnUnquotedNumberInARowThatOmitsItsLastCell` has a file for
+groups the digits of a zone. `readsCompleteRowsWithANumberAfterTheCapacity` fails without the fix, and `refusesAnUnquotedNumberInARowThatOmitsItsLastCell` has a file for
 each condition. The cost: `c,40,500`, typed into such a file without its last cell, equals a valid row and is read as one. The import prints a note when it uses this rule.

@@ -32,12 +32,12 @@ the log shows as delivering.
 
 So the 503 stays, but only while it changes no dispatch. Once an effect or a cancellation that the controller may lack is due within 5 minutes,
 the adapter declines the withheld effect, cancels it and sends the rest. Controller and log then agree, whoever had acknowledged it. Declining at
-once would make a wrong federation file final at the first poll. The tests are `declinesAWithheldEffectThatTheVenMayHaveOnceAnotherChangeIsDue` and
+once would make a wrong federation file final at the first poll. The tests are `declinesAWithheldEffectThatTheVenMayHaveOnceAnotherChangeIsDue`, which fails without the fix, and
 `keepsAWithheldEffectThatTheVenHasWhileNothingElseChanges`.
 
 ## A controller that does not poll
 
 A withheld effect was declined only while a distribution was built, so without a poll its dependents got no notice. After 15 s without a poll, the
 session now reads the feed and declines the withheld effects that are due. That read does not decline an effect that has lost its condition, because
-an offline controller would keep running it. `declinesAWithheldEffectWithoutAPoll` shows it. The cost is the reads of one poll every 15 s for each
+an offline controller would keep running it. `declinesAWithheldEffectWithoutAPoll` fails without the fix. The cost is the reads of one poll every 15 s for each
 silent controller.

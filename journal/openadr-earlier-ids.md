@@ -24,7 +24,7 @@ and `cancelsEveryEarlierIdAcrossDaysAndUnorderedDeclines`, whose 50 histories al
 
 **Generations.** An id hashed the set of declined effects, so k unordered declines gave 2^k ids, and the first replay stopped at 8. An event
 is now built from the ordered history alone, and its unordered declines add only their count to its id. They do not split it, because the parts
-would need about k² ids. The replay cancels k. `cancelsTheEarlierIdOfAChainWithManyUnorderedDeclinesAfterFileIsLost` shows it, and the random
+would need about k² ids. The replay cancels k. `cancelsTheEarlierIdOfAChainWithManyUnorderedDeclinesAfterFileIsLost` fails without that, and the random
 histories no longer stop at 8 such declines. Under rules version 1 an event can now have an interval of 0 kW, and an event that had lost an effect
 changes its id once at the upgrade.
 

@@ -24,7 +24,8 @@ than the round's, and then changes to the round's. Those replicas report its ple
 it would decline nearly every effect. `EffectProductsTest.takesTheRoundsProductIfTheResourceHasChangedToIt` is the expected failure.
 
 **Tests.** `OpenAdrTest.sendsAnEffectWhoseProductIsNotItsRounds`. `OpenAdrTest.sendsAnEffectOnlyWithTheSignOfThePledgedProduct` and
-`OldRulesProductTest` cover the two later faults.
+`OldRulesProductTest` cover the two later faults, and fail without the fix. My first version never ended its read once a doubtful effect was
+declined, which `OldReplicaProductTest` shows.
 
 **Cost.** Two fields and a parameter in the API. For an effect whose product is not its round's, one read of each block that has events of
 its resource between the offer and the answer, once per adapter process.

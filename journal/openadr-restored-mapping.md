@@ -33,5 +33,5 @@ that runs the replacement.
 declines its effects and cancels it. The log then agrees with the controller, and dependents get their notices.
 
 The tests are `cancelsARestoredEventThatWasAnsweredLateAfterFileIsLost`, `declinesARestoredEventThatTheVenIgnoresOnceItIsDue` and
-`keepsARestoredIdThatTheVenAnswers`. The cost: such a controller loses the effect instead of running it late, and so does one that needs over
+`keepsARestoredIdThatTheVenAnswers`; the first two fail without the fix. The cost: such a controller loses the effect instead of running it late, and so does one that needs over
 45 s to answer a restored event that has begun. It was not run with a real controller that ignores ids.

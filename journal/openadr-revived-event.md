@@ -18,7 +18,7 @@ id, with a number below the controller's. The feed has no time of issue, but it 
 before its window.
 
 If such an effect outlasts its event's first one, it raises the event's [generation](openadr-earlier-ids.md), and so gives it a new id in
-the first distribution. The replay derives that id too. The test is `sendsADeferredEffectThatExtendsAnEndedEventUnderANewIdAtOnce`. The cost is a
+the first distribution. The replay derives that id too. The test is `sendsADeferredEffectThatExtendsAnEndedEventUnderANewIdAtOnce`, which fails without the fix. The cost is a
 cancellation and a replacement if the event was still running.
 
 An id is still used again if the controller does not poll between the effect's issue and the event's end, or if the effect was both decided late and

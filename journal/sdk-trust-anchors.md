@@ -42,7 +42,7 @@ Two URLs cannot tolerate both a crash and a lie: an honest replica beside a dead
 model promises the first. So if the second URL fails, or is silent for 5 s plus the failover timeout, the first one's keys are used provisionally. They
 never replace confirmed keys. Each use asks both URLs again in the background, and a disagreement discards them. The cost is that this client trusts one
 replica while the other is down, as one with one URL always does. The tests are `takesKeysFromOneOfTwoUrlsUntilTheOtherContradictsThem`,
-`takesKeysFromOneOfTwoUrlsBeforeTheTimeoutWhileTheOtherIsPaused` and `takesNoKeysFromOneOfThreeUrls`.
+`takesKeysFromOneOfTwoUrlsBeforeTheTimeoutWhileTheOtherIsPaused` and `takesNoKeysFromOneOfThreeUrls`; the first two fail without the fix.
 
 ## Why a client without a federation file cannot do better
 

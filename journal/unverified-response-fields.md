@@ -31,5 +31,5 @@ A receipt in the server's response would save the read, but earlier releases wou
 
 A model that tested these fixes made Java also require `effect_response=DECLINED` in a decline's pledge, which needs no keys.
 `rejectsADeclineWhosePledgeIsNotDeclined` fails without that. The terms were still returned unverified, also for a home that the federation
-file lacks. They are now verified or absent: `returnsOnlyVerifiedTermsOfADeclinedPledge`. A decline costs one more read, after its write. The
+file lacks. They are now verified or absent: `returnsOnlyVerifiedTermsOfADeclinedPledge` fails without that. A decline costs one more read, after its write. The
 OpenADR adapter uses no terms, and skips that read.

@@ -1,0 +1,35 @@
+package dev.troth.openadr;
+
+import static java.time.Instant.ofEpochSecond;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.openadr.dispatch.CertifiedEffect;
+import dev.troth.openadr.dispatch.Event;
+import dev.troth.openadr.xml.XmlElement;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class EventXmlTest {
+    @Test
+    void signalsNeitherPowerNorALevelInAGap() {
+        var event = new Event("a~1", 1, false, List.of(createEffect("a", 40, 0), createEffect("c", 20, 120)));
+        var ven = new VenProfile("pump", "org-01:pump", List.of(), "shed", "urn:troth:shed", "LOAD_DISPATCH", -1, 2);
+
+        assertThat(streamValues(EventXml.encodeEvent(event, ven, ofEpochSecond(90))))
+                .as("the power of each interval, the level of each interval, and the current level")
+                .containsExactly("-40.0", "0.0", "-20.0", "2.0", "0.0", "2.0", "0.0");
+    }
+
+    private static CertifiedEffect createEffect(String id, long kw, long startSecond) {
+        return new CertifiedEffect(
+                id, "home:round", kw, ofEpochSecond(startSecond), ofEpochSecond(startSecond + 60), Instant.EPOCH, "");
+    }
+
+    private static Stream<String> streamValues(XmlElement element) {
+        return element.name().equals("value")
+                ? Stream.of(element.text())
+                : element.children().stream().flatMap(EventXmlTest::streamValues);
+    }
+}
