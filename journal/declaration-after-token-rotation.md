@@ -19,9 +19,9 @@ The old signature covered only the reason, so on its own it could be replayed at
 
 ## Tests
 
-`DiskDeclarationTest.emptyReplicaAcceptsARecentSignatureWithATokenThatItCannotKnow`, which also tries an old, an altered and a foreign signature.
+`DiskDeclarationTest.emptyReplicaAcceptsARecentSignatureWithATokenThatOnlyTheSurvivorKnows`, which also tries an old, an altered and a foreign signature.
 
 ## Cost
 
 Whoever had a replica's signing key could end its recovery wait without a token, and a captured request could be replayed for 5 minutes.
-The [start id](replayed-declaration.md) narrows both.
+The [start id](replayed-declaration.md) narrows both, and a token is now [looked up at the other replicas](declaration-with-invented-token.md).

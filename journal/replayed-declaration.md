@@ -24,6 +24,8 @@ unknown tokens makes a lost majority unrecoverable after a rotation, so some exc
 - A signing key from a backup sufficed, from anywhere. The caller must now also read the running replica's data directory.
 - It applied to any replica that was not serving, such as one that had caught up and was then cut off. That one needs no declaration, and now needs a token.
 
+The rest of the exception was [removed later](declaration-with-invented-token.md).
+
 **Tests.** `DiskDeclarationTest.refusesTheDeclarationOfAnEarlierStart` and `replicaThatHasCaughtUpRequiresATokenWithoutItsMajority`.
 
 **Cost.** The command of an earlier release cannot declare a replica of this one. In a cluster directory on several hosts, the command must run on the

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterSpec;
+import dev.troth.node.deployment.PortRange;
 import dev.troth.node.deployment.ReplicaDirectory;
 import dev.troth.node.deployment.TemporaryCluster;
 import dev.troth.proto.Member;
@@ -93,6 +94,23 @@ class MembershipCommandTest {
                 .contains("epoch 3");
         assertThat(commands.run("replica remove org-01:replica-33" + TIMEOUT).err())
                 .contains("is not one of");
+    }
+
+    @Test
+    void repeatsTheRemovalOfAReplicaThatNoFileLists(@TempDir Path trash) throws IOException {
+        Path added = cluster.getDirectory().resolve("org-01/replica-5");
+        try (PortRange ports = PortRange.reserve(2)) {
+            assertThat(CommandRunner.runExactly(
+                                    "replica create " + added + " --address 127.0.0.1:" + ports.getBasePort())
+                            .exitStatus())
+                    .isZero();
+            commands.succeed("replica add " + added + TIMEOUT);
+            commands.succeed("replica remove org-01:replica-5" + TIMEOUT);
+        }
+        Files.move(added, trash.resolve("replica-5"));
+
+        assertThat(commands.succeed("replica remove org-01:replica-5" + TIMEOUT))
+                .contains("epoch 2");
     }
 
     private ReplicaDirectory getDirectory(int index) {

@@ -306,7 +306,9 @@ public final class TrothClient implements AutoCloseable {
 
     /** Returns the status of whichever replica answers. Give the client one URL to ask a particular replica. */
     public CompletableFuture<ReplicaStatus> getStatus() {
-        return read(TrothGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance());
+        return read(
+                TrothGrpc.getGetStatusMethod(),
+                GetStatusRequest.newBuilder().setIncludeFormerMembers(true).build());
     }
 
     /** Returns every organization that this one has admitted. */

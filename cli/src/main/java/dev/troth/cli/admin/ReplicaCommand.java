@@ -186,14 +186,24 @@ public final class ReplicaCommand {
             String replicaId = resolveOwnName(replica);
             boolean isVoter = current.statuses().values().stream()
                     .anyMatch(status -> status.getVoterIdsList().contains(replicaId));
-            if (!members.removeIf(member -> member.getId().equals(replicaId)) && !isVoter && !isConfigured(replicaId)) {
+            if (!members.removeIf(member -> member.getId().equals(replicaId))
+                    && !isVoter
+                    && !isConfigured(replicaId)
+                    && !isFormerMember(replicaId)) {
                 throw InputErrors.create("replica=" + replicaId + " is not one of "
-                        + current.statuses().keySet() + " and does not vote; if it was removed, that is complete");
+                        + current.statuses().keySet() + ", and is not known as a former member");
             }
             return members;
         }
 
-        /** Tells a completed removal from a mistyped id. */
+        private boolean isFormerMember(String replicaId) {
+            try (TrothClient client =
+                    connection.createBuilder(getOrganizationId()).build()) {
+                return await(client.getStatus()).getFormerMemberIdsList().contains(replicaId);
+            }
+        }
+
+        /** Tells a completed removal from a mistyped id for releases before 0.3.0, which report no former members. */
         private boolean isConfigured(String replicaId) {
             Cluster cluster = connection.openCluster();
             KeySet initial = KeySets.findInitialKeySet(connection.readFederation(), getOrganizationId());

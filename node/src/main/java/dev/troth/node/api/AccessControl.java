@@ -6,7 +6,6 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ReplicaStatus;
-import dev.troth.proto.Role;
 import dev.troth.proto.Token;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -24,13 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class AccessControl {
     /** The admission share of all requests whose token is not in the table. No token has this name. */
     static final String UNKNOWN_TOKEN = "";
-
-    /** The sender of a disk declaration whose token cannot be looked up. No token can have this name. */
-    static final Caller KEY_HOLDER = Caller.newBuilder()
-            .setTokenName("(replica key)")
-            .setSubject("(replica key)")
-            .setRole(Role.ROLE_ADMIN)
-            .build();
 
     private final ReplicaService replica;
     private final TokenTable tokens;
@@ -60,13 +52,23 @@ final class AccessControl {
     }
 
     /**
-     * For disk declarations only. A replica with an empty or old disk knows no current token, and can learn none while it waits for
-     * the declaration. Access to the running replica's host then decides alone: its signing key and its start id.
+     * For disk declarations only. A replica with an empty or old disk lacks the newer tokens, and cannot catch up while it waits for
+     * the declaration. It asks the other replicas for those.
      */
     CompletableFuture<Caller> authenticateDeclaration(String secret) {
-        return tokens.find(TokenTable.hashSecret(secret)) == null && !replica.isCaughtUp()
-                ? CompletableFuture.completedFuture(KEY_HOLDER)
-                : authenticate(secret);
+        ByteString hash = TokenTable.hashSecret(secret);
+        if (tokens.find(hash) != null || replica.isCaughtUp()) {
+            return authenticate(secret);
+        }
+        return Futures.call(() -> admission.run(
+                UNKNOWN_TOKEN,
+                RequestCosts.REQUEST_COST,
+                ApiMemory.COMMAND_RESERVE_BYTES,
+                () -> replica.findRemoteToken(hash)
+                        .thenApply(token -> toCaller(token.orElseThrow(() -> ApiErrors.createException(
+                                ErrorCode.ERROR_CODE_UNAVAILABLE,
+                                "the bearer token is unknown to this replica and to those that it reaches, so nothing was declared;"
+                                        + " start another replica, or use an admin token that one of them has"))))));
     }
 
     <T> CompletableFuture<T> runCommand(
@@ -210,6 +212,10 @@ final class AccessControl {
                     ErrorCode.ERROR_CODE_UNAUTHENTICATED,
                     "the bearer token in the Authorization header is unknown to " + replica.getOrganizationId());
         }
+        return toCaller(token);
+    }
+
+    private static Caller toCaller(Token token) {
         if (token.getRevoked()) {
             throw new ApiException(createRevokedError(token.getName()));
         }

@@ -32,6 +32,7 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListBlocksResponse;
@@ -60,6 +61,7 @@ import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -99,6 +101,7 @@ public final class TrothService {
         Executor queryExecutor = environment.createExecutor("api-query");
         TokenTable tokens =
                 new TokenTable(replica.getStateReader(), replica.getConfig().adminToken());
+        replica.setTokenFinder(secretHash -> Optional.ofNullable(tokens.find(secretHash)));
         EffectFeed feed = new EffectFeed(replica.getStateReader());
         AgentGrants grants = new AgentGrants(
                 replica.getStateReader(),
@@ -262,6 +265,13 @@ public final class TrothService {
     }
 
     /** Needs no quorum. It costs nothing, so an overloaded caller can still probe. */
+    public CompletableFuture<ReplicaStatus> getStatus(Caller caller, GetStatusRequest request) {
+        List<String> formerIds = request.getIncludeFormerMembers() ? replica.getFormerMemberIds() : List.of();
+        return getStatus(caller)
+                .thenApply(status ->
+                        status.toBuilder().addAllFormerMemberIds(formerIds).build());
+    }
+
     public CompletableFuture<ReplicaStatus> getStatus(Caller caller) {
         return Futures.call(() -> {
             access.requireConfirmedToken(caller);

@@ -29,12 +29,14 @@ public record Roster(KeySet keySet, SortedMap<String, String> addresses, SortedM
         return member.getRevokedEpoch() > member.getLastListedEpoch();
     }
 
-    /** Returns the members of earlier epochs that the latest key set does not list and that are not yet revoked. */
-    public List<String> getUnrevokedFormerIds() {
+    /** Returns the members of earlier epochs that the latest key set does not list. */
+    public List<String> getFormerIds() {
         List<String> memberIds = GroupMesh.getMemberIds(keySet);
-        return addresses.keySet().stream()
-                .filter(id -> !memberIds.contains(id) && !isRevoked(id))
-                .toList();
+        return addresses.keySet().stream().filter(id -> !memberIds.contains(id)).toList();
+    }
+
+    public List<String> getUnrevokedFormerIds() {
+        return getFormerIds().stream().filter(id -> !isRevoked(id)).toList();
     }
 
     /** Returns a heartbeat without an incarnation. */

@@ -41,6 +41,7 @@ import dev.troth.proto.KeySetTraffic;
 import dev.troth.proto.RefusedBatches;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RulesTraffic;
+import dev.troth.proto.Token;
 import dev.troth.proto.TransferResponse;
 import dev.troth.proto.TransferTraffic;
 import java.time.Duration;
@@ -48,6 +49,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -88,6 +90,7 @@ public final class Replica implements ReplicaService {
     private final ProgressMonitor progress;
     private final Readiness readiness;
     private final KeySetGuard keySetGuard;
+    private final TokenLookup tokenLookup;
     private final DiskDeclarations declarations;
     private final long initialCertifiedHeight;
     private final List<BlockListener> listeners = new ArrayList<>();
@@ -159,6 +162,7 @@ public final class Replica implements ReplicaService {
         readiness = new Readiness(
                 config, stages.publish(), log, clock, history, signer, repair, progress, peers::getMaxReportedHeight);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, waiters, readiness::isCaughtUp);
+        tokenLookup = new TokenLookup(stages.publish(), links);
         declarations = new DiskDeclarations(
                 environment.openDisk(DiskDeclarations.DIRECTORY_NAME),
                 environment.getRandom(),
@@ -190,6 +194,11 @@ public final class Replica implements ReplicaService {
         }
     }
 
+    /** Call it before {@link #start}. {@code finder} takes the hash of a secret, and answers the other replicas' {@link #findRemoteToken}. */
+    public void setTokenFinder(Function<ByteString, Optional<Token>> finder) {
+        tokenLookup.setLocalFinder(finder);
+    }
+
     public void start() {
         SerialExecutor transferExecutor = environment.createExecutor("transfer");
         BlockTransferServer transferServer = new BlockTransferServer(transferExecutor, links, history, log);
@@ -203,7 +212,13 @@ public final class Replica implements ReplicaService {
         links.setStaleRevocationListener(
                 (receiverId, epoch) -> transferExecutor.execute(() -> keyHistory.sendEpochEnds(receiverId, epoch)));
         links.register(GroupChannel.KEY_HISTORY, keyHistory::receiveEpochEnd);
-        registerHandler(GroupChannel.KEY_SET, KeySetTraffic.parser(), stages.publish(), keySetGuard::onTraffic);
+        registerHandler(GroupChannel.KEY_SET, KeySetTraffic.parser(), stages.publish(), (senderId, traffic) -> {
+            if (traffic.hasTokenLookup()) {
+                tokenLookup.onTraffic(senderId, traffic.getTokenLookup());
+            } else {
+                keySetGuard.onTraffic(senderId, traffic);
+            }
+        });
         registerHandler(GroupChannel.RULES, RulesTraffic.parser(), stages.propose(), activator::onTraffic);
         registerHandler(GroupChannel.COMMANDS, CommandTraffic.parser(), Runnable::run, this::onCommandTraffic);
         registerHandler(
@@ -293,6 +308,16 @@ public final class Replica implements ReplicaService {
                 .thenComposeAsync(
                         _ -> keySetGuard.checkKeySet(listKeyEpochs(), history.getCertifiedHeight(), next),
                         stages.publish());
+    }
+
+    @Override
+    public CompletableFuture<Optional<Token>> findRemoteToken(ByteString secretHash) {
+        return CompletableFuture.completedFuture(secretHash).thenComposeAsync(tokenLookup::findToken, stages.publish());
+    }
+
+    @Override
+    public List<String> getFormerMemberIds() {
+        return links.getRoster().getFormerIds();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.troth.node.replica;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
 import dev.troth.node.history.BlockHistory;
@@ -9,8 +10,10 @@ import dev.troth.proto.Command;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.Token;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -46,6 +49,11 @@ public interface ReplicaService {
      * INVALID_ARGUMENT} or {@code INVALID_STATE}.
      */
     CompletableFuture<Void> checkKeySet(KeySet next);
+
+    /** Asks the connected replicas for a token. It needs no leader, so the answer can be old. */
+    CompletableFuture<Optional<Token>> findRemoteToken(ByteString secretHash);
+
+    List<String> getFormerMemberIds();
 
     ReplicaStatus getStatus();
 

@@ -105,7 +105,7 @@ final class Endpoints {
                     GET,
                     "/v1/status",
                     GetStatusRequest.getDefaultInstance(),
-                    (service, caller, _) -> service.getStatus(caller)),
+                    (service, caller, request) -> service.getStatus(caller, request)),
             create(
                     "GetFederation",
                     GET,

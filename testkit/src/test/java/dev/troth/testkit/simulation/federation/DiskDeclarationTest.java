@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.proto.Caller;
+import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.Role;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
 import java.time.Duration;
@@ -19,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class DiskDeclarationTest extends TwoOrganizationScenario {
@@ -71,11 +73,12 @@ class DiskDeclarationTest extends TwoOrganizationScenario {
     }
 
     @Test
-    void emptyReplicaAcceptsARecentSignatureWithATokenThatItCannotKnow() {
+    void emptyReplicaAcceptsARecentSignatureWithATokenThatOnlyTheSurvivorKnows() {
+        String secret = createToken("rotated", Role.ROLE_ADMIN);
         SimulatedReplica erased = getReplica(1);
         call(getReplica(0), putResource("late"));
         loseMajority(SimulatedStorage::erase, SimulatedStorage::erase);
-        Caller caller = await(erased.getService().authenticateDeclaration("a rotated token"));
+        Caller caller = await(erased.getService().authenticateDeclaration(secret));
         DeclareDiskIntactRequest signed = erased.signDeclaration(createRequest("erased"));
         long expiredMillis = simulation.getWallMillis() - Duration.ofMinutes(6).toMillis();
         for (DeclareDiskIntactRequest invalid : List.of(
@@ -95,7 +98,7 @@ class DiskDeclarationTest extends TwoOrganizationScenario {
         assertNothingWasLost();
         assertRefused(
                 erased,
-                service -> service.authenticateDeclaration("a rotated token"),
+                service -> service.authenticateDeclaration("an invented token"),
                 ErrorCode.ERROR_CODE_UNAUTHENTICATED);
     }
 
@@ -140,20 +143,48 @@ class DiskDeclarationTest extends TwoOrganizationScenario {
                 ErrorCode.ERROR_CODE_UNAVAILABLE);
     }
 
-    /** Passes while the fault exists: a recovering replica cannot tell an invented token from one that it has missed. */
     @Test
-    @Tag("known-issue")
-    void endsARecoveryWaitForAKeyHolderWithAnInventedToken() {
+    void refusesAKeyHolderWithAnInventedToken() {
         SimulatedReplica replica = getReplica(0);
         getReplica(2).decommission();
         restartReplica(replica);
-        assertThat(replica.getStatus().getReady()).isFalse();
 
-        Caller caller = await(replica.getService().authenticateDeclaration("an invented token"));
-        var _ = send(replica, service -> service.declareDiskIntact(caller, replica.signDiskIntact("restart")));
-        simulation.runFor(ofSeconds(30));
+        assertRefused(
+                replica,
+                service -> service.authenticateDeclaration("an invented token"),
+                ErrorCode.ERROR_CODE_UNAVAILABLE);
+    }
 
-        assertThat(replica.getStatus().getReady()).isTrue();
+    @Test
+    void emptyReplicaRefusesATokenThatTheSurvivorKnowsAsRevokedOrWithAnotherRole() {
+        SimulatedReplica erased = getReplica(1);
+        String revoked = createToken("revoked", Role.ROLE_ADMIN);
+        String auditor = createToken("auditor", Role.ROLE_AUDITOR);
+        call(
+                getReplica(0),
+                service -> service.revokeToken(
+                        ADMIN,
+                        RevokeTokenRequest.newBuilder().setName("revoked").build()));
+        loseMajority(SimulatedStorage::erase, SimulatedStorage::erase);
+
+        assertRefused(
+                erased, service -> service.authenticateDeclaration(revoked), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
+        Caller caller = await(erased.getService().authenticateDeclaration(auditor));
+        assertRefused(
+                erased,
+                service -> service.declareDiskIntact(caller, erased.signDiskIntact("erased")),
+                ErrorCode.ERROR_CODE_PERMISSION_DENIED);
+    }
+
+    /** Returns the secret. */
+    private String createToken(String name, Role role) {
+        var request = CreateTokenRequest.newBuilder()
+                .setName(name)
+                .setSubject(name)
+                .setRole(role)
+                .build();
+        return call(getReplica(0), service -> service.createToken(ADMIN, request))
+                .getSecret();
     }
 
     private void loseMajorityBesideLaggingReplica(
