@@ -18,8 +18,7 @@ directory of 0.2.0 has no such file. Its replicas waited for `troth replica boot
 `$XDG_STATE_HOME/troth`, and a later copy for that host loses its `first-start` files. `cluster start` fails after about 10 s if a replica asks for a
 bootstrap, and prints the command.
 
-**Test.** `FirstLaunchRegistryTest`.
-
 **Cost.** A cluster on one host that was copied, or moved to another file system, before its first start needs a bootstrap for each organization.
 
-**What remains.** On several hosts, another user or a reinstalled host has no record. To that host, an unused copy is exactly the documented first start.
+**What remained.** On several hosts, another user or a reinstalled host had no record. So the files and the record were
+[removed](unused-first-start-permit.md#removing-the-permit).

@@ -10,6 +10,4 @@ and no `$HOME`, it tried to create a directory named `?` in the working director
 **Fix.** `$HOME` comes first. A relative path is refused, because each working directory would then admit another copy of the cluster. Starting without a
 record was rejected for the same reason.
 
-**Tests.** `FirstLaunchRegistryTest.recordsALaunchUnderTheHomeVariable` and `refusesALaunchWithoutAHomeDirectory`.
-
-**Cost.** None. A first start on several hosts still needs `XDG_STATE_HOME` if the home directory is missing or read-only, and its error says so.
+The record and its tests were later [removed](unused-first-start-permit.md#removing-the-permit).

@@ -27,13 +27,14 @@ that was cut off since the first start would otherwise authorize replicas that a
 start, the ordinary rule for kept disks completes it.
 
 The file `first-start` does the same for replicas that run where they were generated. The first replica whose handshake ends deletes it.
-The first `cluster start` in a cluster directory also accepted a copy, which was [a bug of its own](copied-cluster-directory.md).
+The first `cluster start` in a cluster directory also accepted a copy, which was [a bug of its own](copied-cluster-directory.md). The file was
+later [removed](unused-first-start-permit.md#removing-the-permit).
 
 A disk declaration on empty replicas could also begin a history. It is now refused until a replica with a log has answered.
 
 ## Tests
 
-`FirstStartTest` and `ReplicaFilesTest.acceptsNoCopyOfAFirstStartPermit`. `StaleGroup` erases the host directories in every run again.
+`FirstStartTest` and `FirstStartCommandTest`. `StaleGroup` erases the host directories in every run again.
 Seeds 500 to 899 pass with both profiles, 831 among them. Without the rule, 5 of the 6 cases of `FirstStartTest` fail.
 
 ## Cost

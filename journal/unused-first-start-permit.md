@@ -22,4 +22,15 @@ mount the generated directory.
 
 **Cost.** A deployment that runs one replica where the keys were generated needs the same `bootstrap` as any other.
 
-**What remains.** A majority that is started inside a generated directory in which nothing has run is exactly the documented start on one machine.
+## Removing the permit
+
+Two cases remained: a majority that was started inside the generated directory, and an [unused copy](copied-cluster-directory.md) that another user started. No file can
+know that its copy has run, so no file authorizes a first start any more. The permit and the record of first launches are gone.
+
+`cluster start` passes a system property to the processes that it launches, if it has just generated their keys or has `--bootstrap`. A majority still needs it.
+
+**Tests.** `FirstStartCommandTest` runs real processes. Its unused original and its unused copy for several hosts both begin a history without the fix. A third case starts
+unused files with the contents that release 0.2.0 generates.
+
+**Cost.** A script that runs `cluster init` or `organization init` and then `cluster start` needs `--bootstrap` once. Without it, `start` fails after about 10 s and says so.
+Replicas that are started with `troth node` always need `troth replica bootstrap`.

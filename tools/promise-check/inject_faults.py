@@ -45,7 +45,8 @@ class FaultInjector:
 
         # The schedule follows the monotonic clock, because the system clock is subject to faults.
         origin_file = options.output / "origin.json"
-        if not origin_file.exists():
+        self.is_first_start = not origin_file.exists()
+        if self.is_first_start:
             origin_file.write_text(json.dumps({"clock_offset": time.time() - time.monotonic(), "start": time.time()}))
         self.origin = json.loads(origin_file.read_text())
 
@@ -115,7 +116,8 @@ class FaultInjector:
         )
 
     def start_replica(self):
-        self.process = start_replica(self.options, self.replica_directory, self.log_file)
+        self.process = start_replica(self.options, self.replica_directory, self.log_file, self.is_first_start)
+        self.is_first_start = False
 
     def kill_replica(self):
         self.process.kill()

@@ -1,15 +1,22 @@
 """Runs `troth` as an operator would. `options` has the launcher in `troth` and the cluster directory in `dir`."""
 
 import json
+import os
 import subprocess
 from argparse import Namespace
 from pathlib import Path
 
 
-def start_replica(options: Namespace, replica_directory: Path, log_path: Path) -> subprocess.Popen:
+def start_replica(
+    options: Namespace, replica_directory: Path, log_path: Path, bootstrap: bool = False
+) -> subprocess.Popen:
+    """With `bootstrap`, the process may begin a history, as after `troth cluster start --bootstrap`."""
+    environment = dict(os.environ)
+    if bootstrap:
+        environment["TROTH_JAVA_OPTIONS"] = environment.get("TROTH_JAVA_OPTIONS", "") + " -Dtroth.bootstrap=true"
     with open(log_path, "ab") as log_file:
         command = [options.troth, "node", "--config", replica_directory / "node.json"]
-        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
+        return subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
 
 
 def run_replica_command(options: Namespace, command: str, *arguments: str) -> dict:

@@ -2,8 +2,8 @@ package dev.troth.node;
 
 import dev.troth.node.api.TrothService;
 import dev.troth.node.api.server.ApiServer;
+import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.DeploymentException;
-import dev.troth.node.deployment.FirstStartPermit;
 import dev.troth.node.deployment.ReplicaFiles;
 import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.node.replica.Replica;
@@ -79,9 +79,8 @@ public final class Node {
         LoadedReplica loaded = loadReplica(environment, replicaConfig);
         loaded.replica().start();
         requireUnexpiredCertificate(environment.getExpiryClock(), identity, config);
-        FirstStartPermit permit = FirstStartPermit.ofReplica(configFile);
-        if (permit.isValid()) {
-            loaded.replica().authorizeFirstStart(permit::deleteFile);
+        if (Boolean.getBoolean(Cluster.BOOTSTRAP_PROPERTY)) {
+            loaded.replica().authorizeFirstStart();
         }
         try (ApiServer _ = ApiServer.start(
                 loaded.service(),

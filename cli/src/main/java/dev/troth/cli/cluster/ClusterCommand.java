@@ -113,7 +113,9 @@ public final class ClusterCommand {
         public Integer call() {
             Cluster cluster = Cluster.create(directory, shape.toSpec());
             launchOptions.applyTo(cluster);
-            getOut().printf("Created %d replicas in %s%n", cluster.getReplicas().size(), directory);
+            getOut().printf(
+                            "Created %d replicas in %s. Their first `troth cluster start` needs --bootstrap%n",
+                            cluster.getReplicas().size(), directory);
             return ExitStatus.SUCCESS;
         }
     }
@@ -128,10 +130,19 @@ public final class ClusterCommand {
         @Option(names = "--no-wait", description = "Return as soon as the processes exist.")
         boolean noWait;
 
+        @Option(
+                names = "--bootstrap",
+                description =
+                        "Begin the history of organizations that have never run, here or elsewhere. Implied if this command creates the cluster.")
+        boolean bootstrap;
+
         @Override
         public Integer call() {
             Cluster cluster = openOrCreate();
             List<ClusterReplica> replicas = prepareLaunch(cluster);
+            if (bootstrap) {
+                cluster.authorizeFirstStart(replicas);
+            }
             if (noWait) {
                 cluster.launch(replicas);
             } else {

@@ -14,8 +14,10 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
@@ -29,6 +31,9 @@ public final class Cluster {
             new OrganizationDirectory.ReplicaPaths("../../federation.json", "data");
     public static final Duration DEFAULT_READY_TIMEOUT = Duration.ofMinutes(5);
 
+    /** The system property with which one process may begin a history. No file stores it, so no copy of a directory repeats that. */
+    public static final String BOOTSTRAP_PROPERTY = "troth.bootstrap";
+
     private static final String SUMMARY_FILE = "cluster.json";
     private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(10);
     /** A file lock excludes other processes only. */
@@ -36,6 +41,9 @@ public final class Cluster {
 
     private final Path directory;
     private final List<ClusterOrganization> organizations;
+
+    /** The replicas whose next process gets {@link #BOOTSTRAP_PROPERTY}. */
+    private final Set<ClusterReplica> authorizedReplicas = ConcurrentHashMap.newKeySet();
 
     private Cluster(Path directory) {
         try {
@@ -50,7 +58,7 @@ public final class Cluster {
                 .toList();
     }
 
-    /** Generates the keys and configuration in a new or empty directory. It starts nothing. */
+    /** Generates the keys and configuration in a new or empty directory. It starts nothing, and only the returned instance may begin the histories. */
     public static Cluster create(Path directory, ClusterSpec spec) {
         List<List<ReplicaAddress>> addresses = spec.assignAddresses();
         ConfigFiles.createEmptyDirectory(directory);
@@ -69,6 +77,7 @@ public final class Cluster {
         }
         cluster.setLaunchSettings(LaunchSettings.getDefaultInstance());
         cluster.writeSummary();
+        cluster.authorizedReplicas.addAll(cluster.getReplicas());
         return cluster;
     }
 
@@ -151,6 +160,15 @@ public final class Cluster {
         ConfigFiles.writePublic(getLaunchFile(), settings);
     }
 
+    /** Lets the next process of each of {@code replicas} begin a history, and stops those that are waiting for that. */
+    public void authorizeFirstStart(List<ClusterReplica> replicas) {
+        authorizedReplicas.addAll(replicas);
+        try (var monitor = new ClusterMonitor(this)) {
+            stop(monitor.listAwaitingBootstrap(
+                    replicas.stream().filter(ClusterReplica::isRunning).toList()));
+        }
+    }
+
     /** Starts every replica that is down, and returns when all are ready. */
     public void start() {
         start(getReplicas(), DEFAULT_READY_TIMEOUT);
@@ -185,15 +203,14 @@ public final class Cluster {
         List<ClusterReplica> launched = new ArrayList<>();
         LaunchSettings settings = getLaunchSettings();
         changeProcesses(() -> {
-            replicas.stream()
-                    .map(replica -> replica.getAddress().host())
-                    .distinct()
-                    .forEach(host ->
-                            FirstLaunchRegistry.fromEnvironment(System.getenv()).adoptPermitsOnce(this, host));
             for (ClusterReplica replica : replicas) {
                 if (!replica.isRunning()) {
                     replica.launch(
-                            settings,
+                            authorizedReplicas.remove(replica)
+                                    ? settings.toBuilder()
+                                            .addJvmOptions("-D" + BOOTSTRAP_PROPERTY + "=true")
+                                            .build()
+                                    : settings,
                             getReplicasOnHost(replica.getAddress().host()).size());
                     launched.add(replica);
                 }

@@ -59,7 +59,6 @@ public record OrganizationDirectory(Path path) {
                         .setId(organizationId)
                         .setCaCertificate(authority.getCertificatePem())
                         .setKeySet(keySet));
-        new FirstStartPermit(path).createFile();
         return directory;
     }
 

@@ -255,13 +255,8 @@ public final class Replica implements ReplicaService {
         stages.publish().repeat(TICK_INTERVAL, this::onTick);
     }
 
-    /**
-     * Lets the group begin a history once a majority has called this, unless it is known to have one. Call it after {@link #start}.
-     *
-     * @param onObsolete runs before this replica takes part in any history, and must keep later processes from calling this method
-     */
-    public void authorizeFirstStart(Runnable onObsolete) {
-        log.runWhenHandshakeEnds(onObsolete);
+    /** Lets the group begin a history once a majority has called this, unless it is known to have one. Call it after {@link #start}. */
+    public void authorizeFirstStart() {
         log.authorizeOwnFirstStart();
     }
 

@@ -50,7 +50,6 @@ final class GroupMember {
      */
     private @Nullable Map<String, Long> authorizedIncarnations;
 
-    private Runnable onHandshakeEnded = () -> {};
     private @Nullable RaftParticipant participant;
 
     GroupMember(
@@ -149,14 +148,6 @@ final class GroupMember {
     void authorizeOwnFirstStart() {
         if (!recovery.isHistoryKnown()) {
             recovery.authorizeFirstStart();
-        }
-    }
-
-    void runWhenHandshakeEnds(Runnable action) {
-        if (participant == null) {
-            onHandshakeEnded = action;
-        } else {
-            action.run();
         }
     }
 
@@ -309,7 +300,6 @@ final class GroupMember {
     }
 
     private RaftParticipant startParticipant() {
-        onHandshakeEnded.run();
         local.membership().save(recovery.getLatestVoters());
         // The replica may have voted in this term. A vote for itself, which no candidacy uses, prevents a second one.
         int highestTerm = recovery.getHighestTerm();

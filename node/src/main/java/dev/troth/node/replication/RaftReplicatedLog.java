@@ -159,11 +159,6 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public void runWhenHandshakeEnds(Runnable action) {
-        executor.execute(() -> Objects.requireNonNull(member).runWhenHandshakeEnds(action));
-    }
-
-    @Override
     public void setExecutionStatus(long certifiedHeight, boolean fit) {
         blocks.setExecutionStatus(new ExecutionStatus(certifiedHeight, fit));
     }

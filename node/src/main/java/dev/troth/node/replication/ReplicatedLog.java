@@ -61,9 +61,6 @@ public interface ReplicatedLog {
     /** Authorizes this process alone, unless a history is known. A history begins only if a majority of the group is authorized. */
     void authorizeOwnFirstStart();
 
-    /** Runs {@code action} before this replica takes part in Raft, or at once if it already does. Call it at most once. */
-    void runWhenHandshakeEnds(Runnable action);
-
     /**
      * Reports how far this replica has certified the committed blocks, and whether it could propose as a leader. A leader
      * whose {@code certifiedHeight} stays behind the archive of a {@code fit} follower hands over.

@@ -16,7 +16,6 @@ import dev.troth.proto.Organization;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -165,20 +164,6 @@ class ReplicaFilesTest {
             }
         }
         return files.getDataDirectory().resolve("owner.json");
-    }
-
-    @Test
-    void acceptsNoCopyOfAFirstStartPermit() throws IOException {
-        FirstStartPermit permit = FirstStartPermit.ofReplica(directory.resolve("north/replica-1/node.json"));
-        assertThat(permit.isValid()).isTrue();
-        Path file = directory.resolve("north/first-start");
-        Path copy = Files.copy(file, directory.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
-
-        permit.deleteFile();
-        assertThat(permit.isValid()).isFalse();
-        Files.move(copy, file);
-
-        assertThat(permit.isValid()).isFalse();
     }
 
     @Test

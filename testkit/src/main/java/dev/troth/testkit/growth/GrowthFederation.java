@@ -175,7 +175,7 @@ final class GrowthFederation {
                         Duration.ZERO));
         var service = new TrothService(environment, replica);
         replica.start();
-        replica.authorizeFirstStart(() -> {});
+        replica.authorizeFirstStart();
         return new RunningReplica(machine, replica, service);
     }
 

@@ -94,7 +94,7 @@ final class SimulatedReplica {
             replica.start();
             // The operator repeats the bootstrap until the organization has a block.
             if (monitor.getHeaders(config.organizationId()).isEmpty()) {
-                replica.authorizeFirstStart(() -> {});
+                replica.authorizeFirstStart();
             }
             return new Program(
                     environment,
