@@ -259,7 +259,10 @@ final class PledgeCommands {
         if (round.isClosed()) {
             return createClosedError(round, block.timeMillis());
         }
-        ApiError refusal = Admission.checkPrunedCommitments(resource, round.getPledges(), block);
+        ApiError refusal = Admission.checkDeliveryMargin(resource, round.getPledges(), block);
+        if (refusal == null) {
+            refusal = Admission.checkPrunedCommitments(resource, round.getPledges(), block);
+        }
         if (refusal == null && !terms.getReplaces().isEmpty()) {
             refusal = checkReplacement(round, terms, replaced);
         }
