@@ -47,7 +47,7 @@ final class ResourceCommands {
             boolean isRepeat = terms.equals(keepsCeiling ? current.terms() : current.ceiling());
             if (resource != null && !isUnchanged && block.rules().has(Feature.CHECKED_PUT_REPEATS)) {
                 // Any other put of the ceiling asks to undo the agent's limits.
-                isRepeat &= request.getIfVersion() == resource.getCeilingBaseVersion();
+                isRepeat &= resource.isCeilingBaseVersion(request.getIfVersion());
             }
             return new Decision(null, isRepeat ? null : createVersionError(request, resourceId, version));
         }

@@ -5,7 +5,6 @@ import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createBudget;
-import static dev.troth.core.machine.Requests.createPut;
 import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.createWindowAtOffsets;
@@ -54,22 +53,6 @@ class ResourceKnownIssueTest extends ResourceScenario {
         federation.runUntil(START + 3 * HOUR);
 
         assertBudgetIsRefused(period, 1);
-    }
-
-    @Test
-    void takesAPutAtVersion0ForARepeatOfACeilingThatVersion2Changed() {
-        putAccepted(ADMIN, createTerms().setCapacityKw(20));
-        putAccepted(ADMIN, createTerms());
-        activateNewestRules();
-        putAccepted(AGENT, createTerms().setCapacityKw(10));
-        Command.Builder put = createPut(BATTERY, createTerms()).toBuilder();
-        put.getPutResourceBuilder().setIfVersion(0);
-
-        ApiError refusal = getRefusal(federation.execute("east", ADMIN, put.build()));
-
-        // Expected failure: the put should get INVALID_STATE, because the admin's last put replaced version 1.
-        assertThat(refusal.getMessage()).isEmpty();
-        assertThat(getResource(BATTERY).getTerms().getCapacityKw()).isEqualTo(10);
     }
 
     /** Expected failure: the put should succeed, because all energy of {@code period} is declined. */
