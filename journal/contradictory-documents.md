@@ -13,6 +13,5 @@ No test compares prose, so each was read against the code.
 **Every committed pledge gets its effect in the feed.** An effect in the feed is an instruction. For a declined pledge, one whose condition is
 already lost, or a window that has ended, it would be a wrong one, and a client of 0.1.0 would obey it. The log has the commitment, and the feed has a notice.
 
-**Overload always gives a retryable 429.** The owner has logged a pledge and bound its name before the home sees it. The home must answer each offer in
-stream order, so waiting for memory would also block the votes and acknowledgements that free it. Its refusal is certified, and so final: `ROUND_FULL`.
-The agent can pledge again under a new name. A client that does not read its responses cannot be sent a 429 either, so it is disconnected.
+**Overload always gives a retryable 429.** A home's final `ROUND_FULL` for lack of memory was listed here, wrongly: [flow control](peer-flow-control.md) keeps the promise.
+A client that does not read its responses cannot be sent a 429, so it is disconnected.

@@ -31,19 +31,14 @@ The charges are estimates of the peak, so a small heap refuses some input that i
 
 That fix left two ways to exhaust a small heap. Both were found by reading.
 
-Another organization's offer is in the log before any replica judges it, and all replicas must answer it alike. The leader therefore writes `max_offer_bytes`
-into each block, an eighth of its remaining budget because 8 blocks can be in flight. From rules version 3, the fold answers offers beyond that with the
-existing `ROUND_FULL`. I rejected pausing the stream: the votes that would settle rounds, and so free memory, wait behind the offers.
+Other organizations' offers and announcements are in the log before any replica judges them. [Flow control](peer-flow-control.md) bounds both.
 
 The API's pools totalled 480 MiB on any heap. They now shrink to half of what the state leaves. Each admits one charge beyond its part, since a fixed share of
 a small heap would refuse a large block or an export for good.
 
-Tests: `SmallHeapTest.refusesAnOfferOfAnotherOrganizationBeyondTheBudget`, which was an expected failure, and
-`HeapBudgetTest.apiPoolsShrinkWithTheFreeHeapButAdmitOneLargestResponse`. The cost is 6 bytes a block, and earlier refusals on a heap with under 960 MiB free.
+Test: `HeapBudgetTest.apiPoolsShrinkWithTheFreeHeapButAdmitOneLargestResponse`. The cost is earlier refusals on a heap with under 960 MiB free.
 
 ## Not solved
 
-- Announcements. The protocol has no refusal for one, and a home never repeats one, so an organization that dropped it could not take part in that round.
-  `SmallHeapTest` shows one being stored beyond the budget. Offers are unbounded too under rules versions 1 and 2.
 - The replica that takes a request or leads decides, so an organization's replicas need equal heaps.
 - All limits at once were not run at 8 GiB.

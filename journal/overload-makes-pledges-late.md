@@ -22,21 +22,42 @@ rounds that share their deadline with the fewest others come first.
 In `TimerBacklogTest`, a round behind 6,000 deadlines, and one behind 12 large notices, finalizes during the backlog without a `Confirm`.
 A block with a backlog can take twice as long.
 
+## Fixed: pledges that reach a stalled home
+
+A capped round of 300,000 conditional pledges takes the home's fold 1 to 3 s. The leader stopped proposing after 4 blocks, so an offer that had arrived in
+time got a block time after the stall.
+
+From rules version 3 it keeps proposing inputs, in blocks with `behind_stall`. Plain blocks would hide the gap in block time, and a grace period would elapse
+while its `Prepare` waits in the stalled block. These blocks therefore evaluate no undecided round, and the gap counts from the last ordinary block.
+The first version fired no timer at all. Simulation seed 37 showed that this delayed a notice, so they now send the notices that fit the timer budget.
+A larger notice waits for the next ordinary block, or each decline would add a whole solve to the stall.
+
+On real processes, the home and a third organization each pledged 0.6 s before 50 deadlines around that closing: 16 of 100 were late before, and none after
+(one run each). `LongBlockTest.acceptsThePledgesThatReachAStalledHomeInTime` failed without these blocks, and `graceDoesNotElapseWhileItsRequestIsStalled`
+failed when the fold ignored the flag. The cost is up to 200 more uncertified blocks, or 1 MiB of inputs.
+
+## Fixed: checkpoints behind a mass of deadlines
+
+Timing each stage showed that 500,000 equal deadlines did not stall the fold but the seal, for up to 8 s. They changed rows faster than a checkpoint hashed
+them, and the next checkpoint's header needs that digest. From rules version 3, a leader with a timer backlog and an unstored checkpoint older than 2 s
+sets `throttles_timers`, which slows the backlog to about 2,000 rounds a second until the store has caught up.
+
+| Probe rounds with a deadline 1 s ahead, at a load average of 100 to 240 on 32 cores | Before | After |
+| --- | --- | --- |
+| Lost in the 25 s from the deadline | 12 of 26, 8 of 26 | 0 in each of 4 runs |
+| Lost while the rounds were opened | 0 of 68, 1 of 59 | 2 of 92, 3 of 81, 0 of 59, 1 of 58 |
+
+In two of those four runs, one acknowledged probe had no effect when the script read its results, 0.5 s before the mass deadline. The script waits only 1 s
+for a probe that may just have opened. A run that listed such probes at its end had none, but it did not repeat the symptom either.
+`LongBlockTest.throttlesATimerBacklogWhileTheStoreIsBehind` failed without the flag.
+
 ## Not fixed
 
-| One run each, on a busy machine, before that change | Probe rounds with a deadline 1 s ahead |
-| --- | --- |
-| A capped round of 300,000 conditional pledges closes | 1 of 8 lost; an effect took 1.5 s |
-| 500,000 rounds with one deadline close | 6 of 26 lost; an effect took 9.6 s |
+One round's evaluation, and its outcome at an owner, still take one block each. With the capped round, 3 of 10 probes were lost (4 of 11 before):
 
-After the fix for the backlog, at a load average above 90 on 32 cores, the capped round lost 3 of 10 probes, and an effect took 3.4 s. Only 385,581 of the 500,000 rounds opened
-before their deadline. That run lost 8 of 154 probes, and an effect took 2.2 s. Neither is comparable with the table.
+- A round that is opened during the home's stall is announced only after it.
+- An owner that applies 300,000 dispositions sends no offer for 1.1 to 2.3 s (`LongBlockTest.refusesThePledgesOfAStalledOwnerAsLate`). Splitting that block
+  would end the promise that an organization applies all of its part in one block, on which effects that require each other rely.
+- Inputs beyond 1 MiB in one stall still wait for its end.
 
-Pledges also still queue in the stream to a slower home.
-
-Two designs were considered, and neither was built:
-
-- **Keep proposing during a stall**, one block every 200 ms up to the log's 16, so that an input gets a block time near its arrival. But the stall then no longer
-  shows as a gap in block time. A grace period would elapse while its `Prepare` waits in the stalled block, and leave out pledges of healthy participants.
-- **Split an evaluation, and the application of an outcome, over blocks.** That removes the cause, but needs a solver whose intermediate state a checkpoint can store.
-  It would also end the promise that an organization logs all its effects of a round in one block, on which effects that require each other rely at the window's end.
+Splitting the home's evaluation needs a solver whose intermediate state a checkpoint can store. It was not built.

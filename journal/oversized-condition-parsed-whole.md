@@ -12,4 +12,8 @@ The large pledge then took 17 to 171 ms, with a median of 39 ms instead of 182.
 
 **Test.** `PartialBodyTest.parsingStopsAtTheFirstConditionNodeBeyondTheLimit`, whose body is malformed after that node.
 
-**Limits.** A gRPC pledge is still parsed whole, up to 512 KiB. So are other lists in JSON, up to 250,000 separators. I measured neither.
+**gRPC** had the same fault, up to 512 KiB a pledge. A request above 2 KiB is now scanned for its nodes, without building them, and refused at the first
+beyond the limit. In a batch, only that pledge is refused. Parsing a truncated copy was rejected: repeated fields merge, so the copy could be another valid pledge.
+Both cases of `OversizedConditionTest` failed with the scan disabled. The cost is a second pass over a large valid request. I did not time it.
+
+**Limits.** Other lists are still parsed whole, up to 512 KiB in gRPC and 250,000 separators in JSON.
