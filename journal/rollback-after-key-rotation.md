@@ -23,10 +23,27 @@ now halt a replica unless that peer has confirmed their epoch's end. The halt wa
 The test found a second gap. A certificate above the height at which this log ends its epoch was dropped as invalid, whoever had signed it, so
 a second history that rotated early did not even list a conflict. It is now verified with its epoch's keys at any height.
 
+## Peers of older releases
+
+The model that reviewed the open bugs noted that this fix gave retired keys their power back wherever a peer runs 0.1.0 or 0.2.0, which confirm nothing.
+One connection with that peer's TLS key was enough, although the peer itself had accepted the rotation.
+
+The 5 s now start again whenever that peer's own cursor keeps up with the stream. A correct peer of a lost history disputes only while its cursor is
+beyond the stream or stuck behind it, so every rollback is still detected. The serving replica tells the others, with its last epoch end, so that a
+survivor of the lost history cannot speak for the second one.
+
+| Not built | Reason |
+| --- | --- |
+| Storing such a cursor as a confirmation | A second history passes through the first one's message count |
+| Taking a third organization's confirmation for the peer's | Only one peer may have seen the lost blocks |
+| Trusting a replica that has run since before the rotation | It may have been cut off while the others were restored |
+
 ## Cost
 
-A faulty peer that holds a majority of retired keys and has confirmed no rotation since can halt the organization. Of the two faults that cannot both be
+A faulty peer that holds a majority of retired keys, has confirmed no rotation since and does not follow the stream can halt the organization.
+As shown above, no rule prevents that without missing a rollback. Of the two faults that cannot both be
 prevented, this one stops the service and the other gives wrong answers.
 
 Tests: `FaultyPeerTest.haltsASecondHistoryThatRetiredEverySignerOfTheFirst`, `RetiredKeysTest.peerCannotRetractItsConfirmationAfterTheWholeGroupRestarts`,
+`doesNotHaltWhileAPeerOfAnOlderReleaseFollowsTheStream`, which failed without its fix, `haltsASecondHistoryForAPeerOfAnOlderRelease`,
 and for the cost `RetiredKeysTest.haltsForAForgeryOfAPeerThatNeverConfirmedTheRotation`.

@@ -264,6 +264,7 @@ public final class PeerStreams implements Projection {
         if (tickCount++ % (1_000 / intervalMillis) == 0) {
             report.addAllPeerEpochEnds(context.getDirectory().retainPendingEpochEnds(context.getInboxState()));
             report.setConfirmedRotations(rollbackDetector.getConfirmations().getRotations());
+            report.setImpliedRotations(rollbackDetector.getConfirmations().takeImpliedRotations());
         }
         broadcastReport(report);
         group.onTick();
@@ -315,6 +316,9 @@ public final class PeerStreams implements Projection {
         report.getConfirmedRotations()
                 .getFingerprintsMap()
                 .forEach(rollbackDetector.getConfirmations()::recordConfirmation);
+        report.getImpliedRotations()
+                .getFingerprintsMap()
+                .forEach(rollbackDetector.getConfirmations()::recordImpliedRotation);
         for (Certificate epochEnd : report.getPeerEpochEndsList()) {
             String peerId = Certificates.getTrustedHeader(epochEnd).getOrganizationId();
             context.getDirectory().addEpochEnds(context.getInboxState(), peerId, List.of(epochEnd));

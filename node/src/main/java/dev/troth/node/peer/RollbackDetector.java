@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * decreases along a log, so a higher block with an earlier time than the local head cannot descend from that head.
  *
  * <p>Retired keys may have leaked. A certificate that only they signed therefore halts nothing if it comes from a peer that
- * has confirmed the end of its epoch in this log, since a correct peer accepts only one history.
+ * has confirmed the end of its epoch in this log, since a correct peer accepts only one history. For the same reason
+ * the halt waits while a peer that sends no confirmations keeps up with this log's stream.
  */
 final class RollbackDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
@@ -178,6 +179,10 @@ final class RollbackDetector {
         if (epoch < confirmations.countConfirmedEpochs(peerId)) {
             return false;
         }
+        int impliedEpochCount = confirmations.takeImpliedEpochCount(peerId);
+        firstDisputeNanos
+                .keySet()
+                .removeIf(disputed -> disputed.peerId().equals(peerId) && disputed.epoch() < impliedEpochCount);
         long nowNanos = context.getEnvironment().getMonotonicNanos();
         long firstNanos = firstDisputeNanos.computeIfAbsent(new DisputedEpoch(peerId, epoch), _ -> nowNanos);
         return nowNanos - firstNanos >= CONFIRMATION_TIMEOUT.toNanos();

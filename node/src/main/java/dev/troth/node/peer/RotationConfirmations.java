@@ -8,8 +8,12 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.ConfirmedRotations;
 import dev.troth.protocol.ApiException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -31,6 +35,10 @@ final class RotationConfirmations {
     /** Of this log's epoch ends, from epoch 0. Confined to the disk executor. */
     private final List<Long> ownFingerprints = new ArrayList<>();
 
+    /** By peer. Confined to the disk executor. */
+    private final Map<String, Integer> impliedEpochCounts = new HashMap<>();
+
+    private final Map<String, Long> unreportedFingerprints = new ConcurrentHashMap<>();
     private volatile ConfirmedRotations rotations = ConfirmedRotations.getDefaultInstance();
 
     RotationConfirmations(PeerContext context, BlockHistory history, Disk disk, Executor diskExecutor) {
@@ -58,18 +66,59 @@ final class RotationConfirmations {
 
     /** Ignores a {@code fingerprint} that is older than the known one, or not yet in this replica's log. */
     void recordConfirmation(String peerId, long fingerprint) {
-        if (fingerprint == rotations.getFingerprintsOrDefault(peerId, 0) || !peersBeingChecked.add(peerId)) {
+        if (fingerprint == rotations.getFingerprintsOrDefault(peerId, 0)) {
+            return;
+        }
+        submitCheck(peerId, () -> {
+            if (countEndedEpochs(fingerprint) > countConfirmedEpochs(peerId)) {
+                rotations = rotations.toBuilder()
+                        .putFingerprints(peerId, fingerprint)
+                        .build();
+                EvidenceFiles.replaceFile(disk, FILE_NAME, rotations);
+            }
+        });
+    }
+
+    /**
+     * Records that the cursor of {@code peerId} keeps up with this replica's stream, which implies its rotations. That is
+     * never stored, because the cursor of a lost history can match for a while.
+     */
+    void recordCurrentPeer(String peerId) {
+        submitCheck(peerId, () -> {
+            List<Long> fingerprints = listOwnFingerprints();
+            if (!fingerprints.isEmpty()) {
+                unreportedFingerprints.put(peerId, fingerprints.getLast());
+                impliedEpochCounts.put(peerId, fingerprints.size());
+            }
+        });
+    }
+
+    /** Returns the results of {@link #recordCurrentPeer} since the last call, for the other replicas. */
+    ConfirmedRotations takeImpliedRotations() {
+        Map<String, Long> taken = new TreeMap<>(unreportedFingerprints);
+        taken.forEach(unreportedFingerprints::remove);
+        return ConfirmedRotations.newBuilder().putAllFingerprints(taken).build();
+    }
+
+    /** Takes an entry of another replica's {@link #takeImpliedRotations}. */
+    void recordImpliedRotation(String peerId, long fingerprint) {
+        submitCheck(peerId, () -> impliedEpochCounts.merge(peerId, countEndedEpochs(fingerprint), Math::max));
+    }
+
+    /** Returns the number of epoch ends that {@code peerId} has implied since the last call. Call it on the disk executor. */
+    int takeImpliedEpochCount(String peerId) {
+        return Objects.requireNonNullElse(impliedEpochCounts.remove(peerId), 0);
+    }
+
+    /** Does nothing while an earlier check of {@code peerId} waits; the peer repeats its request. */
+    private void submitCheck(String peerId, Runnable check) {
+        if (!peersBeingChecked.add(peerId)) {
             return;
         }
         diskExecutor.execute(() -> {
             peersBeingChecked.remove(peerId);
             try {
-                if (countEndedEpochs(fingerprint) > countConfirmedEpochs(peerId)) {
-                    rotations = rotations.toBuilder()
-                            .putFingerprints(peerId, fingerprint)
-                            .build();
-                    EvidenceFiles.replaceFile(disk, FILE_NAME, rotations);
-                }
+                check.run();
             } catch (ApiException exception) {
                 LOGGER.debug("Cannot check the rotation that {} confirmed: {}", peerId, exception.getMessage());
             }
@@ -82,11 +131,15 @@ final class RotationConfirmations {
     }
 
     private int countEndedEpochs(long fingerprint) {
+        return listOwnFingerprints().indexOf(fingerprint) + 1;
+    }
+
+    private List<Long> listOwnFingerprints() {
         if (ownFingerprints.size() < context.getKeySet().getEpoch()) {
             history.getKeyHistory(context.getOrganizationId()).stream()
                     .skip(ownFingerprints.size())
                     .forEach(epochEnd -> ownFingerprints.add(computeFingerprint(epochEnd)));
         }
-        return ownFingerprints.indexOf(fingerprint) + 1;
+        return ownFingerprints;
     }
 }

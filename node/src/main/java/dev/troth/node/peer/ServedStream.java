@@ -36,6 +36,9 @@ final class ServedStream implements StreamSession {
     /** On the monotonic clock. No batch is delayed before this time. */
     private long flushEndNanos;
 
+    /** The number of certified messages when the last request arrived. */
+    private long lastRequestSentCount;
+
     private long sentBytes;
     private long limitBytes;
     private ByteString slice = ByteString.EMPTY;
@@ -59,6 +62,7 @@ final class ServedStream implements StreamSession {
                         request.getRelay().getEncryptionKey(),
                         context.getEnvironment().getRandom());
         dueEndSequence = server.getSentCount(receiver);
+        lastRequestSentCount = dueEndSequence;
         flushEndNanos = context.getEnvironment().getMonotonicNanos();
         // An expired subscription resumes under its old id, with the receiver's count.
         sentBytes = request.getReceivedBytes();
@@ -66,6 +70,15 @@ final class ServedStream implements StreamSession {
 
     @Override
     public void onRequest(StreamRequest request) {
+        long sentCount = server.getSentCount(receiver);
+        // A relay could alter the cursor.
+        if (encryptor == null
+                && !request.hasSenderEpochEndFingerprint()
+                && request.getCursor() >= lastRequestSentCount
+                && request.getCursor() <= sentCount) {
+            server.onReceiverCurrent(receiver);
+        }
+        lastRequestSentCount = sentCount;
         nextSequence = Math.max(nextSequence, request.getCursor());
         grantedEndSequence = encryptor != null ? request.getCursor() + RelayGrants.MESSAGES_PER_GRANT : Long.MAX_VALUE;
         limitBytes = request.getReceivedBytes() + request.getWindowBytes();

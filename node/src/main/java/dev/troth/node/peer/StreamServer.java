@@ -111,6 +111,13 @@ final class StreamServer {
         return group.isCurrent();
     }
 
+    /** Call it when the cursor of {@code receiver}, which confirms no rotation, has kept up with its stream. */
+    void onReceiverCurrent(String receiver) {
+        if (group.isCaughtUp() && context.getKeySet().getEpoch() > 0) {
+            rollbackDetector.getConfirmations().recordCurrentPeer(receiver);
+        }
+    }
+
     long getSentCount(String receiver) {
         return state == null ? 0 : state.getSentCount(receiver);
     }

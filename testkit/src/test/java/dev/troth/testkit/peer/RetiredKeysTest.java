@@ -3,6 +3,7 @@ package dev.troth.testkit.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
@@ -11,9 +12,12 @@ import dev.troth.proto.PeerStatus;
 import dev.troth.proto.StreamRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart must not make a replica take retired keys for current ones. */
 class RetiredKeysTest {
@@ -24,7 +28,7 @@ class RetiredKeysTest {
 
     @BeforeEach
     void recordHalts() {
-        follower.machine.setHaltHandler(follower.haltCauses::add);
+        sender.replicas.forEach(replica -> replica.machine.setHaltHandler(replica.haltCauses::add));
     }
 
     @Test
@@ -76,6 +80,48 @@ class RetiredKeysTest {
 
         assertThat(follower.haltCauses).isEmpty();
         assertThat(sender.getPeerStatus(2, receiver).getConflictsList()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotHaltWhileAPeerOfAnOlderReleaseFollowsTheStream(boolean hasLoad) {
+        removeConfirmationsFromRequests();
+        sender.rotateKeys();
+        List<Connection> connections = connectToReplicas(sender.replicas);
+        ByteString dispute = createDispute();
+
+        for (int index = 0; index < 100; index++) {
+            connections.forEach(connection -> connection.send(dispute));
+            if (hasLoad) {
+                sender.sendMessage(receiver);
+            }
+            federation.runForMillis(200);
+        }
+
+        assertThat(sender.replicas).allMatch(replica -> replica.haltCauses.isEmpty());
+        assertThat(sender.getPeerStatus(2, receiver).getConflictsList()).hasSize(1);
+    }
+
+    /** The second history passes through the message count of the first, at which the peer's cursor looks current. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 20})
+    void haltsASecondHistoryForAPeerOfAnOlderRelease(int lostMessageCount) {
+        removeConfirmationsFromRequests();
+        sender.sendBatch(receiver, lostMessageCount, 16, true);
+        federation.awaitDeliveryMillis(sender, receiver);
+        sender.listMachines().forEach(SimulatedMachine::crash);
+        sender.start(federation.definition);
+        sender.rotateKeys();
+
+        for (int index = 0; index < 3; index++) {
+            federation.runForMillis(3_000);
+            sender.sendMessage(receiver);
+        }
+        federation.runForMillis(20_000);
+
+        assertThat(sender.replicas)
+                .filteredOn(replica -> !replica.haltCauses.isEmpty())
+                .hasSizeGreaterThanOrEqualTo(2);
     }
 
     /** Passes while the fault exists: this peer sends exactly what a correct one sends after a rollback. */
@@ -136,7 +182,29 @@ class RetiredKeysTest {
         return certificate.build();
     }
 
+    private void removeConfirmationsFromRequests() {
+        federation.network.setFrameInterceptor((_, _, frame) -> {
+            try {
+                StreamRequest request = StreamRequest.parseFrom(frame);
+                return List.of(
+                        request.hasSenderEpochEndFingerprint()
+                                ? request.toBuilder()
+                                        .clearSenderEpochEndFingerprint()
+                                        .build()
+                                        .toByteString()
+                                : frame);
+            } catch (InvalidProtocolBufferException exception) {
+                // The frame is a response.
+                return List.of(frame);
+            }
+        });
+    }
+
     private Connection connectToFollower() {
+        return connectToReplicas(List.of(follower)).getFirst();
+    }
+
+    private List<Connection> connectToReplicas(List<ScriptedReplica> replicas) {
         Network network = federation
                 .simulation
                 .addMachine(receiver.id, "replica-9", "reader:7000")
@@ -150,16 +218,23 @@ class RetiredKeysTest {
             @Override
             public void onClosed(Connection connection) {}
         };
-        return network.connect(sender.id, follower.machine.getReplicaId(), follower.machine.getAddress(), listener);
+        return replicas.stream()
+                .map(replica -> network.connect(
+                        sender.id, replica.machine.getReplicaId(), replica.machine.getAddress(), listener))
+                .toList();
     }
 
-    private void repeatDisputeForOneSecond(Connection connection) {
-        ByteString request = StreamRequest.newBuilder()
+    private ByteString createDispute() {
+        return StreamRequest.newBuilder()
                 .setSender(sender.id)
                 .setReceiver(receiver.id)
                 .setDisputedCertificate(signConflictingFirstBlock())
                 .build()
                 .toByteString();
+    }
+
+    private void repeatDisputeForOneSecond(Connection connection) {
+        ByteString request = createDispute();
         for (int index = 0; index < 50; index++) {
             connection.send(request);
             federation.runForMillis(20);
