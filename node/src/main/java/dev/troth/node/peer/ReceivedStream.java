@@ -304,10 +304,12 @@ final class ReceivedStream {
         if (receiver.getQueuedBytes(sender) > maxQueuedBytes) {
             throw new VerificationException("more than " + maxQueuedBytes + " bytes already wait for a block");
         }
+        long previousCount = cursor.getReceivedCount();
         Slice slice = subscription.appendFragment(fragment);
         if (slice != null) {
             onSlice(subscription, slice);
         }
+        routes.onFragmentProcessed(subscription, cursor.getReceivedCount() > previousCount);
         extendWindows();
     }
 

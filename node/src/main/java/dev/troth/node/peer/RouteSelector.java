@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * stays in that race, so a false suspicion costs only duplicate slices. Better kinds are probed until one works.
  *
  * <p>A slow route is not a failed one. Any received byte is progress, and only the active subscription fetches a backlog,
- * because the routes may share one narrow link. In case they do not, a congested stream tries a standby at growing intervals.
+ * because the routes may share one narrow link. In case they do not, a congested stream tries a standby at growing intervals,
+ * or a {@link RelayTrial} if it is relayed.
  *
  * <p>A light stream over a long distance also has a standby: a second subscription that delivers the same slices, if
  * possible through a proxy. A lost packet, a slow link of this replica or a pause of the sender's then delays nothing.
@@ -69,6 +70,7 @@ final class RouteSelector {
     private @Nullable Subscription active;
     private @Nullable Subscription standby;
     private @Nullable Subscription lastWorking;
+    private @Nullable RelayTrial relayTrial;
     private long standbyDelayMillis;
     private long standbyHoldMillis;
     private int standbyFailureCount;
@@ -100,7 +102,7 @@ final class RouteSelector {
         measureProgress(elapsedMillis);
         for (Subscription subscription : List.copyOf(subscriptions)) {
             subscription.onTick(elapsedMillis);
-            if (subscription.relayed && !subscription.equals(active) && isOverdue(subscription)) {
+            if (isRelayProbe(subscription) && isOverdue(subscription)) {
                 cancel(subscription);
             } else if (subscription.requestAgeMillis >= getRenewalIntervalMillis(subscription)) {
                 stream.sendRequest(subscription);
@@ -115,9 +117,55 @@ final class RouteSelector {
         probeDirectRoutes();
         probeProxies();
         updateStandby();
-        if (unhealthyMillis >= RELAY_DELAY_MILLIS || (active != null && active.relayed && isOverdue(active))) {
+        updateRelayTrial(elapsedMillis);
+        if (unhealthyMillis >= RELAY_DELAY_MILLIS || (hasOverdueRelay() && relayTrial == null)) {
             probeRelay();
         }
+    }
+
+    private boolean hasOverdueRelay() {
+        return active != null && active.relayed && isOverdue(active);
+    }
+
+    private boolean isRelayProbe(Subscription subscription) {
+        return subscription.relayed && !subscription.equals(active) && !isOnTrial(subscription);
+    }
+
+    private boolean isOnTrial(Subscription subscription) {
+        return relayTrial != null && subscription.equals(relayTrial.getCandidate());
+    }
+
+    /** Leaving {@code overdue} during a transfer would discard it, and {@code candidate} may be no faster. */
+    private void replaceOverdueRelay(Subscription overdue, Subscription candidate) {
+        if (!candidate.relayed || !overdue.isTransferring() || !stream.hasBacklog(candidate)) {
+            activateRoute(candidate);
+        } else if (relayTrial == null && !candidate.equals(overdue)) {
+            relayTrial = new RelayTrial(
+                    candidate, stalls.applyBackoff(STANDBY_TRIAL_MILLIS) + 2 * candidate.firstAnswerMillis);
+            subscriptions.stream().filter(this::isRelayProbe).toList().forEach(this::cancel);
+            stream.sendRequest(candidate);
+        }
+    }
+
+    private void updateRelayTrial(long elapsedMillis) {
+        RelayTrial trial = relayTrial;
+        if (trial == null || (hasOverdueRelay() && !trial.pollExpiry(elapsedMillis))) {
+            return;
+        }
+        relayTrial = null;
+        cancel(trial.getCandidate());
+        stalls.doubleTimeouts();
+    }
+
+    /** Call it after a fragment of {@code subscription} has been processed. */
+    void onFragmentProcessed(Subscription subscription, boolean advancedCursor) {
+        if (!isOnTrial(subscription) || !subscriptions.contains(subscription)) {
+            return;
+        }
+        if (advancedCursor) {
+            activateRoute(subscription);
+        }
+        stream.sendRequest(subscription);
     }
 
     private void measureProgress(long elapsedMillis) {
@@ -154,6 +202,9 @@ final class RouteSelector {
         if (subscription.equals(active) || subscription.equals(standby)) {
             return Long.MAX_VALUE;
         }
+        if (relayTrial != null && isOnTrial(subscription)) {
+            return relayTrial.getWindowBytes();
+        }
         boolean mayHaveBacklog = congestion.isCongested() || unhealthyMillis >= UNREACHABLE_DELAY_MILLIS;
         return mayHaveBacklog ? 0 : PROBE_BYTES - subscription.receivedBytes;
     }
@@ -181,8 +232,10 @@ final class RouteSelector {
             probeDirectRoutes();
             return;
         }
-        if (active == null || !isHealthy() || stalls.isStalled(active) || (active.relayed && isOverdue(active))) {
+        if (active == null || !isHealthy() || stalls.isStalled(active)) {
             activateRoute(subscription);
+        } else if (hasOverdueRelay()) {
+            replaceOverdueRelay(active, subscription);
         } else if (subscription.isPreferredTo(active) && !subscription.awaitingAnswer) {
             // A new route that answers promptly shows that the sender's replica failed, and not this replica's links,
             // unless those were interrupted just before.
@@ -200,7 +253,7 @@ final class RouteSelector {
         if (subscription.equals(active)
                 && subscriptions.size() > 1
                 && !stalls.isStalled(subscription)
-                && !(subscription.relayed && isOverdue(subscription))) {
+                && !hasOverdueRelay()) {
             subscriptions.stream()
                     .filter(other -> !other.equals(subscription) && !other.equals(standby))
                     .filter(other -> !other.isPreferredTo(subscription))
@@ -232,6 +285,7 @@ final class RouteSelector {
             }
         }
         active = subscription;
+        relayTrial = null;
         subscription.unproductiveMillis = 0;
         subscription.stalledMillis = 0;
     }
@@ -461,9 +515,17 @@ final class RouteSelector {
     }
 
     private void connectRelay(ReplicaLink link, RandomGenerator random) {
+        long roundTripMillis = Math.min(receiver.getRoundTripMillis(link.getOrganizationId()), CONNECT_TIMEOUT_MILLIS);
         Subscription existing = findSubscription(link);
         if (existing != null) {
-            if (isMakingProgress(existing)) {
+            // A retransmission stalls a working connection for less time than its replacement needs to connect.
+            boolean mayResume = existing.equals(active)
+                    && existing.heartbeat.getCurrent()
+                    && Math.max(existing.silentMillis, existing.unansweredMillis)
+                            <= RELAY_DELAY_MILLIS
+                                    + CONNECT_ROUND_TRIPS * roundTripMillis
+                                    + congestion.getMarginMillis();
+            if (mayResume || isMakingProgress(existing)) {
                 return;
             }
             cancel(existing);
@@ -475,7 +537,6 @@ final class RouteSelector {
         // The relay's distance from the sender is unknown, and a timeout that only grew would delay the end of a
         // partition.
         int exponent = Math.min(Integer.numberOfTrailingZeros(attempt + 1) / 2, MAX_CONNECT_BACKOFF_EXPONENT);
-        long roundTripMillis = Math.min(receiver.getRoundTripMillis(link.getOrganizationId()), CONNECT_TIMEOUT_MILLIS);
         subscription.connectTimeoutMillis =
                 (CONNECT_TIMEOUT_MILLIS + (CONNECT_ROUND_TRIPS + 1) * roundTripMillis) << exponent;
     }

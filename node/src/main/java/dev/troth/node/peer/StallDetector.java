@@ -51,6 +51,10 @@ final class StallDetector {
         }
     }
 
+    long applyBackoff(long durationMillis) {
+        return durationMillis << backoffExponent;
+    }
+
     void doubleTimeouts() {
         backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
     }

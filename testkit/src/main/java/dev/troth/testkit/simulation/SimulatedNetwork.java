@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
     private final Map<SimulatedMachine, Long> extraRoundTripNanos = new HashMap<>();
     private long localLatencyNanos = Duration.ofMillis(1).toNanos() / 4;
     private long remoteLatencyNanos = Duration.ofMillis(20).toNanos();
+    private boolean jitterEnabled = true;
     private FrameInterceptor interceptor = (_, _, frame) -> List.of(frame);
 
     SimulatedNetwork(Simulation simulation) {
@@ -40,6 +41,11 @@ public final class SimulatedNetwork {
     public void setLatency(Duration withinOrganization, Duration betweenOrganizations) {
         localLatencyNanos = withinOrganization.toNanos();
         remoteLatencyNanos = betweenOrganizations.toNanos();
+    }
+
+    /** Makes every frame take exactly the least delay. */
+    public void disableJitter() {
+        jitterEnabled = false;
     }
 
     /** Adds {@code delay} to everything that {@code sender} sends. */
@@ -149,6 +155,9 @@ public final class SimulatedNetwork {
         latencyNanos += extraDelayNanos.getOrDefault(sender, 0L);
         latencyNanos +=
                 (extraRoundTripNanos.getOrDefault(sender, 0L) + extraRoundTripNanos.getOrDefault(receiver, 0L)) / 2;
+        if (!jitterEnabled) {
+            return latencyNanos;
+        }
         return latencyNanos + random.nextLong(1 + (random.nextInt(200) == 0 ? 4 * latencyNanos : latencyNanos / 4));
     }
 
