@@ -7,9 +7,8 @@ import dev.troth.node.api.RequestCosts;
 import dev.troth.node.tls.SocketLimiter;
 import dev.troth.proto.Caller;
 import dev.troth.protocol.ApiException;
-import io.vertx.core.Context;
+import io.netty.channel.Channel;
 import io.vertx.core.Future;
-import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.time.Duration;
@@ -46,7 +45,6 @@ final class ResponseQueue {
     private final ApiMemory memory;
     private final HttpServerRequest request;
     private final LongFunction<Duration> writeTimeout;
-    private final Context context = Vertx.currentContext();
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
     private volatile @Nullable String tokenName;
 
@@ -107,10 +105,11 @@ final class ResponseQueue {
             throw e;
         }
         if (byteCount >= MIN_TIMED_WRITE_BYTES) {
-
-            long timerId =
-                    context.owner().setTimer(writeTimeout.apply(byteCount).toMillis(), _ -> closeConnection());
-            written.onComplete(_ -> context.owner().cancelTimer(timerId));
+            var timeout = new WriteTimeout(
+                    getChannel(),
+                    () -> StreamWindowMonitor.watchStream(getChannel(), Math.toIntExact(request.streamId())),
+                    writeTimeout.apply(byteCount));
+            written.onComplete(_ -> timeout.cancel());
         }
         return written.onComplete(_ -> charge.release());
     }
@@ -122,6 +121,10 @@ final class ResponseQueue {
     }
 
     private void closeConnection() {
-        SocketLimiter.closeSocket(((ConnectionBase) request.connection()).channel());
+        SocketLimiter.closeSocket(getChannel());
+    }
+
+    private Channel getChannel() {
+        return ((ConnectionBase) request.connection()).channel();
     }
 }

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.node.api.ApiMemory;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,6 +43,21 @@ class ResponseQueueTest {
     }
 
     @Test
+    void http2StreamThatIsNotReadTimesOut() {
+        int port = startServer(16 << 20, Duration.ofMillis(100));
+        HttpClient client = vertx.createHttpClient(
+                new HttpClientOptions().setProtocolVersion(HttpVersion.HTTP_2).setHttp2ClearTextUpgrade(false));
+
+        client.request(HttpMethod.GET, port, "127.0.0.1", "/").onSuccess(request -> {
+            request.response().onSuccess(HttpClientResponse::pause);
+            request.end();
+        });
+
+        assertThat(heldBytesAtFailure.join()).isZero();
+        client.close().await();
+    }
+
+    @Test
     void smallResponsesBeyondTheShareCloseTheConnection() throws IOException {
         memory.chargeSmallResponse("host 127.0.0.1", 32 << 20);
 
@@ -47,8 +67,8 @@ class ResponseQueueTest {
         }
     }
 
-    private Socket sendRequest(int responseBytes, Duration writeTimeout) throws IOException {
-        int port = vertx.createHttpServer()
+    private int startServer(int responseBytes, Duration writeTimeout) {
+        return vertx.createHttpServer()
                 .requestHandler(request -> new ResponseQueue(memory, request, _ -> writeTimeout)
                         .write(
                                 responseBytes,
@@ -58,6 +78,10 @@ class ResponseQueueTest {
                 .listen(0, "127.0.0.1")
                 .await()
                 .actualPort();
+    }
+
+    private Socket sendRequest(int responseBytes, Duration writeTimeout) throws IOException {
+        int port = startServer(responseBytes, writeTimeout);
         Socket socket = new Socket();
         socket.setReceiveBufferSize(4 << 10);
         socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
