@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -95,7 +96,7 @@ public final class GroupClock {
     }
 
     public void start() {
-        environment.getNetwork().setGroupClock(this::getTimeMillis);
+        environment.getNetwork().setGroupClock(this::getTimeMillis, this::containsMajority);
         executor.execute(this::samplePeriodically);
     }
 
@@ -416,6 +417,13 @@ public final class GroupClock {
         clocks.sort(null);
         int majority = getMajority();
         return clocks.size() < majority ? List.of() : clocks.subList(clocks.size() - majority, majority);
+    }
+
+    private synchronized boolean containsMajority(Set<String> replicaIds) {
+        return GroupMesh.getMemberIds(keySet).stream()
+                        .filter(replicaIds::contains)
+                        .count()
+                >= getMajority();
     }
 
     private int getMajority() {

@@ -5,6 +5,7 @@ import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.tls.ExpiryClock;
 import dev.troth.node.tls.FederationTrustManager;
+import dev.troth.node.tls.ProvisionalTrust;
 import dev.troth.node.tls.ReplicaName;
 import dev.troth.node.tls.SocketLimiter;
 import dev.troth.node.tls.TlsIdentity;
@@ -46,10 +47,12 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +68,7 @@ final class TlsNetwork implements Network, AutoCloseable {
     static final String HANDSHAKE_HANDLER = "handshake";
 
     private static final Logger LOG = LoggerFactory.getLogger(TlsNetwork.class);
+    private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofMillis(100);
 
     /** The kernel closes a connection whose peer has vanished after about 30 s, whether it is idle or not. */
     private static final Map<ChannelOption<?>, Object> SOCKET_OPTIONS = Map.of(
@@ -82,6 +86,7 @@ final class TlsNetwork implements Network, AutoCloseable {
             new WriteBufferWaterMark(256 << 10, 1 << 20));
 
     private final ExpiryClock expiryClock;
+    private final ProvisionalTrust provisionalTrust;
     private final FederationTrustManager trustManager;
     private final ConnectTimeouts connectTimeouts = new ConnectTimeouts();
     private final String listenAddress;
@@ -94,12 +99,18 @@ final class TlsNetwork implements Network, AutoCloseable {
     private final EventLoopExecutor peerLoop;
 
     TlsNetwork(TlsIdentity identity, String listenAddress, Consumer<Throwable> failureHandler) {
+        this(identity, listenAddress, failureHandler, InstantSource.system());
+    }
+
+    TlsNetwork(
+            TlsIdentity identity, String listenAddress, Consumer<Throwable> failureHandler, InstantSource localClock) {
         this.listenAddress = listenAddress;
         this.failureHandler = failureHandler;
         var key = identity.parsePrivateKey();
         var certificate = identity.parseCertificate();
-        this.expiryClock = new ExpiryClock(InstantSource.system(), certificate);
-        this.trustManager = new FederationTrustManager(expiryClock);
+        this.expiryClock = new ExpiryClock(localClock, certificate);
+        this.provisionalTrust = new ProvisionalTrust(expiryClock, certificate);
+        this.trustManager = new FederationTrustManager(provisionalTrust::selectValidationTime);
         this.serverContext =
                 buildContext(SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE));
         // A peer is identified by its certificate's subject, which connect checks, and not by a host name.
@@ -130,7 +141,7 @@ final class TlsNetwork implements Network, AutoCloseable {
                 .group(peerLoop.eventLoop())
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(createInitializer(serverContext, (channel, remote) -> {
+                .childHandler(createInitializer(serverContext, null, (channel, remote) -> {
                     limiter.markAuthenticated(channel);
                     acceptChannel(channel, remote, acceptor);
                 }))
@@ -153,14 +164,8 @@ final class TlsNetwork implements Network, AutoCloseable {
                 .group(executor.eventLoop())
                 .channel(EpollSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, ConnectTimeouts.MAX_TIMEOUT_MILLIS)
-                .handler(createInitializer(clientContext, (channel, actual) -> {
-                    if (actual.equals(expected)) {
-                        connection.open(channel);
-                    } else {
-                        LOG.warn("address={} authenticated as {}, expected {}", address, actual, expected);
-                        channel.close();
-                    }
-                }));
+                .handler(createInitializer(
+                        clientContext, new Target(expected, address), (channel, _) -> connection.open(channel)));
         // A DNS lookup blocks, so it runs on neither the caller's thread nor an event loop.
         Thread.startVirtualThread(() -> {
             try {
@@ -199,8 +204,9 @@ final class TlsNetwork implements Network, AutoCloseable {
     }
 
     @Override
-    public void setGroupClock(Supplier<OptionalLong> clock) {
+    public void setGroupClock(Supplier<OptionalLong> clock, Predicate<Set<String>> isMajority) {
         expiryClock.setGroupClock(clock);
+        provisionalTrust.setMajorityPredicate(isMajority);
     }
 
     ExpiryClock getExpiryClock() {
@@ -264,17 +270,20 @@ final class TlsNetwork implements Network, AutoCloseable {
     }
 
     private ChannelInitializer<Channel> createInitializer(
-            SslContext context, BiConsumer<Channel, ReplicaName> onAuthenticated) {
+            SslContext context, @Nullable Target target, BiConsumer<Channel, ReplicaName> onAuthenticated) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 channel.config().setOptions(SOCKET_OPTIONS);
                 channel.pipeline()
                         .addLast(context.newHandler(channel.alloc()))
-                        .addLast(HANDSHAKE_HANDLER, new HandshakeHandler(onAuthenticated));
+                        .addLast(HANDSHAKE_HANDLER, new HandshakeHandler(target, onAuthenticated));
             }
         };
     }
+
+    /** The replica that an outbound connection must reach. */
+    private record Target(ReplicaName name, String address) {}
 
     /** Accumulates inbound bytes. Like every decoder, it passes them on when it is removed. */
     private static final class ByteHolder extends ByteToMessageDecoder {
@@ -285,8 +294,11 @@ final class TlsNetwork implements Network, AutoCloseable {
     /** The last handler of a pipeline: reports the authenticated peer, and closes the channel on any error. */
     private final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         private final BiConsumer<Channel, ReplicaName> onAuthenticated;
+        /** Null for an inbound connection. */
+        private final @Nullable Target target;
 
-        HandshakeHandler(BiConsumer<Channel, ReplicaName> onAuthenticated) {
+        HandshakeHandler(@Nullable Target target, BiConsumer<Channel, ReplicaName> onAuthenticated) {
+            this.target = target;
             this.onAuthenticated = onAuthenticated;
         }
 
@@ -296,8 +308,36 @@ final class TlsNetwork implements Network, AutoCloseable {
             if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
                 var session = context.pipeline().get(SslHandler.class).engine().getSession();
                 var certificate = (X509Certificate) session.getPeerCertificates()[0];
-                onAuthenticated.accept(context.channel(), ReplicaName.fromCertificate(certificate));
+                ReplicaName name = ReplicaName.fromCertificate(certificate);
+                if (target != null) {
+                    if (!name.equals(target.name())) {
+                        LOG.warn("address={} authenticated as {}, expected {}", target.address(), name, target.name());
+                        context.channel().close();
+                        return;
+                    }
+                    provisionalTrust.recordServer(name, certificate);
+                }
+                if (enforceExpiry(context, certificate)) {
+                    onAuthenticated.accept(context.channel(), name);
+                }
             }
+        }
+
+        /** Returns false if it has closed the channel. It repeats while {@code certificate} is trusted only provisionally. */
+        private boolean enforceExpiry(ChannelHandlerContext context, X509Certificate certificate) {
+            if (!provisionalTrust.isExpired(certificate)) {
+                return true;
+            }
+            try {
+                provisionalTrust.checkExpiry(certificate);
+            } catch (CertificateException exception) {
+                exceptionCaught(context, exception);
+                return false;
+            }
+            if (context.channel().isOpen()) {
+                groupLoop.schedule(EXPIRY_CHECK_INTERVAL, () -> enforceExpiry(context, certificate));
+            }
+            return true;
         }
 
         @Override

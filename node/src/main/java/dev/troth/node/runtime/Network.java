@@ -3,7 +3,9 @@ package dev.troth.node.runtime;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +22,11 @@ public interface Network {
         return null;
     }
 
-    /** Supplies the group's time in milliseconds, for a network whose certificates expire. */
-    default void setGroupClock(Supplier<OptionalLong> clock) {}
+    /**
+     * Supplies the group's time in milliseconds, for a network whose certificates expire. {@code isMajority} returns whether
+     * a set of replica IDs contains a majority of the members.
+     */
+    default void setGroupClock(Supplier<OptionalLong> clock, Predicate<Set<String>> isMajority) {}
 
     /** Starts to accept connections. {@code acceptor} is called on an I/O thread once the peer is authenticated. */
     void listen(Function<Connection, Connection.Listener> acceptor);

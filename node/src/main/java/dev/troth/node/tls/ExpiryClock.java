@@ -38,7 +38,11 @@ public final class ExpiryClock implements InstantSource {
 
     /** Returns whether only the local clock is known, and is past that expiry. */
     public boolean isProvisional() {
-        return groupClock.get().isEmpty() && isOwnCertificateExpired();
+        return !hasGroupTime() && isOwnCertificateExpired();
+    }
+
+    boolean hasGroupTime() {
+        return groupClock.get().isPresent();
     }
 
     private Instant readEarliestClock() {

@@ -25,9 +25,19 @@ import org.jspecify.annotations.Nullable;
 public final class FederationTrustManager implements X509TrustManager {
     private volatile Federation federation = Federation.getDefaultInstance();
 
-    private final InstantSource clock;
+    private final ValidationClock clock;
+
+    /** Selects the time by which a certificate must not have expired. */
+    @FunctionalInterface
+    public interface ValidationClock {
+        Instant selectTime(X509Certificate certificate) throws CertificateException;
+    }
 
     public FederationTrustManager(InstantSource clock) {
+        this(_ -> clock.instant());
+    }
+
+    public FederationTrustManager(ValidationClock clock) {
         this.clock = clock;
     }
 
@@ -49,12 +59,12 @@ public final class FederationTrustManager implements X509TrustManager {
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authenticationType) throws CertificateException {
-        verifyIssuer(federation, chain[0], clock.instant());
+        verifyIssuer(federation, chain[0], clock.selectTime(chain[0]));
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authenticationType) throws CertificateException {
-        verifyIssuer(federation, chain[0], clock.instant());
+        verifyIssuer(federation, chain[0], clock.selectTime(chain[0]));
     }
 
     /** Names no issuer, so that a peer always presents its one certificate. */

@@ -7,13 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.OptionalLong;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class CertificateValidityTest {
@@ -48,19 +46,6 @@ class CertificateValidityTest {
         clock.setGroupClock(() -> OptionalLong.of(expired.toEpochMilli()));
         assertThatThrownBy(() -> trustManager.checkClientTrusted(chain, "EC")).isInstanceOf(CertificateException.class);
         assertThat(clock.isOwnCertificateExpired()).isTrue();
-    }
-
-    /** Passes while the fault exists: the replica cannot connect, and so cannot learn that its clock is wrong. */
-    @Test
-    @Tag("known-issue")
-    void clockPastOnlyTheOthersExpiryRefusesThemUntilTheGroupsTimeIsKnown() {
-        X509Certificate laterCertificate = Pem.parseCertificate(authority.getCertificatePem());
-        Instant expired = certificate.getNotAfter().toInstant().plusSeconds(1);
-        var trustManager = new FederationTrustManager(new ExpiryClock(InstantSource.fixed(expired), laterCertificate));
-        trustManager.setFederation(federation);
-
-        assertThatThrownBy(() -> trustManager.checkClientTrusted(new X509Certificate[] {certificate}, "EC"))
-                .hasRootCauseInstanceOf(CertificateExpiredException.class);
     }
 
     @Test
