@@ -10,10 +10,28 @@ final class CongestionEstimator {
     /** The most that a transfer adds by its duration alone. */
     private static final long MAX_DURATION_MARGIN_MILLIS = 3_000;
 
+    private static final long MAX_SHARED_MARGIN_MILLIS = 10_000;
+
     private long marginMillis;
+    /** For a stream that waits behind another stream's transfer. It does not make this one congested. */
+    private long sharedMarginMillis;
 
     long getMarginMillis() {
-        return marginMillis;
+        return Math.max(marginMillis, sharedMarginMillis);
+    }
+
+    boolean hasSharedBottleneck() {
+        return sharedMarginMillis > 0;
+    }
+
+    /** Call it when the stream resumes after {@code gapMillis}, while another stream is congested. */
+    void onSharedStall(long gapMillis) {
+        sharedMarginMillis = Math.min(2 * (sharedMarginMillis + gapMillis), MAX_SHARED_MARGIN_MILLIS);
+    }
+
+    /** Call it on every tick on which no stream is congested. */
+    void clearSharedMargin() {
+        sharedMarginMillis = 0;
     }
 
     boolean isCongested() {

@@ -173,6 +173,12 @@ public final class PeerStreams implements Projection {
         return current != null && current.hasCongestedStream();
     }
 
+    /** Returns the recent rate of all connections on which this replica receives streams without a proxy. */
+    public long getReceivedBytesPerSecond() {
+        StreamReceiver current = receiver.get();
+        return current == null ? 0 : current.getReceivedBytesPerSecond();
+    }
+
     public boolean hasSlices() {
         StreamReceiver current = receiver.get();
         return current != null && !current.getSlices().isEmpty();

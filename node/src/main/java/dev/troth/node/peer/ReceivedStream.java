@@ -271,6 +271,7 @@ final class ReceivedStream {
         }
         if (!subscription.hasHeartbeat()) {
             subscription.firstAnswerMillis = subscription.unproductiveMillis;
+            subscription.connectMillis = subscription.unproductiveMillis;
         }
         // The first answer may have waited for a TLS handshake.
         if (subscription.heartbeatCount++ > 0

@@ -7,6 +7,7 @@ import dev.troth.proto.Member;
 import dev.troth.proto.RelayedResponse;
 import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
+import java.util.List;
 
 /**
  * Forwards one subscription between its receiver and a replica of its sender. It keeps no slice and verifies nothing:
@@ -18,16 +19,34 @@ final class RelayedStream implements StreamSession, Connection.Listener {
     private final Connection downstream;
     private final String sender;
     private final PartialFrameDetector partialFrames = new PartialFrameDetector();
-    private final Connection upstream;
+    private final Network network;
+    private final List<Member> replicas;
+    private int replicaIndex;
+    private Connection upstream;
+    private volatile boolean opened;
+    private volatile boolean connectFailed;
 
-    RelayedStream(Network network, Connection downstream, String sender, Member replica) {
+    /** Connects to {@code replicaIndex}, modulo the number of {@code replicas}, and after each failure to the next. */
+    RelayedStream(Network network, Connection downstream, String sender, List<Member> replicas, int replicaIndex) {
+        this.network = network;
+        this.replicas = replicas;
+        this.replicaIndex = replicaIndex;
         this.downstream = downstream;
         this.sender = sender;
-        this.upstream = network.connect(sender, replica.getId(), replica.getPeerAddress(), this);
+        this.upstream = connectNextReplica();
+    }
+
+    private Connection connectNextReplica() {
+        Member replica = replicas.get(Math.floorMod(replicaIndex++, replicas.size()));
+        return network.connect(sender, replica.getId(), replica.getPeerAddress(), this);
     }
 
     @Override
     public void onRequest(StreamRequest request) {
+        if (connectFailed) {
+            connectFailed = false;
+            upstream = connectNextReplica();
+        }
         if (upstream.getQueuedBytes() < MAX_QUEUED_BYTES) {
             upstream.send(request.toByteString());
         }
@@ -60,7 +79,13 @@ final class RelayedStream implements StreamSession, Connection.Listener {
     }
 
     @Override
+    public void onOpened(Connection connection) {
+        opened = true;
+    }
+
+    @Override
     public void onClosed(Connection connection) {
-        // The receiver notices the silence and chooses another route.
+        // If the connection had opened, the receiver notices the silence and chooses another route.
+        connectFailed = !opened;
     }
 }

@@ -103,6 +103,9 @@ final class ReplicaLink {
             open.handshakeMillis += elapsedMillis;
             return;
         }
+        long receivedBytes = open.connection.getReceivedBytes();
+        receiver.addReceivedBytes(receivedBytes - open.countedBytes);
+        open.countedBytes = receivedBytes;
         // Frames without a heartbeat between them show a full queue, in which every subscription of the link waits.
         boolean isSaturated = open.receivedFrame
                 && open.heartbeatAgeMillis
@@ -153,6 +156,7 @@ final class ReplicaLink {
         long silentMillis;
         long heartbeatAgeMillis;
         long discardedBytes;
+        long countedBytes;
         /** Whether a frame has arrived since the last tick. */
         boolean receivedFrame;
 

@@ -41,6 +41,10 @@ final class RouteSelector {
     /** On a congested route, a standby stays only while it is the first to deliver a slice this often. */
     private static final long STANDBY_TRIAL_MILLIS = 1_000;
 
+    /** The relay repeats a failed connection meanwhile, so this does not delay the end of a partition. */
+    private static final long MAX_HANDSHAKE_DELAY_MILLIS = 15_000;
+
+    private static final int MAX_PROBE_BACKOFF_EXPONENT = 5;
     private static final long MIN_TRIAL_INTERVAL_MILLIS = 2_000;
     private static final long MAX_TRIAL_INTERVAL_MILLIS = 60_000;
     /** Longer than a switch to another replica of the sender, which should not show in the status. */
@@ -78,6 +82,9 @@ final class RouteSelector {
     private long proxiedMillis;
     private long proxyProbeDelayMillis;
     private long relayProbeDelayMillis;
+    /** The probes beside a working relay since the last change of route. */
+    private int relayProbeCount;
+
     private long congestedMillis;
     /** Whether the active route has had a heartbeat since the last tick. */
     private boolean receivedHeartbeat;
@@ -109,6 +116,9 @@ final class RouteSelector {
             }
         }
         unhealthyMillis = isHealthy() ? 0 : unhealthyMillis + elapsedMillis;
+        if (!isHealthy()) {
+            relayProbeDelayMillis = Math.min(relayProbeDelayMillis, PROBE_INTERVAL_MILLIS);
+        }
         relayProbeDelayMillis -= elapsedMillis;
         proxiedMillis = active != null && active.getKind() == RouteKind.PROXIED ? proxiedMillis + elapsedMillis : 0;
         proxyProbeDelayMillis -= elapsedMillis;
@@ -182,6 +192,9 @@ final class RouteSelector {
             stalls.onTick(active);
         }
         receivedHeartbeat = false;
+        if (!receiver.hasCongestedStream()) {
+            congestion.clearSharedMargin();
+        }
         congestedMillis = congestion.isCongested() ? congestedMillis + elapsedMillis : 0;
     }
 
@@ -248,6 +261,9 @@ final class RouteSelector {
             }
             activateRoute(subscription);
         }
+        if (unhealthyMillis > 0 && !congestion.isCongested() && receiver.hasCongestedStream()) {
+            congestion.onSharedStall(SILENCE_MARGIN_MILLIS + unhealthyMillis);
+        }
         lastWorking = active;
         unhealthyMillis = 0;
         if (subscription.equals(active)
@@ -285,6 +301,7 @@ final class RouteSelector {
             }
         }
         active = subscription;
+        relayProbeCount = 0;
         relayTrial = null;
         subscription.unproductiveMillis = 0;
         subscription.stalledMillis = 0;
@@ -334,6 +351,10 @@ final class RouteSelector {
     /** A failed route is not congested, although it keeps its margin until a heartbeat arrives. */
     boolean isCongested() {
         return congestion.isCongested() && isHealthy();
+    }
+
+    long getMarginMillis() {
+        return congestion.getMarginMillis();
     }
 
     Reachability getReachability() {
@@ -454,6 +475,7 @@ final class RouteSelector {
                 standbyFailureCount = 0;
             }
         } else if (standbyDelayMillis <= 0
+                && (congestion.isCongested() || !congestion.hasSharedBottleneck())
                 && (congestion.isCongested() ? congestedMillis >= MIN_TRIAL_INTERVAL_MILLIS : stream.needsStandby())) {
             standbyDelayMillis = Math.clamp(3 * congestedMillis, STANDBY_RETRY_MILLIS, MAX_TRIAL_INTERVAL_MILLIS);
             List<ReplicaLink> candidates = links.listStandbyLinks(activeLink).stream()
@@ -483,7 +505,9 @@ final class RouteSelector {
         if (relayProbeDelayMillis > 0) {
             return;
         }
-        relayProbeDelayMillis = PROBE_INTERVAL_MILLIS;
+        // Beside a working relay, the probes' handshakes and heartbeats must not fill a narrow link.
+        relayProbeCount = isHealthy() ? Math.min(relayProbeCount + 1, MAX_PROBE_BACKOFF_EXPONENT + 1) : 0;
+        relayProbeDelayMillis = PROBE_INTERVAL_MILLIS << Math.max(0, relayProbeCount - 1);
         List<ReplicaLink> relays = receiver.listWorkingLinks();
         // A connection carries one subscription per stream, so a second one would end the active one.
         if (active != null && isHealthy()) {
@@ -521,9 +545,9 @@ final class RouteSelector {
             // A retransmission stalls a working connection for less time than its replacement needs to connect.
             boolean mayResume = existing.equals(active)
                     && existing.heartbeat.getCurrent()
-                    && Math.max(existing.silentMillis, existing.unansweredMillis)
+                    && existing.silentMillis
                             <= RELAY_DELAY_MILLIS
-                                    + CONNECT_ROUND_TRIPS * roundTripMillis
+                                    + Math.max(CONNECT_ROUND_TRIPS * roundTripMillis, existing.connectMillis)
                                     + congestion.getMarginMillis();
             if (mayResume || isMakingProgress(existing)) {
                 return;
@@ -534,11 +558,13 @@ final class RouteSelector {
         int attempt = attemptCountsByRelay.merge(link, attemptCountsByRelay.size(), (count, _) -> count + 1);
         Subscription subscription =
                 subscribe(link, new Subscription.RelayRoute(attempt, new RelayCipher.Decryptor(random)));
-        // The relay's distance from the sender is unknown, and a timeout that only grew would delay the end of a
-        // partition.
+        // The relay's distance from the sender is unknown.
         int exponent = Math.min(Integer.numberOfTrailingZeros(attempt + 1) / 2, MAX_CONNECT_BACKOFF_EXPONENT);
         subscription.connectTimeoutMillis =
                 (CONNECT_TIMEOUT_MILLIS + (CONNECT_ROUND_TRIPS + 1) * roundTripMillis) << exponent;
+        // The first answer waits in the same queue as the relay's own stream, and the handshake may wait at the sender.
+        subscription.connectTimeoutMillis += receiver.getMarginMillis(link.getOrganizationId())
+                + Math.clamp(unhealthyMillis - UNREACHABLE_DELAY_MILLIS, 0, MAX_HANDSHAKE_DELAY_MILLIS);
     }
 
     /** Returns whether a relayed subscription is still connecting, or is delivering a slice. */
@@ -561,7 +587,10 @@ final class RouteSelector {
         if (subscription.equals(active)) {
             active = null;
         }
-        if (subscription.isTransferring() && !subscription.relayed && congestion.isCongested()) {
+        if (subscription.isTransferring()
+                && !subscription.relayed
+                && congestion.isCongested()
+                && !receiver.isActiveLink(subscription.link)) {
             subscription.link.close();
         } else {
             stream.sendCancellation(subscription);

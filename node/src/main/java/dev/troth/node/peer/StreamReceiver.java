@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Receives all incoming streams during one term of leadership. {@link #getSlices}, {@link #hasCongestedStream} and
- * {@link #stop} may be called on any thread; everything else runs on the receiving executor.
+ * Receives all incoming streams during one term of leadership. {@link #getSlices}, {@link #hasCongestedStream},
+ * {@link #getReceivedBytesPerSecond} and {@link #stop} may be called on any thread; everything else runs on the receiving executor.
  */
 final class StreamReceiver {
     private static final long TICK_MILLIS = 50;
@@ -45,6 +45,9 @@ final class StreamReceiver {
     private long lastSubscriptionId;
     private volatile boolean stopped;
     private volatile boolean congested;
+    private long tickBytes;
+    /** Decays with a time constant of four ticks. */
+    private volatile long receivedBytesPerSecond;
 
     StreamReceiver(
             PeerContext context,
@@ -83,6 +86,14 @@ final class StreamReceiver {
 
     boolean hasCongestedStream() {
         return congested;
+    }
+
+    long getReceivedBytesPerSecond() {
+        return receivedBytesPerSecond;
+    }
+
+    void addReceivedBytes(long byteCount) {
+        tickBytes += byteCount;
     }
 
     PeerContext getContext() {
@@ -127,6 +138,13 @@ final class StreamReceiver {
                 .collect(Collectors.toCollection(ArrayList::new));
     }
 
+    /** Returns whether {@code link} carries the active route of any stream. */
+    boolean isActiveLink(ReplicaLink link) {
+        return streams.values().stream()
+                .map(stream -> stream.getRoutes().getActive())
+                .anyMatch(active -> active != null && active.link.equals(link));
+    }
+
     /** Returns the direct links to all replicas of the peer {@code organizationId}. */
     List<ReplicaLink> listDirectLinks(String organizationId) {
         return Objects.requireNonNull(streams.get(organizationId)).getRoutes().listDirectLinks();
@@ -134,6 +152,11 @@ final class StreamReceiver {
 
     long getRoundTripMillis(String organizationId) {
         return Objects.requireNonNull(streams.get(organizationId)).getRoundTripMillis();
+    }
+
+    /** Returns the time by which congestion extends the timeouts of the stream from {@code organizationId}. */
+    long getMarginMillis(String organizationId) {
+        return Objects.requireNonNull(streams.get(organizationId)).getRoutes().getMarginMillis();
     }
 
     void onResponse(ReplicaLink link, StreamResponse response) {
@@ -204,6 +227,9 @@ final class StreamReceiver {
         streams.values().forEach(stream -> stream.onTick(TICK_MILLIS));
         congested =
                 streams.values().stream().anyMatch(stream -> stream.getRoutes().isCongested());
+        long previousRate = receivedBytesPerSecond;
+        receivedBytesPerSecond = (3 * previousRate + tickBytes * 1_000 / TICK_MILLIS) / 4;
+        tickBytes = 0;
         reportAgeMillis += TICK_MILLIS;
         if (reportAgeMillis >= REPORT_INTERVAL_MILLIS || !listReachability().equals(reportedReachability)) {
             grants.refreshCredentials();

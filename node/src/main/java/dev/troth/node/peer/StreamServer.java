@@ -280,8 +280,12 @@ final class StreamServer {
 
         private StreamSession createRelay(StreamRequest request) {
             List<Member> members = context.listPeerMembers(request.getSender());
-            Member replica = members.get(Math.floorMod(request.getRelay().getReplicaIndex(), members.size()));
-            return new RelayedStream(context.getEnvironment().getNetwork(), connection, request.getSender(), replica);
+            return new RelayedStream(
+                    context.getEnvironment().getNetwork(),
+                    connection,
+                    request.getSender(),
+                    members,
+                    request.getRelay().getReplicaIndex());
         }
 
         private SequencedSet<Client> getSiblings() {

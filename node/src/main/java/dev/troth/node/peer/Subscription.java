@@ -54,6 +54,8 @@ final class Subscription {
     long stalledMillis;
     /** The duration of the first request, handshakes included, until a later answer has measured the round trip. */
     long firstAnswerMillis;
+    /** The duration of the first request, handshakes included. */
+    long connectMillis;
     /** How long a relayed subscription may wait for its first heartbeat. */
     long connectTimeoutMillis;
     /** Set while bytes arrive that have not yet completed a frame of this subscription. */

@@ -3,7 +3,6 @@ package dev.troth.testkit.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
@@ -184,19 +183,14 @@ class RetiredKeysTest {
 
     private void removeConfirmationsFromRequests() {
         federation.network.setFrameInterceptor((_, _, frame) -> {
-            try {
-                StreamRequest request = StreamRequest.parseFrom(frame);
-                return List.of(
-                        request.hasSenderEpochEndFingerprint()
-                                ? request.toBuilder()
-                                        .clearSenderEpochEndFingerprint()
-                                        .build()
-                                        .toByteString()
-                                : frame);
-            } catch (InvalidProtocolBufferException exception) {
-                // The frame is a response.
-                return List.of(frame);
-            }
+            StreamRequest request = ScriptedFederation.parseRequest(frame);
+            return List.of(
+                    request.hasSenderEpochEndFingerprint()
+                            ? request.toBuilder()
+                                    .clearSenderEpochEndFingerprint()
+                                    .build()
+                                    .toByteString()
+                            : frame);
         });
     }
 

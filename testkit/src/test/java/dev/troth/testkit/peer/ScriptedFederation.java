@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.Federation;
+import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedNetwork;
@@ -73,6 +74,16 @@ final class ScriptedFederation {
         return sender.replicas.stream()
                 .filter(replica -> servers.contains(replica.machine))
                 .toList();
+    }
+
+    /** Returns an empty request for a frame that is a response. */
+    static StreamRequest parseRequest(ByteString frame) {
+        try {
+            StreamRequest request = StreamRequest.parseFrom(frame);
+            return request.getSender().isEmpty() ? StreamRequest.getDefaultInstance() : request;
+        } catch (InvalidProtocolBufferException exception) {
+            return StreamRequest.getDefaultInstance();
+        }
     }
 
     /** Returns an empty response for a frame that is a request. */

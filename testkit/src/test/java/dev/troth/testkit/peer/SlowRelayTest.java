@@ -4,11 +4,15 @@ import static dev.troth.testkit.peer.ScriptedFederation.parseResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.proto.Reachability;
+import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +105,81 @@ class SlowRelayTest {
 
         assertThat(federation.awaitDeliveryMillis(sender, receiver, Duration.ofMinutes(10)))
                 .isBetween(26_000L, 260_000L);
+    }
+
+    @Test
+    void probesOtherRelaysAtGrowingIntervalsDuringABacklog() {
+        startRelaying(3, 40);
+        ScriptedGroup relay = federation.groups.get(1);
+        federation.network.partition(sender.listMachines(), relay.listMachines().subList(1, 3));
+        federation.runForMillis(10_000);
+        federation.network.limitBandwidth(receiver.listMachines(), 80_000);
+        Set<Long> subscriptionIds = recordSubscriptions(StreamRequest::hasRelay);
+
+        sendBacklog(4);
+        federation.awaitDeliveryMillis(sender, receiver, Duration.ofMinutes(10));
+
+        assertThat(subscriptionIds).hasSizeBetween(2, 15);
+    }
+
+    @Test
+    void stopsProbingAPeerWhoseHeartbeatsWaitBehindAnotherPeersBacklog() {
+        startRelaying(4, 40);
+        ScriptedGroup idlePeer = federation.groups.get(1);
+        federation.network.partition(sender.listMachines(), idlePeer.listMachines());
+        federation.runForMillis(10_000);
+        federation.network.limitBandwidth(receiver.listMachines(), 80_000);
+        Set<Long> subscriptionIds =
+                recordSubscriptions(request -> request.getSender().equals(idlePeer.id));
+
+        sendBacklog(4);
+        for (int index = 0; index < 20; index++) {
+            federation.runForMillis(2_000);
+            idlePeer.replicas.forEach(replica -> replica.machine.pause());
+            federation.runForMillis(900);
+            idlePeer.replicas.forEach(replica -> replica.machine.resume());
+        }
+
+        assertThat(subscriptionIds).hasSizeBetween(2, 15);
+    }
+
+    @Test
+    void connectsThroughANearRelayToASenderBehindALongQueue() {
+        startRelaying(3, 40);
+        sender.listMachines().forEach(machine -> federation.network.setExtraRoundTrip(machine, Duration.ofSeconds(3)));
+        sender.listMachines().forEach(federation.network::resetConnections);
+
+        sender.sendMessage(receiver);
+
+        assertThat(federation.awaitDeliveryMillis(sender, receiver, Duration.ofMinutes(10)))
+                .isLessThan(45_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40000", "45000", "50000", "55000"})
+    void findsARelaySoonAfterALongOutage(long outageMillis) {
+        startRelaying(3, 40);
+        federation.network.isolate(sender.listMachines());
+        sender.sendMessage(receiver);
+        federation.runForMillis(outageMillis);
+
+        federation.network.heal();
+        federation.network.partition(sender.listMachines(), receiver.listMachines());
+
+        assertThat(federation.awaitDeliveryMillis(sender, receiver)).isLessThan(3_500);
+    }
+
+    /** Returns a set that gets the IDs of the receiver's later requests that match {@code filter}. */
+    private Set<Long> recordSubscriptions(Predicate<StreamRequest> filter) {
+        Set<Long> subscriptionIds = new HashSet<>();
+        federation.network.setFrameInterceptor((_, _, frame) -> {
+            StreamRequest request = ScriptedFederation.parseRequest(frame);
+            if (request.getReceiver().equals(receiver.id) && filter.test(request)) {
+                subscriptionIds.add(request.getSubscriptionId());
+            }
+            return List.of(frame);
+        });
+        return subscriptionIds;
     }
 
     private void startRelaying(int organizationCount, long roundTripMillis) {
