@@ -19,7 +19,22 @@ replicas that have expired too. `Node` opens the API once the group's time is be
 
 I rejected ignoring the expiry inside an organization, which would have accepted an old key for good.
 
-Cost: a replica whose certificate has really expired exits up to 30 s later, and accepts other expired certificates meanwhile. A clock that is past the
-others' expiry but not its own replica's, which takes certificates of different ages, still keeps that replica out at a start.
+Cost: a replica whose certificate has really expired exits up to 30 s later, and accepts other expired certificates meanwhile.
 
 Test: `CertificateValidityTest.clockPastEveryExpiryConnectsAndThenJudgesByTheGroupsTime`. The error now gives the local time.
+
+## A clock past only the others' expiry
+
+The model that made that fix left this case open. On real processes, a replica with a renewed certificate and such a clock refused both others, and
+the restarted group waited for it.
+
+`ProvisionalTrust` now doubts the local clock once a majority of the members have authenticated with seemingly expired certificates, each on a connection
+that this replica opened to its address. It accepts exactly those certificates until the group's time is known, and closes their connections if that
+time confirms the expiry. The same group then took a write.
+
+I rejected accepting any member's expired certificate while the time is unknown, even for clock samples alone. One leaked key could then supply an early
+time, and so make itself valid.
+
+Cost: whoever holds the expired keys of a majority, and also answers at those members' addresses, is trusted by a replica that is starting.
+
+Test: `ProvisionalTrustTest`, two of whose three cases failed without the fix.

@@ -13,5 +13,16 @@ point, so a transfer that keeps failing still ends. Smaller pages would have hel
 **Tests.** Three cases of `SlowLinkTest`, in simulated time: a response that completes, one that stalls and one that fails.
 On the same real link, a bundle of 4.6 MB then took 157 s, and the backup 379 s (one run).
 
-**Cost and limits.** A read can outlast its timeout. A replica still closes a connection that leaves a response unread for 60 s plus 1 s for
-each 64 KiB. By calculation, a full page therefore needs about 180 kbit/s, less what the socket buffers hold.
+**Cost and limits.** A read can outlast its timeout.
+
+## The replica's own timeout
+
+The model that made that fix calculated that a full page still needed 180 kbit/s, because a replica closed a connection whose response had not left
+after 60 s plus 1 s for each 64 KiB. With real processes at 80 kbit/s, a backup failed after 91 s with a connection reset.
+
+`WriteTimeout` now grants another such period whenever the client has read 64 KiB in the last. On HTTP/2 the response's own stream must also
+have had an open window or an update of it, so other calls cannot keep an unread response in memory. The same backup then completed in 516 s (one run).
+
+Cost: a slow reader holds its token's share of the response memory for longer. A link below about 10 kbit/s still fails.
+
+Tests: `WriteTimeoutTest`, whose `keepsASlowReaderUntilItStops` failed without the extension, and `ResponseQueueTest.http2StreamThatIsNotReadTimesOut`.

@@ -24,6 +24,17 @@ Cost: an idle stream with one possible relay changes that relay's replica every 
 
 Test: `FaultyPeerTest.asksAnotherReplicaOfTheOnlyRelayIfOneForwardsNothingButHeartbeats`, which times out without the fix.
 
-**It is not shown that this caused the two failures.** Another 45 runs of the old code with a trace of its subscriptions all passed, and so did 21 runs of the
-new code. A model that tested the fix drained 260 kB through the relay at 256 kbit/s in 7.8 and 16.5 s, against 7.4 and 15.5 s without it. Over a downlink of
-80 kbit/s, both builds received three times the backlog in 75 s and delivered nothing. That is open.
+## A dead route that counted as healthy
+
+That fault was not the cause. I repeated the scenario on the code before that fix, at a load average above 100, and it failed in 2 of 52 runs. A heap dump of the second
+showed an active subscription with 8 heartbeats in 50 s, which the sender no longer served. It still counted as healthy, and as congested.
+
+Bytes on a link counted as progress for every subscription on it, and a relay's link also carries the relay's own stream. On a busy machine its late heartbeats
+look like a queue. Each such event ended the dead subscription's silence, and raised its margin to four times the gap, so ever rarer events kept it alive.
+
+The sender's heartbeats share one queue with the relay's own. After four of the relay's without a response for the subscription, the link's bytes therefore no
+longer count for it.
+
+Test: `SlowRelayTest.doesNotTakeTheRelaysOwnBytesForTheSendersProgress`, which failed without the fix.
+
+A backlog over a very narrow link has [its own entry](relay-on-narrow-link.md).

@@ -188,6 +188,7 @@ final class ReceivedStream {
             link.onHeartbeat();
         }
         if (subscription != null && response.getKindCase() == StreamResponse.KindCase.KIND_NOT_SET) {
+            subscription.onResponse();
             routes.onBytesReceived(subscription, false);
             return;
         }
@@ -200,6 +201,7 @@ final class ReceivedStream {
         if (isFragment || subscription.awaitingFrame) {
             routes.onBytesReceived(subscription, true);
         }
+        subscription.onResponse();
         subscription.silentMillis = 0;
         try {
             if (response.hasHeartbeat()) {

@@ -27,6 +27,7 @@ final class ReplicaLink {
     private final @Nullable String proxyId;
     private @Nullable OpenConnection current;
     private long retryDelayMillis;
+    private long ownHeartbeatCount;
     /** Doubles after each timeout, and follows the duration of each answer back down. */
     private long silenceTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
 
@@ -117,7 +118,9 @@ final class ReplicaLink {
             receiver.onLinkProgress(this);
         } else if (open.awaitingAnswer) {
             open.silentMillis += elapsedMillis;
-            if (open.silentMillis > Math.max(silenceTimeoutMillis, minTimeoutMillis) + marginMillis) {
+            if (open.silentMillis
+                    > Math.max(silenceTimeoutMillis, minTimeoutMillis)
+                            + Math.max(marginMillis, receiver.getActiveMarginMillis(this))) {
                 setSilenceTimeout(2 * silenceTimeoutMillis);
                 close();
             }
@@ -129,6 +132,11 @@ final class ReplicaLink {
         if (current != null) {
             current.heartbeatAgeMillis = 0;
         }
+    }
+
+    /** Returns the number of periodic heartbeats of the connected replica's own stream. */
+    long getOwnHeartbeatCount() {
+        return ownHeartbeatCount;
     }
 
     private void setSilenceTimeout(long millis) {
@@ -187,6 +195,9 @@ final class ReplicaLink {
             silentMillis = 0;
             receivedFrame = true;
             partialFrames.onFrame(connection);
+            if (response.hasHeartbeat() && !response.getHeartbeat().hasRequestNanos()) {
+                ownHeartbeatCount++;
+            }
             if (response.getKindCase() == StreamResponse.KindCase.KIND_NOT_SET) {
                 receiver.onLinkProgress(ReplicaLink.this);
             } else {

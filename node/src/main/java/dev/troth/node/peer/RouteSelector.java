@@ -210,6 +210,13 @@ final class RouteSelector {
         }
     }
 
+    /** Call it when the link of {@code subscription} is receiving bytes, which may belong to another stream. */
+    void onLinkProgress(Subscription subscription) {
+        if (!subscription.hasLostSender()) {
+            onBytesReceived(subscription, false);
+        }
+    }
+
     /** Returns how many more bytes {@code subscription} may fetch in its present role. */
     long getAllowedBytes(Subscription subscription) {
         if (subscription.equals(active) || subscription.equals(standby)) {
@@ -351,6 +358,10 @@ final class RouteSelector {
     /** A failed route is not congested, although it keeps its margin until a heartbeat arrives. */
     boolean isCongested() {
         return congestion.isCongested() && isHealthy();
+    }
+
+    boolean isActiveLink(ReplicaLink link) {
+        return active != null && active.link.equals(link);
     }
 
     long getMarginMillis() {

@@ -140,9 +140,17 @@ final class StreamReceiver {
 
     /** Returns whether {@code link} carries the active route of any stream. */
     boolean isActiveLink(ReplicaLink link) {
+        return streams.values().stream().anyMatch(stream -> stream.getRoutes().isActiveLink(link));
+    }
+
+    /** Returns the greatest congestion margin of the streams whose active route uses {@code link}, relayed ones included. */
+    long getActiveMarginMillis(ReplicaLink link) {
         return streams.values().stream()
-                .map(stream -> stream.getRoutes().getActive())
-                .anyMatch(active -> active != null && active.link.equals(link));
+                .map(ReceivedStream::getRoutes)
+                .filter(routes -> routes.isActiveLink(link))
+                .mapToLong(RouteSelector::getMarginMillis)
+                .max()
+                .orElse(0);
     }
 
     /** Returns the direct links to all replicas of the peer {@code organizationId}. */
@@ -195,7 +203,7 @@ final class StreamReceiver {
         for (ReceivedStream stream : streams.values()) {
             Subscription subscription = stream.getRoutes().findSubscription(link);
             if (subscription != null) {
-                stream.getRoutes().onBytesReceived(subscription, false);
+                stream.getRoutes().onLinkProgress(subscription);
             }
         }
     }

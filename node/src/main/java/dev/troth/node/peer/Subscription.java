@@ -23,6 +23,8 @@ final class Subscription {
     /** An empty message takes one byte to send and over 40 to verify. A block sends far fewer than this. */
     private static final int MAX_SLICE_MESSAGE_COUNT = 1 << 21;
 
+    private static final int MAX_MISSED_HEARTBEAT_COUNT = 3;
+
     /** Bytes outside the schema are not signed, so a relay could use them to pad the receiver's log. */
     private static final Parser<Slice> SLICE_PARSER = DiscardUnknownFieldsParser.wrap(Slice.parser());
 
@@ -79,6 +81,7 @@ final class Subscription {
     /** Complete slices that are not verified yet, in the order of their arrival. */
     final List<Slice> unverifiedSlices = new ArrayList<>();
 
+    private long lastLinkHeartbeatCount;
     private ByteString partialSlice = ByteString.EMPTY;
 
     Subscription(long id, ReplicaLink link, @Nullable RelayRoute relay) {
@@ -86,13 +89,28 @@ final class Subscription {
         this.link = link;
         this.relayed = relay != null;
         this.relay = relay;
+        lastLinkHeartbeatCount = link.getOwnHeartbeatCount();
     }
 
     void onTick(long elapsedMillis) {
+        awaitingFrame &= !hasLostSender();
         silentMillis += elapsedMillis;
         unproductiveMillis += elapsedMillis;
         requestAgeMillis += elapsedMillis;
         unansweredMillis = awaitingAnswer ? unansweredMillis + elapsedMillis : 0;
+    }
+
+    /** Call it for each response to this subscription, even an empty one. */
+    void onResponse() {
+        lastLinkHeartbeatCount = link.getOwnHeartbeatCount();
+    }
+
+    /**
+     * Returns whether the relay's own heartbeats arrive without any of the sender's between them. Both share one queue, so
+     * the link's other bytes are then no sign that this subscription works.
+     */
+    boolean hasLostSender() {
+        return relayed && link.getOwnHeartbeatCount() - lastLinkHeartbeatCount > MAX_MISSED_HEARTBEAT_COUNT;
     }
 
     RouteKind getKind() {

@@ -68,6 +68,7 @@ final class TlsNetwork implements Network, AutoCloseable {
     static final String HANDSHAKE_HANDLER = "handshake";
 
     private static final Logger LOG = LoggerFactory.getLogger(TlsNetwork.class);
+    private static final int USER_TIMEOUT_MILLIS = 30_000;
     private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofMillis(100);
 
     /** The kernel closes a connection whose peer has vanished after about 30 s, whether it is idle or not. */
@@ -80,8 +81,10 @@ final class TlsNetwork implements Network, AutoCloseable {
             15,
             EpollChannelOption.TCP_KEEPINTVL,
             5,
+            EpollChannelOption.TCP_KEEPCNT,
+            3,
             EpollChannelOption.TCP_USER_TIMEOUT,
-            30_000,
+            USER_TIMEOUT_MILLIS,
             ChannelOption.WRITE_BUFFER_WATER_MARK,
             new WriteBufferWaterMark(256 << 10, 1 << 20));
 
@@ -226,6 +229,9 @@ final class TlsNetwork implements Network, AutoCloseable {
             Channel channel, ReplicaName remote, Function<Connection, Connection.Listener> acceptor) {
         EventLoopExecutor executor = getExecutor(remote);
         var connection = new TlsConnection(remote, executor, null);
+        if (executor.equals(peerLoop)) {
+            ReceiverTimeout.replaceUserTimeout(channel, USER_TIMEOUT_MILLIS);
+        }
         if (executor.isCurrentThread()) {
             connection.accept(channel, acceptor);
             return;

@@ -169,6 +169,26 @@ class SlowRelayTest {
         assertThat(federation.awaitDeliveryMillis(sender, receiver)).isLessThan(3_500);
     }
 
+    @Test
+    void doesNotTakeTheRelaysOwnBytesForTheSendersProgress() {
+        federation = new ScriptedFederation(1, 3);
+        receiver = federation.groups.getFirst();
+        sender = federation.groups.getLast();
+        federation.network.limitBandwidth(receiver.listMachines(), 1_000_000);
+        federation.network.partition(sender.listMachines(), receiver.listMachines());
+        sender.sendMessage(receiver);
+        federation.awaitDeliveryMillis(sender, receiver);
+
+        federation.network.isolate(sender.listMachines());
+        for (int index = 0; index < 40; index++) {
+            federation.groups.get(1).sendBatch(receiver, 1, 10_000, true);
+            federation.runForMillis(250);
+        }
+
+        assertThat(receiver.getPeerStatus(0, sender).getReachability())
+                .isEqualTo(Reachability.REACHABILITY_UNREACHABLE);
+    }
+
     /** Returns a set that gets the IDs of the receiver's later requests that match {@code filter}. */
     private Set<Long> recordSubscriptions(Predicate<StreamRequest> filter) {
         Set<Long> subscriptionIds = new HashSet<>();
