@@ -35,6 +35,7 @@ final class OutboundLink {
     private final Connector connector;
     private final Supplier<ByteString> heartbeat;
     private final Consumer<LinkHeartbeat> heartbeatReceiver;
+    private final Runnable delayListener;
     private final RoundTripMeter meter;
 
     private String address;
@@ -51,7 +52,9 @@ final class OutboundLink {
             Connector connector,
             Supplier<ByteString> heartbeat,
             Consumer<LinkHeartbeat> heartbeatReceiver,
+            Runnable delayListener,
             LongSupplier nanoClock) {
+        this.delayListener = delayListener;
         this.meter = new RoundTripMeter(nanoClock);
         this.executor = executor;
         this.address = address;
@@ -182,8 +185,8 @@ final class OutboundLink {
                 if (reply == null) {
                     return;
                 }
-                if (!reply.getReceiving()) {
-                    meter.recordReply();
+                if (!reply.getReceiving() && meter.recordReply()) {
+                    delayListener.run();
                 }
                 heartbeatReceiver.accept(reply);
             });
