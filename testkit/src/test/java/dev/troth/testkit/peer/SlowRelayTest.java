@@ -128,7 +128,8 @@ class SlowRelayTest {
         ScriptedGroup idlePeer = federation.groups.get(1);
         federation.network.partition(sender.listMachines(), idlePeer.listMachines());
         federation.runForMillis(10_000);
-        federation.network.limitBandwidth(receiver.listMachines(), 80_000);
+        // The simulated bottleneck has no shared queue, so pauses take its place.
+        federation.network.limitBandwidth(sender.listMachines(), 80_000);
         Set<Long> subscriptionIds =
                 recordSubscriptions(request -> request.getSender().equals(idlePeer.id));
 

@@ -1,5 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.node.replication.LogOptions;
@@ -27,6 +28,12 @@ class LossyLeaderTest extends TwoOrganizationScenario {
     @Override
     Profile getProfile() {
         return Profile.PRODUCTION;
+    }
+
+    /** Jitter would multiply some delays beyond the heartbeat timeout. */
+    @BeforeEach
+    void disableJitter() {
+        simulation.getNetwork().disableJitter();
     }
 
     @Test
@@ -58,8 +65,6 @@ class LossyLeaderTest extends TwoOrganizationScenario {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void leaderStaysIfAFollowerLosesPackets(int lossyReplicaCount) {
-        // Jitter would multiply some delays beyond the heartbeat timeout.
-        simulation.getNetwork().disableJitter();
         SimulatedReplica leader = participant.findLeader();
         long term = leader.getStatus().getTerm();
         List<SimulatedMachine> lossyMachines = participant.getMachines().stream()
@@ -67,7 +72,10 @@ class LossyLeaderTest extends TwoOrganizationScenario {
                 .limit(lossyReplicaCount)
                 .toList();
 
-        injectLoss((sender, _) -> lossyMachines.contains(sender));
+        // A loss in both directions of one link would add up to the heartbeat timeout.
+        boolean isLeaderLossy = lossyMachines.contains(leader.getMachine());
+        injectLoss((sender, receiver) ->
+                lossyMachines.contains(sender) && !(isLeaderLossy && receiver.equals(leader.getMachine())));
         var _ = countSlowWrites("during");
         simulation.runFor(Duration.ofMinutes(2));
 
@@ -76,7 +84,6 @@ class LossyLeaderTest extends TwoOrganizationScenario {
 
     @Test
     void leaderStaysIfAQueueDelaysAllOfItsConnectionsAtOnce() {
-        simulation.getNetwork().disableJitter();
         SimulatedReplica leader = participant.findLeader();
         long term = leader.getStatus().getTerm();
 
