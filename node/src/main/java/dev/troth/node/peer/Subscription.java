@@ -89,7 +89,7 @@ final class Subscription {
         this.link = link;
         this.relayed = relay != null;
         this.relay = relay;
-        lastLinkHeartbeatCount = link.getOwnHeartbeatCount();
+        lastLinkHeartbeatCount = relayed ? link.getOwnHeartbeatCount() : 0;
     }
 
     void onTick(long elapsedMillis) {
