@@ -51,6 +51,25 @@ class ReleasedBackupTest {
         }
     }
 
+    @Test
+    void repeatsOnlyAnInterruptedRestore(@TempDir Path directory) throws IOException {
+        copyFixture(directory);
+        Path replica = directory.resolve("org-01/replica-1");
+        Path stateDirectory = replica.resolve("data/restore-state");
+        String command = "backup restore " + directory.resolve("backup") + " " + replica;
+        assertThat(CommandRunner.runExactly(command).exitStatus()).isZero();
+        assertThat(CommandRunner.runExactly(command).err()).contains("is not empty");
+
+        Files.createDirectories(stateDirectory.resolve("troth-replay1"));
+        assertThat(CommandRunner.runExactly(command).out()).contains("restored 27 blocks");
+        assertThat(stateDirectory).doesNotExist();
+
+        Files.createDirectory(stateDirectory);
+        Files.createFile(replica.resolve("data/owner.json"));
+        assertThat(CommandRunner.runExactly(command).err()).contains("is not empty");
+        assertThat(replica.resolve("data/archive")).isNotEmptyDirectory();
+    }
+
     private static void copyFixture(Path directory) throws IOException {
         try (Stream<Path> paths = Files.walk(FIXTURE_DIRECTORY)) {
             for (Path path : paths.skip(1).toList()) {

@@ -115,16 +115,17 @@ public final class BackupCommand {
         @Override
         public Integer call() throws IOException, VerificationException {
             var replica = new ReplicaDirectory(replicaDirectory);
-            long height = ArchiveBackup.restore(backupDirectory, replica, (federation, archive, onVerified) -> {
-                try (var scratch = new ScratchStore(replica.getDataDirectory())) {
-                    ArchiveReplay.replay(
-                            federation,
-                            archive::read,
-                            archive.getHeight(),
-                            scratch.getStore(),
-                            block -> onVerified.accept(block.getHeight()));
-                }
-            });
+            long height = ArchiveBackup.restore(
+                    backupDirectory, replica, (federation, archive, stateDirectory, onVerified) -> {
+                        try (var scratch = new ScratchStore(stateDirectory)) {
+                            ArchiveReplay.replay(
+                                    federation,
+                                    archive::read,
+                                    archive.getHeight(),
+                                    scratch.getStore(),
+                                    block -> onVerified.accept(block.getHeight()));
+                        }
+                    });
             spec.commandLine()
                     .getOut()
                     .printf("Verified and restored %d blocks. The replica fetches the rest when it starts.%n", height);

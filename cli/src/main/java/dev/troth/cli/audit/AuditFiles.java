@@ -64,16 +64,19 @@ final class AuditFiles {
 
     /** A read-only archive holds no open file, so it needs no closing. */
     static BlockArchive openArchive(Path directory) {
+        try {
+            return ArchiveBackup.openCompleteArchive(directory, () -> openNonEmptyArchive(directory));
+        } catch (CorruptBlockException e) {
+            throw InputErrors.create("the backup in " + directory + " is damaged: " + e.getMessage());
+        }
+    }
+
+    private static BlockArchive openNonEmptyArchive(Path directory) {
         BlockArchive archive =
                 Files.isDirectory(directory) ? BlockArchive.openReadOnly(LocalDisk.openReadOnly(directory)) : null;
         if (archive == null || archive.getHeight() == 0) {
             throw InputErrors.create(directory + " holds no blocks; an archive is the \"" + BlockArchive.DIRECTORY_NAME
                     + "\" subdirectory of a replica's data directory or of a backup");
-        }
-        try {
-            ArchiveBackup.checkCompleteness(directory, archive);
-        } catch (CorruptBlockException e) {
-            throw InputErrors.create("the backup in " + directory + " is damaged: " + e.getMessage());
         }
         return archive;
     }

@@ -1,5 +1,6 @@
 package dev.troth.node.deployment;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
@@ -25,8 +26,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +40,13 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveBackup implements Closeable {
     private static final String MANIFEST_FILE = "backup.json";
 
+    /** Exists in a data directory only from the start of a restore until its end or the replica's first start. */
+    private static final String RESTORE_STATE_DIRECTORY = "restore-state";
+
     /** Executes an archive, which verifies the fields that no header covers. */
     public interface Replayer {
         /** Calls {@code onVerified} with each height that has passed, in order and on the calling thread. */
-        void replayArchive(Federation federation, BlockArchive archive, LongConsumer onVerified)
+        void replayArchive(Federation federation, BlockArchive archive, Path stateDirectory, LongConsumer onVerified)
                 throws IOException, VerificationException;
     }
 
@@ -107,20 +114,30 @@ public final class ArchiveBackup implements Closeable {
                         replica.path().resolve(config.getFederationFile()), Federation.newBuilder())
                 .build();
         BackupManifest.Builder manifest = readManifest(directory, federation, config.getOrganizationId());
-        ConfigFiles.createEmptyDirectory(replica.getDataDirectory());
+        Path dataDirectory = replica.getDataDirectory();
+        requireNoReplicaData(dataDirectory);
         try (var source = BlockArchive.openReadOnly(
                         LocalDisk.openReadOnly(directory.resolve(BlockArchive.DIRECTORY_NAME)));
-                FileChannel _ = ProcessEnvironment.lockDirectory(
-                        replica.getDataDirectory().toAbsolutePath());
-                var target = BlockArchive.open(
-                        new LocalDisk(replica.getDataDirectory().resolve(BlockArchive.DIRECTORY_NAME)))) {
-            if (source.getHeight() > 0) {
-                checkOwner(directory, Certificates.parseHeader(source.read(1).getCertificate()), manifest);
-                replayer.replayArchive(federation, source, height -> target.append(source.read(height)));
+                FileChannel _ = ProcessEnvironment.lockDirectory(dataDirectory.toAbsolutePath())) {
+            // Another process can use the directory until this one has the lock.
+            requireNoReplicaData(dataDirectory);
+            Path archiveDirectory = dataDirectory.resolve(BlockArchive.DIRECTORY_NAME);
+            deleteDirectory(archiveDirectory);
+            deleteRestoreState(dataDirectory);
+            Path stateDirectory = Files.createDirectory(dataDirectory.resolve(RESTORE_STATE_DIRECTORY));
+            try (var target = BlockArchive.open(new LocalDisk(archiveDirectory))) {
+                if (source.getHeight() > 0) {
+                    checkOwner(
+                            directory, Certificates.parseHeader(source.read(1).getCertificate()), manifest);
+                    replayer.replayArchive(
+                            federation, source, stateDirectory, height -> target.append(source.read(height)));
+                }
+                target.sync();
+                checkHeight(source, manifest);
+                return target.getHeight();
+            } finally {
+                deleteRestoreState(dataDirectory);
             }
-            target.sync();
-            checkHeight(source, manifest);
-            return target.getHeight();
         } catch (CorruptBlockException e) {
             throw createDamageError(e);
         } catch (VerificationException e) {
@@ -128,6 +145,33 @@ public final class ArchiveBackup implements Closeable {
                 throw createDamageError(cause);
             }
             throw e;
+        }
+    }
+
+    /** Accepts an empty directory, or the files of an interrupted restore. */
+    private static void requireNoReplicaData(Path dataDirectory) {
+        Set<String> names = new HashSet<>(ConfigFiles.createAndListDirectory(dataDirectory));
+        names.remove(ProcessEnvironment.LOCK_FILE);
+        if (names.remove(RESTORE_STATE_DIRECTORY)) {
+            names.remove(BlockArchive.DIRECTORY_NAME);
+        }
+        if (!names.isEmpty()) {
+            throw ConfigFiles.createNotEmptyError(dataDirectory);
+        }
+    }
+
+    /** The caller must hold the lock of {@code dataDirectory}. */
+    static void deleteRestoreState(Path dataDirectory) {
+        deleteDirectory(dataDirectory.resolve(RESTORE_STATE_DIRECTORY));
+    }
+
+    private static void deleteDirectory(Path directory) {
+        try {
+            if (Files.exists(directory)) {
+                MoreFiles.deleteRecursively(directory);
+            }
+        } catch (IOException e) {
+            throw new DeploymentException("cannot delete " + directory, e);
         }
     }
 
@@ -139,15 +183,18 @@ public final class ArchiveBackup implements Closeable {
     /**
      * Throws {@link CorruptBlockException} if {@code archiveDirectory} belongs to a backup and has lost its last blocks.
      * An archive alone cannot distinguish that from a torn write. Throws {@link DeploymentException} if its blocks are
-     * another organization's.
+     * another organization's. The manifest is read first, because a running backup extends the archive before it.
      */
-    public static void checkCompleteness(Path archiveDirectory, BlockArchive archive) {
+    public static BlockArchive openCompleteArchive(Path archiveDirectory, Supplier<BlockArchive> opener) {
         Path manifestFile = archiveDirectory.resolve("..").resolve(MANIFEST_FILE);
-        if (Files.exists(manifestFile)) {
-            BackupManifest.Builder manifest = Json.readFile(manifestFile, BackupManifest.newBuilder());
-            checkHeight(archive, manifest);
-            checkOwner(archiveDirectory, readLastHeader(archive), manifest);
+        if (!Files.exists(manifestFile)) {
+            return opener.get();
         }
+        BackupManifest.Builder manifest = Json.readFile(manifestFile, BackupManifest.newBuilder());
+        BlockArchive archive = opener.get();
+        checkHeight(archive, manifest);
+        checkOwner(archiveDirectory, readLastHeader(archive), manifest);
+        return archive;
     }
 
     private static BlockHeader readLastHeader(BlockArchive archive) {

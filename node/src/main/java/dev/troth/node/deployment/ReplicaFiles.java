@@ -89,17 +89,14 @@ public final class ReplicaFiles {
      */
     public Path createMembershipDirectory() {
         boolean configured = !config.getMembershipDirectory().isEmpty();
-        Path parent =
-                configFile.resolveSibling(configured ? config.getMembershipDirectory() : DEFAULT_MEMBERSHIP_DIRECTORY);
-        Path directory = parent.resolve(
-                UUID.nameUUIDFromBytes(createOwner().toByteArray()).toString());
+        Path directory = getMembershipDirectory(createOwner());
         try {
             var _ = new LocalDisk(directory);
             directory.getFileSystem().provider().checkAccess(directory, AccessMode.WRITE);
             return directory;
         } catch (IOException | UncheckedIOException e) {
             throw new DeploymentException(
-                    "cannot write to membership_directory=" + parent
+                    "cannot write to membership_directory=" + directory.getParent()
                             + (configured
                                     ? ""
                                     : " (install the current troth.service, or set the field in " + configFile + ")"),
@@ -169,7 +166,7 @@ public final class ReplicaFiles {
             }
             actual = Objects.requireNonNullElse(recorded, expected);
         }
-        if (!actual.equals(expected)) {
+        if (!clearAddresses(actual).equals(clearAddresses(expected))) {
             String owner = describeOwner(actual);
             throw new DeploymentException("data_directory=" + getDataDirectory() + " belongs to " + owner
                     + (owner.equals(describeOwner(expected))
@@ -177,7 +174,40 @@ public final class ReplicaFiles {
                             : ", not to " + describeOwner(expected))
                     + "; correct the configuration, or use an empty directory");
         }
+        moveMembershipDirectory(
+                recorded != null && clearAddresses(recorded).equals(clearAddresses(expected)) ? recorded : actual,
+                expected);
+        ArchiveBackup.deleteRestoreState(getDataDirectory());
         ConfigFiles.writePublic(ownerFile, expected);
+    }
+
+    /** The directory's name is a hash that covers the initial addresses, which an operator can correct. */
+    private void moveMembershipDirectory(Federation previousOwner, Federation owner) {
+        Path source = getMembershipDirectory(previousOwner);
+        Path target = getMembershipDirectory(owner);
+        if (!source.equals(target) && Files.exists(source)) {
+            var parent = new LocalDisk(ConfigFiles.getParent(source));
+            parent.rename(source.getFileName().toString(), target.getFileName().toString());
+            parent.syncDirectory();
+        }
+    }
+
+    private Path getMembershipDirectory(Federation owner) {
+        String configured = config.getMembershipDirectory();
+        return configFile
+                .resolveSibling(configured.isEmpty() ? DEFAULT_MEMBERSHIP_DIRECTORY : configured)
+                .resolve(UUID.nameUUIDFromBytes(owner.toByteArray()).toString());
+    }
+
+    private static Federation clearAddresses(Federation owner) {
+        Federation.Builder cleared = owner.toBuilder();
+        for (Organization.Builder organization : cleared.getOrganizationsBuilderList()) {
+            organization
+                    .getKeySetBuilder()
+                    .getMembersBuilderList()
+                    .forEach(member -> member.clearUrl().clearPeerAddress());
+        }
+        return cleared.build();
     }
 
     /** Returns null if {@code ownerFile} is missing, unreadable or malformed. */

@@ -1,6 +1,7 @@
 package dev.troth.node.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -136,8 +137,21 @@ class ArchiveBackupTest {
         appendBlocks(BLOCKS);
         editManifest(manifest -> manifest.setOrganizationId("b"));
 
-        assertThatThrownBy(() -> ArchiveBackup.checkCompleteness(directory.resolve("archive"), openArchive()))
+        assertThatThrownBy(() -> ArchiveBackup.openCompleteArchive(directory.resolve("archive"), this::openArchive))
                 .hasMessageContaining("holds blocks of a in federation grid, but backup.json names b");
+    }
+
+    @Test
+    void opensABackupThatARunExtendsMeanwhile() throws Exception {
+        appendBlocks(BLOCKS.subList(0, 10));
+
+        BlockArchive archive = ArchiveBackup.openCompleteArchive(directory.resolve("archive"), () -> {
+            BlockArchive opened = openArchive();
+            assertThatCode(() -> appendBlocks(BLOCKS.subList(10, 20))).doesNotThrowAnyException();
+            return opened;
+        });
+
+        assertThat(archive.getHeight()).isEqualTo(10);
     }
 
     private ArchiveBackup openBackup() throws Exception {

@@ -102,6 +102,38 @@ class ReplicaFilesTest {
     }
 
     @Test
+    void keepsItsDataAndMembershipRecordAfterAnAddressIsCorrected() throws IOException {
+        createDataDirectory(true);
+        Files.writeString(openReplica("north").createMembershipDirectory().resolve("record"), "epoch 7");
+
+        for (String host : List.of("first.example", "second.example")) {
+            Organization.Builder corrected = north.toBuilder();
+            corrected
+                    .getKeySetBuilder()
+                    .getMembersBuilder(1)
+                    .setUrl("https://" + host + ":7400")
+                    .setPeerAddress(host + ":7401");
+            writeFederation("hiraeth", corrected.build());
+            ReplicaFiles files = openReplica("north");
+            Path membershipDirectory = files.createMembershipDirectory();
+            files.claimDataDirectory();
+
+            assertThat(membershipDirectory.resolve("record")).hasContent("epoch 7");
+        }
+    }
+
+    @Test
+    void deletesTheStateOfAnInterruptedRestore() throws IOException {
+        ReplicaFiles files = openReplica("north");
+        Path stateDirectory = files.getDataDirectory().resolve("restore-state");
+        Files.createDirectories(stateDirectory.resolve("troth-replay1"));
+
+        files.claimDataDirectory();
+
+        assertThat(stateDirectory).doesNotExist();
+    }
+
+    @Test
     void refusesAnUnusableMembershipDirectory() throws IOException {
         Files.createFile(directory.resolve("north/replica-1/membership"));
         ReplicaFiles files = openReplica("north");
