@@ -28,5 +28,10 @@ simulated operator now make that declaration. A replica of an earlier release ne
 **What remains.** Replica 1 can return from a snapshot too. The three machines are then exactly those that a power loss would have left, and a power loss must
 need no operator. So no release can refuse it, and the rules of 0.2.0 do not. The disk of a member that has been down since is a snapshot of that instant.
 
+One snapshot also still suffices if the new machine gets its configuration directory, with `membership/`, from a backup. A model that tested the fix
+showed that on real processes, in 2 runs of 2: the former members answered 404 for an acknowledged resource, and acknowledged another version 1 of it. They waited if
+the backup omitted the record. That machine equals one whose data directory was erased, so only a wait beside every empty disk would refuse it. That was not built.
+
 **Tests.** `ReinstalledMachineTest` has a member that was down and one that was cut off, and both fork without the fix.
-`MachineSnapshotKnownIssueTest.commitsASecondHistoryIfTwoSnapshotsReturnBesideAMemberThatWasRemovedWhileDown` is an expected failure.
+`MachineSnapshotKnownIssueTest.commitsASecondHistoryIfTwoSnapshotsReturnBesideAMemberThatWasRemovedWhileDown` and
+`commitsASecondHistoryIfOneSnapshotReturnsBesideARestoredMembershipRecord` are expected failures.

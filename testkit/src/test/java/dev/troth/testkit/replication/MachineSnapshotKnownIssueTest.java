@@ -44,4 +44,18 @@ class MachineSnapshotKnownIssueTest {
 
         assertThat(group.getChecker().getViolations()).anyMatch(violation -> violation.contains("different block"));
     }
+
+    /** The removed replicas have the disks that a power loss with one erased data directory would leave. */
+    @Test
+    void commitsASecondHistoryIfOneSnapshotReturnsBesideARestoredMembershipRecord() {
+        var group = SimulatedGroup.start(1, 3);
+        List<TestReplica> removed = group.getMembers();
+        ReinstalledMachineTest.replaceMembersAndRestoreMachines(
+                group, replica -> replica.getMachine().losePower());
+        removed.getLast().eraseDisk();
+        removed.forEach(TestReplica::start);
+        group.getSimulation().runFor(ofSeconds(5));
+
+        assertThat(group.getChecker().getViolations()).anyMatch(violation -> violation.contains("different block"));
+    }
 }
