@@ -38,3 +38,7 @@ thousands separators: every row fills the last column, both columns hold only pl
 first of the two has four or more digits. `000` is no plain number, so `40,000` is always refused. A long number in the second column is no evidence, because nobody
 groups the digits of a zone. `readsCompleteRowsWithANumberAfterTheCapacity` fails without the fix, and `refusesAnUnquotedNumberInARowThatOmitsItsLastCell` has a file for
 each condition. The cost: `c,40,500`, typed into such a file without its last cell, equals a valid row and is read as one. The import prints a note when it uses this rule.
+
+A model that tested the clients found that an unquoted `1,200.5`, `40,000 kW` or `1,50,000` was still imported as its first group. The check asked whether the
+joined cells are a valid capacity, and these are not. It now also refuses what has the form of a grouped number, or ends with a unit of power. The cost: `a,40,12,500`
+needs quotes unless the file shows that it has no thousands separators. Four cases of `refusesAnUnquotedNumberInARowThatOmitsItsLastCell` fail without the fix.

@@ -32,6 +32,10 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
     private static final int MW_TO_KW_DIGITS = 3;
     private static final Pattern SUM_NAME =
             Pattern.compile("(sub|sous|grand)?total[se]?|totaal|sum|(zwischen|gesamt)?summe|gesamt(ergebnis)?");
+    /** Also matches what is no valid capacity: a fraction of a kW, groups of two digits, and a number with a unit. */
+    private static final Pattern SPLIT_CAPACITY = Pattern.compile(
+            "(?i)\\+?(([1-9][0-9]{0,2}|[1-9][0-9]?(,[0-9]{2})+),[0-9]{3}(\\.[0-9]+)?( ?[km]?w)?|[0-9]+,[0-9]+ ?[km]?w)(,|$)");
+
     private static final Pattern POWER_TITLE = Pattern.compile("\\D*([kmg]w|watt)\\D*");
     private static final String SECOND_HEADER_ERROR =
             "is a header with other columns or another unit than the first; import each table separately";
@@ -195,7 +199,13 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             List<String> joined = new ArrayList<>(cells);
             String number = cells.get(index) + "," + joined.remove(index + 1);
             joined.set(index, number);
-            if (index > header.getCapacityIndex() || !isValidRow(header, joined, number, decimalMark)) {
+            boolean mayBeSplitCapacity = index == header.getCapacityIndex()
+                    && mayBeOwnResource(header, joined)
+                    && SPLIT_CAPACITY
+                            .matcher(String.join(",", cells.subList(index, cells.size())))
+                            .lookingAt();
+            if (index > header.getCapacityIndex()
+                    || !(mayBeSplitCapacity || isValidRow(header, joined, number, decimalMark))) {
                 return;
             }
             // Without thousands separators, the comma can only be a decimal mark.

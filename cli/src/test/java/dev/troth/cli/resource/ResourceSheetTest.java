@@ -145,6 +145,10 @@ class ResourceSheetTest {
                 "name,capacity_kw,zone\na,40,500\nb,900,1234",
                 "name,capacity_kw,zone,notes\r\na,1,250,500\r\n",
                 "name,capacity_kw,notes\na,40,500.00",
+                "name,capacity_kw,site,notes\na,1,200.5",
+                "name,capacity_kw,site,notes\na,40,000 kW",
+                "name,capacity_kw,site,notes\na,1,50,000",
+                "name,capacity_mw,site,notes\na,1,5 MW",
                 "name,capacity_mw,zone\na,1,5\nb,2,north",
                 "name,capacity_kw,organization,notes\na,40,000,org-02",
                 "name,energy_kwh,capacity_kw,notes\na,80,000,5000"
