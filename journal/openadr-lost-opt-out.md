@@ -48,3 +48,12 @@ would only have moved the limit, and would not survive a crash. The answers keep
 overtakes one does not change its reply. The tests are `storesAnOptOutThatArrivesWhileAPollWaitsForTheLog` and
 `OpenAdrTest.storesAnOptOutBeyondTheLimitOnRequests`. Unparsed requests beyond the
 permits may take 4 MiB for each VEN.
+
+## An outage that outlasts the window
+
+A model that tested the clients sent an `optOut` before the window, while the organization was paused until after it. The stored `optOut` was
+discarded, and the log kept `ACKNOWLEDGED`. The adapter compared each effect's end with the time of logging.
+
+It now uses the time of arrival: the organization's last reported time, plus what the monotonic clock has counted since. Only the effects
+that had not ended then are stored, so a delivered one is not declined. The cost: a process that never reached the organization knows no time, so its successor
+declines all of the event's effects. `VenSessionTest.logsAStoredOptOutForTheEffectsThatHadNotEndedOnArrival` fails without the fix.

@@ -25,3 +25,9 @@ An id is still used again if the controller does not poll between the effect's i
 deferred. `VenSession` gives it the Unix time as its number, and treats it like [a restored id](openadr-restored-mapping.md). A new id whenever an
 event's first effect ends would cover that, but would interrupt every chain of overlapping rounds. The test is
 `raisesTheNumberOfAnEndedEventThatIsExtendedAndDeclinesItWithoutAnAnswer`.
+
+## An extension that another client acknowledged
+
+A model that tested this fix let the pledging agent acknowledge the extending effect. The adapter took that for the VEN's answer, so it did not
+treat the id as used again. A VEN that ignores ended ids delivered nothing, and the log kept `ACKNOWLEDGED`. A logged answer now counts only at
+the first read, for an event that the state file lacks. `VenSessionTest.declinesAnIgnoredExtensionThatAnotherClientHasAcknowledged` fails without that.

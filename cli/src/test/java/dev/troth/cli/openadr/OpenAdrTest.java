@@ -298,6 +298,41 @@ class OpenAdrTest {
     }
 
     @Test
+    void verifiesAnOutcomeThatExcludesAnotherPledgeOfTheSameAgent() throws Exception {
+        putResource("dryer", "shed");
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            openRound("dryer", System.currentTimeMillis() + 1_000, 0, 1);
+            await(admin.submitPledge(createPledge("dryer", "dryer-1", "dryer", 7)));
+            var excluded = createPledge("dryer", "dryer-2", "dryer", 1).toBuilder();
+            excluded.getTermsBuilder().getConditionBuilder().setRequiresResource(toId("idle"));
+            await(admin.submitPledge(excluded.build()));
+        }
+        await(admin.awaitOutcome(toId("dryer")));
+
+        try (TrothClient client = createClientWithoutHomeKeys()) {
+            startServer("dryer", "", client);
+            assertThat(ven.requestEvents("dryer").listTexts("value")).isEmpty();
+        }
+
+        startServer("dryer", "");
+        assertThat(ven.requestEvents("dryer").listTexts("value")).containsExactly("-7.0");
+    }
+
+    @Test
+    void keepsAnEventWhenAnOverlappingEffectOfAnotherProductIsDeclined() throws Exception {
+        issueLineEffect("hybrid");
+        await(admin.prepareResourceUpdate("hybrid", terms -> terms.setProduct("shed"))
+                .thenCompose(admin::putResource));
+        issueEffect("hybrid-shed", "hybrid", 0);
+        startServer("hybrid", "");
+        assertThat(ven.requestEvents("hybrid").listTexts("eventID")).containsExactly(toId("hybrid-shed"));
+
+        declineEffect("hybrid");
+
+        assertThat(ven.requestEvents("hybrid").listTexts("eventStatus")).containsExactly("far");
+    }
+
+    @Test
     void sendsAnEffectWhoseProductIsNotItsRounds() throws Exception {
         issueLineEffect("feeder");
 

@@ -39,8 +39,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one resource's effect feed through the API. Not thread-safe.
@@ -50,6 +52,7 @@ import java.util.stream.Collectors;
  */
 final class ClientEffectLog implements EffectLog {
     private static final int PAGE_SIZE = 1000;
+    private static final int MAX_PLEDGE_PAGE_SIZE = 10_000;
 
     private final TrothClient client;
     private final String resourceId;
@@ -60,6 +63,9 @@ final class ClientEffectLog implements EffectLog {
     private final Set<Change> history = new LinkedHashSet<>();
 
     private final Set<String> deferredIds = new HashSet<>();
+    /** No event has one of these effects, so its decline changes no id. */
+    private final Set<String> otherProductIds = new HashSet<>();
+
     private final Map<String, String> withholdingCausesById = new LinkedHashMap<>();
     /** The withheld effects whose outcome could not be verified. Each snapshot tries again. */
     private final Map<String, Effect> unverifiedEffectsById = new LinkedHashMap<>();
@@ -69,6 +75,8 @@ final class ClientEffectLog implements EffectLog {
     private Set<String> unorderedDeclinedIds = Set.of();
     private String cursor = "";
     private Instant lastExpiredEnd = Instant.EPOCH;
+    /** The organization's time at which {@link System#nanoTime} was 0. */
+    private volatile @Nullable Instant clockOrigin;
 
     ClientEffectLog(TrothClient client, String resourceId, String product) {
         this.product = product;
@@ -88,7 +96,18 @@ final class ClientEffectLog implements EffectLog {
             throw ApiErrors.createException(
                     ErrorCode.ERROR_CODE_UNAVAILABLE, status.getReplicaId() + " does not know the organization's time");
         }
-        return Instant.ofEpochMilli(Math.max(status.getClockTimeMillis(), status.getBlockTimeMillis()));
+        Instant time = Instant.ofEpochMilli(Math.max(status.getClockTimeMillis(), status.getBlockTimeMillis()));
+        clockOrigin = time.minusNanos(System.nanoTime());
+        return time;
+    }
+
+    @Override
+    public Supplier<Instant> captureTime() {
+        long capturedNanos = System.nanoTime();
+        return () -> {
+            Instant origin = clockOrigin;
+            return origin == null ? Instant.MIN : origin.plusNanos(capturedNanos);
+        };
     }
 
     @Override
@@ -113,16 +132,30 @@ final class ClientEffectLog implements EffectLog {
         do {
             readFeed(expiryThreshold);
         } while (refreshResponses(now, declinesLostConditions));
-        // An effect that was verified late keeps its position in the feed.
-        Set<Change> changes = history.stream()
-                .map(change -> new Change(
-                        requireNonNull(effectsById.get(change.effect().id())), change.isDecline()))
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+        Set<Change> changes = listChanges();
         unorderedDeclinedIds = effectsById.values().stream()
                 .filter(effect -> isDeclined(effect.id()) && !changes.contains(new Change(effect, true)))
                 .map(CertifiedEffect::id)
                 .collect(Collectors.toSet());
-        changes.removeIf(change -> isWithheld(change.effect().id()));
+        return createSnapshot(effect -> isWithheld(effect.id()) || otherProductIds.contains(effect.id()));
+    }
+
+    @Override
+    public EffectSnapshot getReplaySnapshot(Instant now) {
+        return createSnapshot(effect -> isWithheld(effect.id()) && effect.end().isAfter(now));
+    }
+
+    /** An effect that was verified late keeps its position in the feed. */
+    private Set<Change> listChanges() {
+        return history.stream()
+                .map(change -> new Change(
+                        requireNonNull(effectsById.get(change.effect().id())), change.isDecline()))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    private EffectSnapshot createSnapshot(Predicate<CertifiedEffect> isExcluded) {
+        Set<Change> changes = listChanges();
+        changes.removeIf(change -> isExcluded.test(change.effect()));
         return new EffectSnapshot(List.copyOf(changes), lastExpiredEnd, unorderedDeclinedIds, Set.copyOf(deferredIds));
     }
 
@@ -236,12 +269,7 @@ final class ClientEffectLog implements EffectLog {
         Map<String, CompletableFuture<Round>> roundsById = newEffects.stream()
                 .map(Effect::getRoundId)
                 .distinct()
-                .collect(Collectors.toMap(
-                        id -> id,
-                        id -> client.getRound(GetRoundRequest.newBuilder()
-                                .setRoundId(id)
-                                .setLimit(1)
-                                .build())));
+                .collect(Collectors.toMap(id -> id, this::readRound));
         for (Effect effect : newEffects) {
             Round round = awaitRound(effect, requireNonNull(roundsById.get(effect.getRoundId())));
             CertifiedEffect certified = createCertifiedEffect(effect, round);
@@ -253,6 +281,18 @@ final class ClientEffectLog implements EffectLog {
                 deferredIds.add(effect.getId());
             }
         }
+    }
+
+    /** An agent gets a receipt only with a page that shows its own excluded and partly committed pledges. */
+    private CompletableFuture<Round> readRound(String roundId) {
+        GetRoundRequest request =
+                GetRoundRequest.newBuilder().setRoundId(roundId).setLimit(1).build();
+        return client.getRound(request)
+                .thenCompose(round -> round.getReceiptWithheld()
+                        ? client.getRound(request.toBuilder()
+                                .setLimit(MAX_PLEDGE_PAGE_SIZE)
+                                .build())
+                        : CompletableFuture.completedFuture(round));
     }
 
     /** Withholds the effect if it cannot be sent. Returns an empty round if the outcome cannot be verified. */
@@ -345,6 +385,7 @@ final class ClientEffectLog implements EffectLog {
         if (effectProduct.equals(product)) {
             withholdingCausesById.remove(effectId);
         } else {
+            otherProductIds.add(effectId);
             withholdingCausesById.put(
                     effectId, "it has product=" + effectProduct + ", but the VEN's sign is for product=" + product);
         }
@@ -368,6 +409,7 @@ final class ClientEffectLog implements EffectLog {
         effectsById.remove(effectId);
         responsesById.remove(effectId);
         deferredIds.remove(effectId);
+        otherProductIds.remove(effectId);
         withholdingCausesById.remove(effectId);
         unverifiedEffectsById.remove(effectId);
         uncheckedRoundProductsById.remove(effectId);

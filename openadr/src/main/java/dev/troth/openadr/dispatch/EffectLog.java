@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** One resource's effects in its organization's log. A method that cannot reach the log throws {@code ApiException}. */
 interface EffectLog {
@@ -12,10 +13,19 @@ interface EffectLog {
     Instant readTime();
 
     /**
+     * Returns a lower bound of the organization's time at this call, without a request. The result supplies {@link
+     * Instant#MIN} until {@link #readTime} has succeeded once. Any thread may call it.
+     */
+    Supplier<Instant> captureTime();
+
+    /**
      * Reflects every effect and every decline of a current effect that was certified before this call. It first declines
      * each current effect that has lost its condition, because a VEN cannot be told anything but to deliver or not.
      */
     EffectSnapshot readSnapshot(Instant now);
+
+    /** Returns the last snapshot, plus the effects that it left out and that are declined or have ended at {@code now}. */
+    EffectSnapshot getReplaySnapshot(Instant now);
 
     /** Updates {@link #listWithheldEffects}, and declines nothing. */
     void refreshWithheldEffects(Instant now);

@@ -50,6 +50,15 @@ public record Event(String id, long modificationNumber, boolean cancelled, List<
         return new Event(id, number, cancelled, effects);
     }
 
+    /** The result may have no effect. */
+    Event withoutEndedEffects(Instant time) {
+        return new Event(
+                id,
+                modificationNumber,
+                cancelled,
+                effects.stream().filter(effect -> effect.end().isAfter(time)).toList());
+    }
+
     boolean hasContentOf(@Nullable Event other) {
         return other != null && cancelled == other.cancelled && effects.equals(other.effects);
     }

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Numbers the versions of one VEN's events. An id and a number never denote two contents, even if the {@link
  * DistributionFile} is lost or old. Not thread-safe.
  *
- * <p>An event that this process created counts its versions from 0. One that an earlier process may have sent gets the
- * number that {@link EventSchedule} derives from the log, which no count exceeds. A version that adds no effect gets the
- * Unix time in seconds, and so does every later one.
+ * <p>An event that this process created counts its versions from 0. A version that adds no effect gets the Unix time
+ * in seconds, and so does every later one. So does every change of an event that an earlier process may have sent,
+ * because an old file does not show whether that process had reached the Unix time.
  */
 final class ModificationNumbers {
     /** An event's present content was sent as {@code firstNumber}, and repeated from {@code firstRepeatNumber} on. */
@@ -21,6 +21,9 @@ final class ModificationNumbers {
 
     private final Map<String, Version> versionsById = new HashMap<>();
     private final Set<String> createdIds = new HashSet<>();
+    /** The events for which the VEN may hold a higher number than the stored one. */
+    private final Set<String> staleNumberIds = new HashSet<>();
+
     private Set<String> existingIds = Set.of();
 
     /** {@code eventIds} are the events that the log has now, including the ended ones. */
@@ -28,6 +31,22 @@ final class ModificationNumbers {
         existingIds = eventIds;
         createdIds.retainAll(eventIds);
         versionsById.keySet().retainAll(eventIds);
+        staleNumberIds.retainAll(eventIds);
+    }
+
+    void markNumberStale(String eventId) {
+        if (!isCreated(eventId)) {
+            staleNumberIds.add(eventId);
+        }
+    }
+
+    boolean hasStaleNumber(String eventId) {
+        return staleNumberIds.contains(eventId);
+    }
+
+    /** Returns whether this process has numbered every version of the event. */
+    boolean isCreated(String eventId) {
+        return createdIds.contains(eventId);
     }
 
     /** Returns whether the log had the event at the last distribution or replay, so that it may have been sent. */
@@ -43,12 +62,14 @@ final class ModificationNumbers {
                 createdIds.add(derived.id());
                 number = 0;
             }
-        } else if (sent.modificationNumber() >= number
+        } else if (!isCreated(derived.id())
+                || sent.modificationNumber() >= number
                 || sent.effects().size() >= derived.effects().size()) {
             number = computeTimeNumber(sent, now);
-        } else if (createdIds.contains(derived.id())) {
+        } else {
             number = sent.modificationNumber() + 1;
         }
+        staleNumberIds.remove(derived.id());
         versionsById.put(derived.id(), new Version(number, Long.MAX_VALUE, now));
         return derived.withModificationNumber(number);
     }

@@ -57,7 +57,7 @@ final class PastEvents {
             EffectLog log, EffectSnapshot snapshot, Position position, boolean includesLegacyIds, Instant now) {
         var replay = new PastEvents(log, position, includesLegacyIds, now);
         replay.readEarlierSnapshots(snapshot).forEach(replay::replayHistory);
-        replay.replayHistory(snapshot);
+        Stream.of(snapshot, log.getReplaySnapshot(now)).distinct().forEach(replay::replayHistory);
         return replay.lastEffectsByEventId.entrySet().stream()
                 .map(entry -> createCancellation(entry.getKey(), List.of(entry.getValue())))
                 .toList();

@@ -15,12 +15,12 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +50,10 @@ public final class VenSession {
     private final DistributionFile distributionFile;
     private final SignalFormat format;
     private final ModificationNumbers numbers = new ModificationNumbers();
-    /** The events whose optOut has arrived and is not yet logged. */
-    private final SequencedSet<Event> pendingOptOuts;
+    /** The events whose optOut has arrived and is not yet logged, each with the time of arrival. */
+    private final SequencedMap<Event, Supplier<Instant>> pendingOptOuts = new LinkedHashMap<>();
+    /** By id. The events that the file had when this session began. */
+    private final Map<String, Event> initialEvents;
     /** By id. Excludes the cancellations that the VEN has answered. */
     private Map<String, Event> lastDistribution;
 
@@ -73,6 +75,9 @@ public final class VenSession {
     private final boolean mayHaveLegacyIds;
 
     private Instant now = Instant.EPOCH;
+    /** The time for which the last snapshot and its replay were computed. {@link #now} is read after them. */
+    private Instant snapshotTime = Instant.EPOCH;
+
     private boolean hasDerivedPastEvents;
     private int idleCallCount;
     private volatile int maxEventCount;
@@ -92,7 +97,8 @@ public final class VenSession {
         this.lastDistribution = indexById(stored.events());
         this.position = stored.position();
         this.sentFormat = stored.format();
-        this.pendingOptOuts = new LinkedHashSet<>(stored.pendingOptOuts());
+        this.initialEvents = indexById(stored.events());
+        stored.pendingOptOuts().forEach(event -> pendingOptOuts.put(event, () -> Instant.MIN));
         this.unsentEffectIds = stored.unsentEffectIds();
         this.mayHaveLegacyIds = sentFormat.equals(SignalFormat.UNKNOWN);
         restoredIds.addIds(stored.restoredIds());
@@ -186,10 +192,12 @@ public final class VenSession {
         // The first read can replace a sent event with its cancellation, so the answers are matched before it.
         Map<Opt, Event> sentEvents = new LinkedHashMap<>();
         opts.forEach(opt -> findSentEvent(opt).ifPresent(sent -> sentEvents.put(opt, sent)));
+        opts.stream().filter(this::exceedsSentNumber).forEach(opt -> numbers.markNumberStale(opt.eventId()));
         // A VEN may never repeat an optOut, so it is stored before anything can fail.
         sentEvents.forEach((opt, sent) -> {
             if (!opt.optIn() && !sent.cancelled()) {
-                pendingOptOuts.add(sent);
+                Supplier<Instant> arrivalTime = log.captureTime();
+                pendingOptOuts.putIfAbsent(sent.withoutEndedEffects(arrivalTime.get()), arrivalTime);
             }
             if (sentFormat.equals(format)) {
                 restoredIds.recordAnswer(sent.id());
@@ -221,7 +229,7 @@ public final class VenSession {
             return new Reply(
                     ResponseCode.INVALID_ID, "eventID=" + InputErrors.quote(opt.eventId()) + " is not current");
         }
-        if (sent.isEmpty() && event.modificationNumber() != opt.modificationNumber()) {
+        if (sent.isEmpty() && event.modificationNumber() != opt.modificationNumber() && !isUnstoredRepeat(opt, event)) {
             scheduleResend();
             return new Reply(
                     ResponseCode.OUT_OF_SEQUENCE,
@@ -233,7 +241,27 @@ public final class VenSession {
             }
             return Reply.OK;
         }
-        return recordResponses(event, opt.optIn());
+        return recordResponses(
+                event.withModificationNumber(opt.modificationNumber()).withoutEndedEffects(now), opt.optIn());
+    }
+
+    private boolean exceedsSentNumber(Opt opt) {
+        Event sent = lastDistribution.get(opt.eventId());
+        return sent != null && opt.modificationNumber() > sent.modificationNumber();
+    }
+
+    /**
+     * Returns whether {@code opt} names a Unix-time number that a lost or old file lacks, and that can only denote the
+     * content of {@code current}. Under one id, an event only gains effects.
+     */
+    private synchronized boolean isUnstoredRepeat(Opt opt, Event current) {
+        return exceedsSentNumber(opt)
+                && !numbers.isCreated(current.id())
+                && !restoredIds.containsId(current.id())
+                && opt.modificationNumber()
+                        >= current.effects().getLast().decidedAt().getEpochSecond()
+                && opt.modificationNumber() <= now.getEpochSecond()
+                && (current.effects().size() == 1 || current.hasContentOf(initialEvents.get(current.id())));
     }
 
     private Optional<Event> findSentEvent(Opt opt) {
@@ -250,11 +278,12 @@ public final class VenSession {
         Reply reply = Reply.OK;
         for (CertifiedEffect effect : event.effects()) {
             try {
-                if (effect.end().isAfter(now)) {
-                    log.recordResponse(effect.id(), response, reason);
-                }
+                log.recordResponse(effect.id(), response, reason);
             } catch (ApiException e) {
-                if (e.getError().getCode() != ErrorCode.ERROR_CODE_INVALID_STATE) {
+                ErrorCode code = e.getError().getCode();
+                boolean isRetired =
+                        code == ErrorCode.ERROR_CODE_NOT_FOUND && !effect.end().isAfter(now);
+                if (code != ErrorCode.ERROR_CODE_INVALID_STATE && !isRetired) {
                     throw e;
                 }
                 reply = new Reply(ResponseCode.NOT_ALLOWED, e.getError().getMessage());
@@ -334,14 +363,20 @@ public final class VenSession {
     /** Returns the events by id, ordered by start, with the numbers that derive from the log. */
     private Map<String, Event> readCurrentEvents() {
         now = log.readTime();
-        for (Event event = findPendingOptOut(); event != null; event = findPendingOptOut()) {
-            var _ = recordResponses(event, false);
+        for (var optOut = findPendingOptOut(); optOut != null; optOut = findPendingOptOut()) {
+            Event event = optOut.getKey();
+            Reply reply =
+                    recordResponses(event.withoutEndedEffects(optOut.getValue().get()), false);
+            if (!reply.isOk()) {
+                LOGGER.error("The organization refused the optOut for eventID={}: {}", event.id(), reply);
+            }
             synchronized (this) {
                 pendingOptOuts.remove(event);
             }
         }
         storeState();
         EffectSnapshot snapshot = log.readSnapshot(now);
+        snapshotTime = now;
         lastReadPosition = snapshot.getPosition(now);
         List<Event> pastEvents = needsReplay()
                 ? PastEvents.listCancellations(log, snapshot, position, mayHaveLegacyIds, now)
@@ -351,21 +386,22 @@ public final class VenSession {
         return applySnapshot(snapshot, pastEvents);
     }
 
-    /** A replay omits withheld effects, so it is repeated once one that the VEN may have is declined or verified. */
+    /** A replay omits withheld effects, so it is repeated once one that the VEN may have ends, or is declined or verified. */
     private boolean needsReplay() {
         return !hasDerivedPastEvents || !listAnsweredWithheldIds(Set.of()).containsAll(initiallyWithheldIds);
     }
 
-    private synchronized @Nullable Event findPendingOptOut() {
-        return pendingOptOuts.isEmpty() ? null : pendingOptOuts.getFirst();
+    private synchronized Map.@Nullable Entry<Event, Supplier<Instant>> findPendingOptOut() {
+        return pendingOptOuts.firstEntry();
     }
 
     private synchronized Map<String, Event> applySnapshot(EffectSnapshot snapshot, List<Event> pastEvents) {
         Map<String, Event> events = indexById(EventSchedule.computeEvents(snapshot, now, Instant.MIN));
         lastReadIds = Set.copyOf(events.keySet());
         events.values().removeIf(event -> !event.getEnd().isAfter(now));
+        Set<String> possiblyCancelledIds = listPossiblyCancelledIds(snapshot, events.keySet());
         for (Event event : events.values()) {
-            if (mayHaveEndedBefore(event)) {
+            if (mayHaveEndedBefore(event) || possiblyCancelledIds.contains(event.id())) {
                 restoredIds.addIds(List.of(event.id()));
                 // The event's next number then exceeds every earlier one.
                 lastDistribution.putIfAbsent(event.id(), PastEvents.createCancellation(event.id(), event.effects()));
@@ -385,17 +421,35 @@ public final class VenSession {
         return events;
     }
 
+    /** A decline of another product's effect did cancel an id in an earlier release, or while that product was in doubt. */
+    private Set<String> listPossiblyCancelledIds(EffectSnapshot snapshot, Set<String> currentIds) {
+        EffectSnapshot withAllDeclines = log.getReplaySnapshot(Instant.MIN);
+        if (withAllDeclines.equals(snapshot)) {
+            return Set.of();
+        }
+        Set<String> ids = new HashSet<>(currentIds);
+        Stream.concat(EventSchedule.computeEvents(withAllDeclines, now).stream(), lastDistribution.values().stream())
+                .filter(event -> !event.cancelled())
+                .forEach(event -> ids.remove(event.id()));
+        return ids;
+    }
+
     /** An event can end at the VEN before a poll delivers the effect that extends it. */
     private boolean mayHaveEndedBefore(Event event) {
         Event sent = lastDistribution.get(event.id());
+        // Another client may acknowledge an effect, so an answer is evidence only if nothing is known of the event.
+        boolean mayBeDelivered = sent == null
+                && !hasDerivedPastEvents
+                && log.isAnswered(event.effects().getLast().id());
         return !event.effects().getFirst().end().isAfter(now)
                 && (sent == null || !sent.getEnd().isAfter(now))
-                && !log.isAnswered(event.effects().getLast().id())
+                && !mayBeDelivered
                 && (!hasDerivedPastEvents || numbers.hasExisted(event.id()));
     }
 
     private Set<String> listAnsweredWithheldIds(Set<String> excludedIds) {
         return log.listWithheldEffects().keySet().stream()
+                .filter(effect -> effect.end().isAfter(snapshotTime))
                 .map(CertifiedEffect::id)
                 .filter(id -> log.isAnswered(id) && !excludedIds.contains(id))
                 .collect(Collectors.toSet());
@@ -403,7 +457,11 @@ public final class VenSession {
 
     /** The file may be lost or old, so any event since its position may have been sent. */
     private void addPastEvents(List<Event> pastEvents, Map<String, Event> currentEvents) {
-        currentEvents.forEach(lastDistribution::putIfAbsent);
+        for (Event event : currentEvents.values()) {
+            if (lastDistribution.putIfAbsent(event.id(), event) == null && hasAnsweredEffect(event)) {
+                numbers.markNumberStale(event.id());
+            }
+        }
         for (Event past : pastEvents) {
             if (!currentEvents.containsKey(past.id())) {
                 lastDistribution.merge(
@@ -415,8 +473,6 @@ public final class VenSession {
 
     private List<Event> createDistribution(Map<String, Event> currentEvents) {
         log.listWithheldEffects().forEach(this::reportWithheldEffect);
-        // That call throws unless all of these effects have ended.
-        initiallyWithheldIds.clear();
         return recordDistribution(currentEvents);
     }
 
@@ -446,10 +502,9 @@ public final class VenSession {
 
     private Event numberEvent(Event derived) {
         Event sent = lastDistribution.get(derived.id());
-        boolean mayHaveOtherFormat = !sentFormat.equals(format)
-                && (!sentFormat.equals(SignalFormat.UNKNOWN)
-                        || derived.effects().stream().anyMatch(effect -> log.isAnswered(effect.id())));
-        if (sent == null || !sent.hasContentOf(derived) || mayHaveOtherFormat) {
+        boolean mayHaveOtherFormat =
+                !sentFormat.equals(format) && (!sentFormat.equals(SignalFormat.UNKNOWN) || hasAnsweredEffect(derived));
+        if (sent == null || !sent.hasContentOf(derived) || mayHaveOtherFormat || numbers.hasStaleNumber(sent.id())) {
             return numbers.numberChange(derived, sent, now);
         }
         boolean isAnswered =
@@ -457,8 +512,12 @@ public final class VenSession {
         return numbers.numberRepeat(sent, isAnswered && !restoredIds.containsId(sent.id()), now);
     }
 
+    private boolean hasAnsweredEffect(Event event) {
+        return event.effects().stream().anyMatch(effect -> log.isAnswered(effect.id()));
+    }
+
     private void reportWithheldEffect(CertifiedEffect effect, String cause) {
-        if (!effect.end().isAfter(now)) {
+        if (!effect.end().isAfter(snapshotTime)) {
             return;
         }
         String description = "effect_id=" + effect.id() + " cannot be sent to its OpenADR controller: " + cause;
@@ -484,7 +543,7 @@ public final class VenSession {
                 List.copyOf(lastDistribution.values()),
                 position,
                 sentFormat,
-                List.copyOf(pendingOptOuts),
+                List.copyOf(pendingOptOuts.keySet()),
                 unsentEffectIds,
                 restoredIds.listIds()));
     }

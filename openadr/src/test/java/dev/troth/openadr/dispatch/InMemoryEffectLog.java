@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** An effect log whose times are minutes since the epoch. */
@@ -24,6 +25,7 @@ final class InMemoryEffectLog implements EffectLog {
     final Map<String, EffectResponse> responses = new HashMap<>();
     final Map<CertifiedEffect, String> withheldEffects = new HashMap<>();
     final Set<String> deferredIds = new HashSet<>();
+    final Set<String> otherProductIds = new HashSet<>();
     Instant time = Instant.EPOCH;
     Duration readDuration = Duration.ZERO;
     Runnable readListener = () -> {};
@@ -71,6 +73,12 @@ final class InMemoryEffectLog implements EffectLog {
     }
 
     @Override
+    public Supplier<Instant> captureTime() {
+        Instant capturedTime = time;
+        return () -> capturedTime;
+    }
+
+    @Override
     public Map<CertifiedEffect, String> listWithheldEffects() {
         return Maps.filterKeys(withheldEffects, effect -> !isDeclined(effect.id()));
     }
@@ -98,8 +106,19 @@ final class InMemoryEffectLog implements EffectLog {
 
     @Override
     public EffectSnapshot readExtendedSnapshot(Instant now, Instant threshold) {
+        return createSnapshot(Instant.MIN, threshold, otherProductIds);
+    }
+
+    @Override
+    public EffectSnapshot getReplaySnapshot(Instant now) {
+        return createSnapshot(now, expiryThreshold, Set.of());
+    }
+
+    private EffectSnapshot createSnapshot(Instant maxWithheldEnd, Instant threshold, Set<String> excludedIds) {
         List<Change> sendable = history.stream()
-                .filter(change -> !listWithheldEffects().containsKey(change.effect()))
+                .filter(change -> !excludedIds.contains(change.effect().id()))
+                .filter(change -> !listWithheldEffects().containsKey(change.effect())
+                        || !change.effect().end().isAfter(maxWithheldEnd))
                 .toList();
         return new EffectSnapshot(sendable, Instant.EPOCH, Set.copyOf(unorderedDeclinedIds), Set.copyOf(deferredIds))
                 .expireEffects(threshold);

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -773,6 +774,129 @@ class VenSessionTest {
         createSession().completePendingWork();
 
         assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_DECLINED));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void numbersAChangeAboveARepeatThatAnOldFileLacks(boolean isEventInFile) throws IOException {
+        log.addEffect("b", 10, 200, 260);
+        if (isEventInFile) {
+            var _ = session.distributeEvents();
+        }
+        Event held = answerRepeatAndRestoreFile("b");
+        log.addEffect("c", 10, 200, 260);
+        log.recordResponse("c", EFFECT_RESPONSE_ACKNOWLEDGED, "");
+
+        Event changed = session.distributeEvents().getLast();
+
+        assertThat(changed.effects()).hasSize(2);
+        assertThat(changed.modificationNumber()).isGreaterThan(held.modificationNumber());
+    }
+
+    @Test
+    void logsAnOptOutToARepeatThatAnOldFileLacks() throws IOException {
+        Event held = answerRepeatAndRestoreFile("a");
+
+        assertThat(recordOpt(session, "a", 7, false).code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
+        assertThat(recordOpt(session, "a", held.modificationNumber(), false)).isEqualTo(Reply.OK);
+        assertThat(log.isDeclined("a")).isTrue();
+    }
+
+    @Test
+    void requestsAnotherAnswerIfAnOptOutToAnUnstoredRepeatFails() throws IOException {
+        long heldNumber = answerRepeatAndRestoreFile("a").modificationNumber();
+        log.available = false;
+        assertThatThrownBy(() -> recordOpt(session, "a", heldNumber, false)).hasMessage("no quorum");
+        log.available = true;
+
+        assertThat(session.distributeEvents().getFirst().modificationNumber()).isGreaterThan(heldNumber);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logsAStoredOptOutForTheEffectsThatHadNotEndedOnArrival(boolean isRestarted) {
+        log.addEffect("b", 10, 90, 150);
+        applyDistribution(new HashMap<>());
+        log.available = false;
+        log.time = toInstant(130);
+        assertThatThrownBy(() -> recordOpt(session, "a", 1, false)).hasMessage("no quorum");
+        log.time = toInstant(200);
+        log.available = true;
+
+        (isRestarted ? createSession() : session).completePendingWork();
+
+        assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_ACKNOWLEDGED, "b", EFFECT_RESPONSE_DECLINED));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {70, 125})
+    void cancelsAnEventWhoseWithheldFirstEffectHasEndedAfterFileIsLost(int restartMinute) throws IOException {
+        Map<String, Event> heldEvents = new HashMap<>();
+        log.addEffect("b", 10, 90, 150);
+        applyDistribution(heldEvents);
+        Files.delete(stateDirectory.resolve("pump.json"));
+        log.withheldEffects.put(log.effects.getFirst(), "unknown home");
+        log.time = toInstant(restartMinute);
+        session = createSession();
+        session.completePendingWork();
+        log.time = toInstant(130);
+
+        applyDistribution(heldEvents);
+
+        assertThat(heldEvents).containsOnlyKeys("b");
+    }
+
+    @Test
+    void declinesAnIgnoredExtensionThatAnotherClientHasAcknowledged() {
+        recordOpt(session, "a", 0, true);
+        log.addEffect("b", 5, 110, 180);
+        log.recordResponse("b", EFFECT_RESPONSE_ACKNOWLEDGED, "");
+        log.time = toInstant(121);
+
+        for (int attempt = 0; attempt <= RestoredIds.MAX_ATTEMPT_COUNT; attempt++) {
+            var _ = advanceTime(VenSession.RESEND_INTERVAL).distributeEvents();
+        }
+
+        assertThat(log.isDeclined("b")).isTrue();
+    }
+
+    @Test
+    void raisesTheNumberOfAnIdThatReturnsOnceADeclinedEffectsProductIsKnown() {
+        log.addEffect("w", 1, 60, 90);
+        log.declineEffect("w");
+        applyDistribution(new HashMap<>());
+        log.otherProductIds.add("w");
+
+        assertThat(session.distributeEvents().getLast())
+                .extracting(Event::id, Event::modificationNumber)
+                .containsExactly("a", NOW.getEpochSecond());
+    }
+
+    /** Expected failure: the event never had the effect, so it should keep its id. */
+    @Test
+    @Tag("known-issue")
+    void replacesAnEventWhenAnOverlappingUnverifiedEffectIsDeclined() {
+        log.addEffect("w", 1, 60, 90);
+        log.withheldEffects.put(log.effects.getLast(), "unknown home");
+        log.time = toInstant(70);
+
+        List<Event> events = session.distributeEvents();
+
+        assertThat(events).extracting(Event::cancelled).containsExactly(true, false);
+        assertThat(events.getLast().effects()).isEqualTo(events.getFirst().effects());
+    }
+
+    /** Restarts on the file from before a repeat. Returns the version of {@code eventId} that the VEN has answered. */
+    private Event answerRepeatAndRestoreFile(String eventId) throws IOException {
+        Path file = stateDirectory.resolve("pump.json");
+        byte[] backup = Files.readAllBytes(file);
+        Map<String, Event> heldEvents = new HashMap<>();
+        advanceTime(VenSession.RESEND_INTERVAL);
+        applyDistribution(heldEvents);
+        advanceTime(Duration.ofSeconds(1));
+        Files.write(file, backup);
+        session = createSession();
+        return Objects.requireNonNull(heldEvents.get(eventId));
     }
 
     /** Acts as a VEN that ignores omissions, and answers every event. */
