@@ -25,7 +25,10 @@ before it is corrupt. A torn `synced-end` proves nothing, and need not: its entr
 A sync of votes alone skips it. Earlier releases ignore the file.
 
 **Cost.** Every commit waits for two syncs in sequence, and a disk counts as slow at half the latency. An overwrite and sync took 0.09 ms at the median,
-and 1.2 ms at p99, on the busy development machine. `SmallLogOverloadTest` passes now.
+and 1.2 ms at p99, on the busy development machine.
+
+With syncs of 100 ms, `OverloadTest` and `SmallLogOverloadTest` then passed or failed by a small margin: each step of the closing round waited behind four full
+blocks. The leader now keeps only two in flight while they are full and take over 500 ms. That halves the peak throughput of a group whose round trip alone is that long.
 
 The shifted timing made one case of `BlockTransferTest` miss its limit: delayed frames cancelled several doublings of the response size, each of which costs a
 round trip of 1 s. The size now grows fourfold while a response takes under a quarter of its target.

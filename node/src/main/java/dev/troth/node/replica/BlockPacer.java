@@ -21,6 +21,9 @@ final class BlockPacer {
     private static final long MAX_PIPELINE_LATENCY_NANOS =
             Duration.ofMillis(250).toNanos();
 
+    /** With full blocks at twice that latency, one block in the slowest stage and one behind it keep that stage busy. */
+    private static final int MAX_SATURATED_UNCERTIFIED_COUNT = 2;
+
     /** About 30,000 commands and messages a second. */
     private static final long FULL_LOAD_BYTES_PER_SECOND = 2 << 20;
 
@@ -54,6 +57,9 @@ final class BlockPacer {
     }
 
     boolean isPipelineFull() {
+        if (!pacing && latencyNanos > 2 * MAX_PIPELINE_LATENCY_NANOS) {
+            return proposalTimesNanos.size() >= MAX_SATURATED_UNCERTIFIED_COUNT;
+        }
         return proposalTimesNanos.size()
                 >= (int) (MAX_UNCERTIFIED_COUNT * (latencyNanos > MAX_PIPELINE_LATENCY_NANOS ? 1 : 1 + load));
     }
