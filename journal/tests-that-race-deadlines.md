@@ -26,6 +26,9 @@ run on the real clocks. A shell or Python test needs only `touch` and `rm`. `adv
 `GrpcApiTest`'s channels have gRPC's own retry policy for the same reason. Two commands of `CommandTest` end only at their timeout, and
 must have had an answer by then. They are repeated with a doubled timeout until they have.
 
+On two shared cores, one of the 20,000 pledges of `GrpcApiTest`'s stream was not certified within 3 s. The test now sends such pledges again in a new stream.
+Each stream must still give each pledge exactly one result, and any other error fails.
+
 ## What still depends on speed
 
 The stampede benchmark's test needs its deadline to pass in mid-load, so it cannot be frozen. It requires only that its rounds open

@@ -4,6 +4,7 @@ import static dev.troth.cli.api.SharedCluster.HOME;
 import static dev.troth.cli.api.SharedCluster.PARTICIPANT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.UnknownFieldSet;
 import dev.troth.ledger.stream.VerifiedBatch;
@@ -14,6 +15,7 @@ import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
 import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.OpenRoundRequest;
@@ -118,11 +120,20 @@ class GrpcApiTest {
     void streamGivesEachPledgeOneResultAndEndsAfterTheLast() throws Exception {
         String roundId = openRound("streamed");
         int pledgeCount = 20_000; // More than the flow control window.
+        List<Integer> numbers = IntStream.range(0, pledgeCount).boxed().toList();
+        while (!numbers.isEmpty()) {
+            numbers = streamPledges(roundId, numbers);
+        }
+    }
+
+    /** Returns the numbers of the pledges that got UNAVAILABLE, as any can on a slow machine. */
+    private List<Integer> streamPledges(String roundId, List<Integer> numbers) throws Exception {
+        List<Integer> retryNumbers = new ArrayList<>();
         var stream = participant.streamPledges();
-        for (int first = 0; first < pledgeCount; first += 1_000) {
+        for (List<Integer> batchNumbers : Lists.partition(numbers, 1_000)) {
             stream.write(PledgeBatch.newBuilder()
-                    .addAllPledges(IntStream.range(first, first + 1_000)
-                            .mapToObj(index -> createPledge(roundId, "s" + index, index % 100 == 0 ? 0 : 1))
+                    .addAllPledges(batchNumbers.stream()
+                            .map(number -> createPledge(roundId, "s" + number, number % 100 == 0 ? 0 : 1))
                             .toList())
                     .build());
         }
@@ -136,18 +147,22 @@ class GrpcApiTest {
             }
             for (PledgeResult result : batch.getResultsList()) {
                 assertThat(indexes.add(result.getIndex())).isTrue();
-                if (result.getIndex() % 100 == 0) {
+                int number = numbers.get(Math.toIntExact(result.getIndex()));
+                if (number % 100 == 0) {
                     assertThat(result.getError().getMessage()).startsWith("kw");
+                } else if (result.getError().getCode() == ErrorCode.ERROR_CODE_UNAVAILABLE) {
+                    retryNumbers.add(number);
                 } else if (result.getStatus() != PledgeStatus.PLEDGE_STATUS_PENDING) {
                     assertThat(result.getStatus()).as("%s", result).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
                     StreamMessage answer = proofs.get(result.getBatchProofIndex())
                             .verifyMessage(result.getMessageProof())
                             .message();
-                    assertThat(answer.getPledgeAnswer().getName()).isEqualTo("s" + result.getIndex());
+                    assertThat(answer.getPledgeAnswer().getName()).isEqualTo("s" + number);
                 }
             }
         }
-        assertThat(indexes).hasSize(pledgeCount);
+        assertThat(indexes).hasSameSizeAs(numbers);
+        return retryNumbers;
     }
 
     @Test

@@ -159,9 +159,15 @@ final class AppendPipeline {
      * moves it directly to the end of the follower's log, and returns the rejection as if it had been for that index.
      */
     RaftEnvelope rewindFollower(String senderId, RaftEnvelope envelope) {
-        FollowerState follower = findFollower(senderId);
         RaftAppendRejected rejection = envelope.getAppendRejected();
         long rejectedIndex = rejection.getExpectedNextIndex();
+        if (rejectedIndex == 1) {
+            // Every log matches at index 0, so the append had an earlier term. MicroRaft would log an error.
+            return envelope.toBuilder()
+                    .setAppendRejected(rejection.toBuilder().clearExpectedNextIndex())
+                    .build();
+        }
+        FollowerState follower = findFollower(senderId);
         if (follower != null) {
             getWindow(follower).recordRejection(envelope.getFlowControlSequence());
         }
