@@ -11,3 +11,6 @@ organization. `--grace 0s` became 3 s.
 **Test.** `EmptyValuesTest`, whose six cases fail without the fix.
 
 **Cost.** A script that passed such a value for the default must omit the option.
+
+A model that tested this fix found that `token create --subject ""` still created a token, with the default subject. It is refused too,
+and `EmptyValuesTest` has a case for it.

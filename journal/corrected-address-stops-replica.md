@@ -12,3 +12,7 @@ the addresses was rejected, because release 0.2.0 would no longer find the recor
 **Test.** `ReplicaFilesTest.keepsItsDataAndMembershipRecordAfterAnAddressIsCorrected`, which fails without the fix. The tester's scenario passes on real processes.
 
 **Cost and limit.** If the data directory is erased in the same restart, the former addresses are unknown, and the replica counts as one on a new machine.
+
+**A later restore.** A model that tested this fix found that such a host has a record under each name. A backup's first block has the former addresses, so
+after a restore the rename failed with "Directory not empty" at every start. The replica now keeps the record of the current addresses, as it does with an
+empty data directory. `ReplicaFilesTest.keepsTheMembershipRecordOfCorrectedAddressesBesideOlderData` fails without that.

@@ -12,3 +12,7 @@ that, the archive and the lock. A replica writes `owner.json` at its first start
 script first passed for a wrong reason: it waited for the store at its old path, and interrupted nothing. With the new path it interrupts the restore, and passes.
 
 **Cost.** A repeat begins at the first block.
+
+**After a write error.** A model that tested this fix ran a restore under a file size limit. The failed restore deleted `restore-state` and left its
+partial archive, so the repeat was refused. Only a successful restore deletes that directory now. `ReleasedBackupTest.repeatsARestoreAfterAnIoError`
+fails without that.

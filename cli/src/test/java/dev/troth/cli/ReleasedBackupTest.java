@@ -1,10 +1,13 @@
 package dev.troth.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.cli.CommandRunner.Result;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.node.deployment.ArchiveBackup;
+import dev.troth.node.deployment.ReplicaDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +71,22 @@ class ReleasedBackupTest {
         Files.createFile(replica.resolve("data/owner.json"));
         assertThat(CommandRunner.runExactly(command).err()).contains("is not empty");
         assertThat(replica.resolve("data/archive")).isNotEmptyDirectory();
+    }
+
+    @Test
+    void repeatsARestoreAfterAnIoError(@TempDir Path directory) throws IOException {
+        copyFixture(directory);
+        Path replica = directory.resolve("org-01/replica-1");
+        Path backup = directory.resolve("backup");
+        assertThatThrownBy(() -> ArchiveBackup.restore(backup, new ReplicaDirectory(replica), (_, _, _, onVerified) -> {
+                    onVerified.accept(1);
+                    throw new IOException("No space left on device");
+                }))
+                .hasStackTraceContaining("No space left on device");
+
+        assertThat(CommandRunner.runExactly("backup restore " + backup + " " + replica)
+                        .out())
+                .contains("restored 27 blocks");
     }
 
     private static void copyFixture(Path directory) throws IOException {

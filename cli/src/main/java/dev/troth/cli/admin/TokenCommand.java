@@ -3,6 +3,7 @@ package dev.troth.cli.admin;
 import static dev.troth.client.TrothClient.await;
 
 import dev.troth.cli.common.ClientCommand;
+import dev.troth.cli.common.EmptyValues;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
 import dev.troth.client.TrothClient;
@@ -54,6 +55,7 @@ public final class TokenCommand {
 
         @Option(
                 names = "--subject",
+                converter = EmptyValues.NonEmptyNameConverter.class,
                 paramLabel = "NAME",
                 description = "Its holder, as resources list agents. Default: the token's name.")
         String subject = "";

@@ -19,6 +19,7 @@ class EmptyValuesTest {
                 OPEN + "--product=|'--product': expected a name",
                 "resource put org-01:battery --product=|'--product': expected a name",
                 "resource put org-01:battery --agent ,,|--agent=',,' has no items",
+                "token create org-01:agent --role agent --subject=|'--subject': expected a name",
                 "cluster stop --dir missing --only ,|--only=',' has no items"
             })
     void refusesAValueThatWouldSelectTheDefault(String command, String expectedMessage) {

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveBackup implements Closeable {
     private static final String MANIFEST_FILE = "backup.json";
 
-    /** Exists in a data directory only from the start of a restore until its end or the replica's first start. */
+    /** Exists in a data directory only from the start of a restore until it succeeds, or the replica's first start. */
     private static final String RESTORE_STATE_DIRECTORY = "restore-state";
 
     /** Executes an archive, which verifies the fields that no header covers. */
@@ -134,9 +134,8 @@ public final class ArchiveBackup implements Closeable {
                 }
                 target.sync();
                 checkHeight(source, manifest);
-                return target.getHeight();
-            } finally {
                 deleteRestoreState(dataDirectory);
+                return target.getHeight();
             }
         } catch (CorruptBlockException e) {
             throw createDamageError(e);

@@ -181,11 +181,16 @@ public final class ReplicaFiles {
         ConfigFiles.writePublic(ownerFile, expected);
     }
 
-    /** The directory's name is a hash that covers the initial addresses, which an operator can correct. */
+    /**
+     * The directory's name is a hash that covers the initial addresses, which an operator can correct. A record that
+     * {@code owner} already has is kept, because restored data names the addresses of its first block.
+     */
     private void moveMembershipDirectory(Federation previousOwner, Federation owner) {
         Path source = getMembershipDirectory(previousOwner);
         Path target = getMembershipDirectory(owner);
-        if (!source.equals(target) && Files.exists(source)) {
+        if (!source.equals(target)
+                && Files.exists(source)
+                && ConfigFiles.createAndListDirectory(target).isEmpty()) {
             var parent = new LocalDisk(ConfigFiles.getParent(source));
             parent.rename(source.getFileName().toString(), target.getFileName().toString());
             parent.syncDirectory();

@@ -123,6 +123,21 @@ class ReplicaFilesTest {
     }
 
     @Test
+    void keepsTheMembershipRecordOfCorrectedAddressesBesideOlderData() throws IOException {
+        createDataDirectory(true);
+        Files.writeString(openReplica("north").createMembershipDirectory().resolve("record"), "epoch 7");
+        Organization.Builder corrected = north.toBuilder();
+        corrected.getKeySetBuilder().getMembersBuilder(1).setUrl("https://corrected.example:7400");
+        writeFederation("hiraeth", corrected.build());
+        ReplicaFiles files = openReplica("north");
+        Path recordFile = Files.writeString(files.createMembershipDirectory().resolve("record"), "epoch 8");
+
+        files.claimDataDirectory();
+
+        assertThat(recordFile).hasContent("epoch 8");
+    }
+
+    @Test
     void deletesTheStateOfAnInterruptedRestore() throws IOException {
         ReplicaFiles files = openReplica("north");
         Path stateDirectory = files.getDataDirectory().resolve("restore-state");
