@@ -30,7 +30,7 @@ import java.util.List;
  */
 public final class StateMachine {
     /** While a grace period runs, a timer causes a block at least this often. */
-    private static final long HEARTBEAT_MILLIS = 500;
+    public static final long HEARTBEAT_MILLIS = 500;
 
     /** Given the heartbeat, a longer gap between blocks means that the organization was down or its clock jumped. */
     private static final long MAX_CONTINUOUS_GAP_MILLIS = 1_000;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.machine.StateMachine;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.InvariantViolation;
@@ -79,7 +80,12 @@ final class BlockProposer {
     private record Certified(@Nullable ChainState state, long timeNanos) {}
 
     private record Sealed(
-            long height, long leaderTerm, long nextTimerMillis, boolean hasTimerBacklog, long timeNanos) {}
+            long height,
+            long leaderTerm,
+            long blockTimeMillis,
+            long nextTimerMillis,
+            boolean hasTimerBacklog,
+            long timeNanos) {}
 
     /** The state of one term as leader. */
     private static final class Leadership {
@@ -138,6 +144,7 @@ final class BlockProposer {
         this.sealed = new Sealed(
                 loadedState.getLoadedHeight(),
                 /* leaderTerm= */ 0,
+                /* blockTimeMillis= */ 0,
                 loadedState.getLoadedNextTimerMillis(),
                 /* hasTimerBacklog= */ false,
                 environment.getMonotonicNanos());
@@ -192,6 +199,7 @@ final class BlockProposer {
         sealed = new Sealed(
                 block.getHeight(),
                 block.getBlock().getLeaderTerm(),
+                block.getHeader().getTimeMillis(),
                 nextTimerMillis,
                 hasTimerBacklog,
                 environment.getMonotonicNanos());
@@ -266,6 +274,11 @@ final class BlockProposer {
             return;
         }
         long minTimeMillis = state == null ? 0 : state.getTimeMillis();
+        long timeMillis = Math.max(clockMillis.getAsLong(), minTimeMillis);
+        if (isHeartbeatDue(current, timeMillis, nowNanos)) {
+            current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis);
+            current.proposedTimeMillis = timeMillis;
+        }
         if (current.pacer.isPipelineFull()) {
             if (isStallBlockDue(current, nowNanos)) {
                 current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ true), minTimeMillis);
@@ -279,7 +292,6 @@ final class BlockProposer {
             current.receiving = true;
             peers.startReceiving(state.getInboxState(), this::onSliceQueued);
         }
-        long timeMillis = Math.max(clockMillis.getAsLong(), minTimeMillis);
         long delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         if (delayNanos == 0) {
             current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis);
@@ -287,6 +299,24 @@ final class BlockProposer {
             delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         }
         scheduleWakeUp(nowNanos, delayNanos);
+    }
+
+    /**
+     * Returns whether a slow log needs the next heartbeat before the last one has been executed. Otherwise each gap between
+     * its blocks would restart grace. A stall of execution, or the first of a fast log, must still cause such a gap.
+     */
+    private boolean isHeartbeatDue(Leadership current, long timeMillis, long nowNanos) {
+        Sealed last = sealed;
+        long sealedMillis = timeMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos - last.timeNanos());
+        ChainState state = certified.state();
+        return timeMillis - current.proposedTimeMillis >= StateMachine.HEARTBEAT_MILLIS
+                && last.leaderTerm() == current.term
+                && last.height() < current.proposedHeight
+                && last.nextTimerMillis() <= last.blockTimeMillis() + StateMachine.HEARTBEAT_MILLIS
+                && sealedMillis - last.blockTimeMillis() >= StateMachine.HEARTBEAT_MILLIS / 2
+                && state != null
+                && current.proposedHeight - state.getHeight() < ReplicatedLog.MAX_UNCERTIFIED_BLOCKS
+                && log.getStatus().committedHeight() <= last.height();
     }
 
     /** Only execution may lag: if the log or the certificates do, further blocks would add to their load. */
