@@ -11,7 +11,7 @@
 true. For the same reason it missed a zone total or a participant count that its decline had lowered, and the history
 checker exempted those two kinds.
 
-**Fix.** The outcome has `condition_inputs`: a bit for each leaf that was false, and the zone totals and the participant
+**Fix.** The outcome follows `condition_inputs`: a bit for each leaf that was false, and the zone totals and the participant
 count that the receiver's conditions read. It needs version 3 only at the home and at that receiver, so a third member
 that lags does not switch it off. The decision's event holds the inputs, and a bundle's replay computes them again.
 

@@ -83,6 +83,7 @@ final class InputPreparer {
                     WITHDRAW_ANSWER,
                     PREPARE,
                     RELEASE_LOCKS,
+                    CONDITION_INPUTS,
                     PRECOMMIT,
                     OUTCOME,
                     ACTIVATE,

@@ -4,6 +4,8 @@ import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ErrorCode;
@@ -16,6 +18,7 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.Role;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Window;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +51,28 @@ class AgentViewTest extends AgentScenario {
         assertThat(List.of(waitForOutcome(FIRST), waitForOutcome(ADMIN)))
                 .allSatisfy(round -> assertThat(round.getReceipt().toString()).contains("812345"))
                 .noneMatch(Round::getReceiptWithheld);
+    }
+
+    @Test
+    void receiptHasNoInputsOfAnotherAgentsCondition() throws InvalidProtocolBufferException {
+        Condition.Builder condition = Condition.newBuilder();
+        condition
+                .getAtLeastBuilder()
+                .setCount(1)
+                .addConditions(Condition.newBuilder().setParticipantsAtLeast(9))
+                .addConditions(Condition.newBuilder().setParticipantsAtLeast(2));
+        openRound(Duration.ofSeconds(3));
+        submit(ROUND_ID, "conditional", createTerms("a-smelter", 7).setCondition(condition));
+        submit(ROUND_ID, "plain", createTerms("b-battery", 5));
+
+        Round round = waitForOutcome(SECOND);
+
+        assertThat(StreamMessage.parseFrom(round.getReceipt().getMessage().getMessage())
+                        .getOutcome()
+                        .getAllFields()
+                        .keySet())
+                .extracting(FieldDescriptor::getName)
+                .containsExactly("summary", "dispositions", "log_hash");
     }
 
     @Test
