@@ -32,3 +32,6 @@ replacement and issued its dependent's effect.
 **Tests.** Both cases of `ReplacementDeclineTest`, before and after the decision, failed before.
 
 **Cost.** Such a decline rebuilds the round's index of names.
+
+A model that tested the core found the replacement's case too, on real processes behind a one-way firewall: the home issued a dependent effect
+4 s after it had logged the decline. Its script passes with the fix that `ReplacementDeclineTest` covers.

@@ -95,3 +95,5 @@ A pledge behind one that does not fit still left the queue, and a later round to
 earlier sibling if capacity becomes free. Keeping it queued needs a message that tells the owner of the deadline, because the home sends no
 `Prepare` for an outstanding request. So the later round's early request now answers `IDLE` too, and both are asked again at their deadlines, for one more round trip.
 `EarlyRequestTest.keepsTheCapacityFromALaterRoundIfTheFirstPledgeDoesNotFit` failed before.
+
+A model that tested the core found the same inversion where the first pledge fits, but has a false condition. Its script passes with this fix, on real processes.

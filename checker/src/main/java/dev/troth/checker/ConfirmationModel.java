@@ -182,17 +182,29 @@ final class ConfirmationModel {
     }
 
     private void applyRequest(List<String> organizationIds, long timeMillis) {
+        boolean avoidsDeferral = round.outcome == null && isTooLateToActivate(timeMillis);
         if (isAwaiting()
+                && !avoidsDeferral
                 && (round.outcome != null
                         ? !round.blockVersion.includesVersion3()
                         : !areSufficient(organizationIds, timeMillis))) {
             report("sent Confirm while it awaited another that it needs");
         }
-        if (!Terms.confirmsFirmPledges(round.terms) || (round.precommitted && round.outcome == null)) {
+        if (!Terms.confirmsFirmPledges(round.terms)
+                || (round.precommitted && round.outcome == null && !avoidsDeferral)) {
             report("sent a Confirm that no step needs");
         }
         recordConfirms(organizationIds, timeMillis);
         requestCount++;
+    }
+
+    private boolean isTooLateToActivate(long timeMillis) {
+        long remainingMillis = round.terms.getWindow().getEndMillis() - round.getDeliveryMarginMillis() - timeMillis;
+        return round.isTooLateToDefer(timeMillis)
+                || (round.precommitted
+                        && round.blockVersion.includesVersion3()
+                        && remainingMillis > 0
+                        && remainingMillis <= getSlowestRoundTripMillis() * 5 / 4 + estimateRefreshMillis());
     }
 
     /** Returns whether the answers of {@code organizationIds} alone would confirm the carrying set. */

@@ -103,7 +103,8 @@ final class SupportChecker {
                         }
                     });
         }
-        Predicate<HomePledge> isSupported = confirmations == null ? matchSupported() : matchConfirmed();
+        Predicate<HomePledge> isSupported =
+                confirmations == null || round.blockVersion.includesVersion3() ? matchSupported() : matchConfirmed();
         activated.stream().filter(isSupported.negate()).forEach(this::reportUnsupported);
     }
 

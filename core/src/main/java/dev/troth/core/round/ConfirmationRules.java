@@ -54,10 +54,31 @@ final class ConfirmationRules {
                 : requestConfirmation(round, answering);
     }
 
+    /** Keeps the answers of a precommitted round fresh while it waits for votes, so that its outcome need not defer. */
+    static @Nullable RoundEvent refreshAnswers(RoundActor round, Rules blockRules, long nowMillis) {
+        Confirmations confirmations = round.findConfirmations();
+        if (confirmations == null
+                || confirmations.isAwaiting()
+                || !RoundTimers.isRefreshPeriod(round, blockRules, nowMillis)) {
+            return null;
+        }
+        long lastRefreshMillis = RoundTimers.getLastRefreshMillis(round);
+        long freshUntilMillis = nowMillis >= lastRefreshMillis && confirmations.getRequestMillis() < lastRefreshMillis
+                ? Math.max(nowMillis, RoundTimers.getSharedVoteCutoffMillis(round, blockRules))
+                : nowMillis;
+        return confirmIfStale(round, blockRules, round.getVotes().getReady(), freshUntilMillis);
+    }
+
     /** Returns {@code pledges} without those of organizations that owe a Confirmed. */
     static BitSet removeOwing(RoundActor round, BitSet pledges) {
         Confirmations confirmations = round.findConfirmations();
         return confirmations == null ? pledges : removeOwners(round, pledges, confirmations.findOwing());
+    }
+
+    static boolean meetsTargetWithoutOwing(RoundActor round) {
+        Closing closing = round.getClosing();
+        BitSet answering = removeOwing(round, round.getVotes().getReady());
+        return closing.meetsTarget(closing.getSolver().solve(answering));
     }
 
     static boolean isAwaiting(RoundActor round) {

@@ -5,6 +5,7 @@ import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
 import java.util.Objects;
+import java.util.stream.LongStream;
 
 /** The times at which a round acts without a message. They derive from its state and the block's rules, and are not stored. */
 final class RoundTimers {
@@ -46,10 +47,13 @@ final class RoundTimers {
                     ? Math.min(endMillis, nowMillis + UPGRADE_CHECK_INTERVAL_MILLIS)
                     : TimerQueue.NEVER;
         }
-        if (round.hasPrecommitted() && isNearActivationLimit(round, blockRules, nowMillis)) {
-            return Math.min(getLatestWindowEndMillis(round), getNextCutoffMillis(round, blockRules, nowMillis));
+        long cutoffMillis = getNextCutoffMillis(round, blockRules, nowMillis);
+        if (!round.hasPrecommitted() || !blockRules.has(Feature.DELIVERY_MARGIN) || !hasRemotePledge(round)) {
+            return cutoffMillis;
         }
-        return getNextCutoffMillis(round, blockRules, nowMillis);
+        return LongStream.of(getRefreshStartMillis(round), getLastRefreshMillis(round), getLatestWindowEndMillis(round))
+                .filter(millis -> millis > nowMillis)
+                .reduce(cutoffMillis, Math::min);
     }
 
     private static long getNextCutoffMillis(RoundActor round, Rules blockRules, long nowMillis) {
@@ -91,6 +95,25 @@ final class RoundTimers {
                 && hasRemotePledge(round);
     }
 
+    /** Returns whether a precommitted round can still finalize, but its slowest link leaves no time for an activation. */
+    static boolean isRefreshPeriod(RoundActor round, Rules blockRules, long nowMillis) {
+        return round.hasPrecommitted()
+                && blockRules.has(Feature.DELIVERY_MARGIN)
+                && nowMillis >= getRefreshStartMillis(round)
+                && nowMillis < getDeliveryLimitMillis(round);
+    }
+
+    /** Returns the last time for a Confirm whose answers are expected before the delivery limit. */
+    static long getLastRefreshMillis(RoundActor round) {
+        Confirmations confirmations = round.findConfirmations();
+        return getDeliveryLimitMillis(round) - (confirmations == null ? 0 : confirmations.estimateConfirmMillis());
+    }
+
+    private static long getRefreshStartMillis(RoundActor round) {
+        Confirmations confirmations = round.findConfirmations();
+        return getLastRefreshMillis(round) - (confirmations == null ? 0 : confirmations.estimateRefreshMillis());
+    }
+
     /** Returns whether a round that waits until {@code millis} has time left to confirm its votes and finalize. */
     static boolean canWaitUntil(RoundActor round, long millis) {
         return millis + MAX_WAIT_MARGIN_MILLIS <= Math.min(getDecideByMillis(round), getDeliveryLimitMillis(round));
@@ -117,9 +140,14 @@ final class RoundTimers {
         long startMillis = getConfirmationStartMillis(round, blockRules);
         long expectedMillis =
                 startMillis + Objects.requireNonNull(round.findConfirmations()).estimateConfirmMillis();
-        return Math.min(
-                startMillis + round.getTerms().getGraceMillis(),
-                Math.max(expectedMillis, getCutoffMillis(round, blockRules, startMillis)));
+        long timeoutMillis = Math.max(expectedMillis, getCutoffMillis(round, blockRules, startMillis));
+        if (round.getTerms().getCapKw() != 0
+                && timeoutMillis != TimerQueue.NEVER
+                && timeoutMillis >= getWaitLimitMillis(round)
+                && ConfirmationRules.meetsTargetWithoutOwing(round)) {
+            timeoutMillis = subtractWaitMargin(getWaitLimitMillis(round), startMillis);
+        }
+        return Math.min(startMillis + round.getTerms().getGraceMillis(), timeoutMillis);
     }
 
     /** Returns since when the awaited organizations have had time to answer. */
@@ -161,13 +189,17 @@ final class RoundTimers {
         if (!blockRules.has(Feature.DELIVERY_MARGIN) || round.getOutcome() != null) {
             return TimerQueue.NEVER;
         }
-        long limitMillis = Math.min(
-                getDeliveryLimitMillis(round),
-                round.getTerms().getCapKw() == 0 ? TimerQueue.NEVER : getDecideByMillis(round));
+        long limitMillis = getWaitLimitMillis(round);
         Confirmations confirmations = round.getTerms().getCapKw() == 0 ? null : round.findConfirmations();
         return Math.min(
                 subtractWaitMargin(limitMillis, startMillis),
                 limitMillis - (confirmations == null ? 0 : confirmations.estimateRefreshMillis()));
+    }
+
+    private static long getWaitLimitMillis(RoundActor round) {
+        return Math.min(
+                getDeliveryLimitMillis(round),
+                round.getTerms().getCapKw() == 0 ? TimerQueue.NEVER : getDecideByMillis(round));
     }
 
     private static long subtractWaitMargin(long limitMillis, long startMillis) {

@@ -74,7 +74,7 @@ final class SettlementEvaluation {
         BitSet declined = round.getRules().has(Feature.ANNOUNCED_DECLINES) ? pledges.selectDeclined() : new BitSet();
         boolean isNearWindowEnd = RoundTimers.isNearWindowEnd(round, blockRules, nowMillis);
         BitSet activated = findActivatable(
-                round, selection, selection.solve(PledgeSets.subtract(fresh, declined)), isNearWindowEnd);
+                round, blockRules, selection, selection.solve(PledgeSets.subtract(fresh, declined)), isNearWindowEnd);
         if (!activated.isEmpty()) {
             return LostActivations.appliesTo(round, blockRules)
                     ? LostActivations.decideActivation(round, peerRules, selection, fresh, activated, nowMillis)
@@ -87,16 +87,39 @@ final class SettlementEvaluation {
             return null;
         }
         BitSet holding = selection.solve(PledgeSets.subtract(answering, declined));
-        return findActivatable(round, selection, holding, isNearWindowEnd).isEmpty()
+        return findActivatable(round, blockRules, selection, holding, isNearWindowEnd)
+                        .isEmpty()
                 ? null
                 : ConfirmationRules.requestConfirmation(round, holding);
+    }
+
+    /** As at the decision, an effect may rest on {@code holding} and on its own organization, which need not be fresh. */
+    private static BitSet findActivatable(
+            RoundActor round, Rules blockRules, Selection selection, BitSet holding, boolean isNearWindowEnd) {
+        BitSet activatable = selectActivatable(round, selection, holding, isNearWindowEnd);
+        if (!blockRules.has(Feature.INDEPENDENT_ACTIVATION) || !round.getRules().has(Feature.FRESH_CONFIRMATION)) {
+            return activatable;
+        }
+        AcceptedPledges pledges = round.getPledges();
+        BitSet undeclined = PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined());
+        pledges.findOwners(PledgeSets.subtract(round.getSettlement().getDeferred(), holding)).stream()
+                .forEach(ownerIndex -> {
+                    BitSet own = PledgeSets.intersect(undeclined, pledges.selectByOwner(owner -> owner == ownerIndex));
+                    BitSet supported = selection.solve(PledgeSets.unite(holding, own));
+                    if (PledgeSets.subtract(supported, holding)
+                            .intersects(round.getSettlement().getDeferred())) {
+                        activatable.or(PledgeSets.intersect(
+                                own, selectActivatable(round, selection, supported, isNearWindowEnd)));
+                    }
+                });
+        return activatable;
     }
 
     /**
      * Returns the deferred members of {@code holding}. Near the window's end, an effect must not rest on one that another
      * organization has yet to issue, because only that one might expire.
      */
-    private static BitSet findActivatable(
+    private static BitSet selectActivatable(
             RoundActor round, Selection selection, BitSet holding, boolean isNearWindowEnd) {
         Settlement settlement = round.getSettlement();
         BitSet activatable = PledgeSets.intersect(settlement.getDeferred(), holding);

@@ -341,6 +341,27 @@ class EarlyRequestTest extends Scenario {
         assertThat(getPledge("east:p").getReason()).isEqualTo("total_at_least_kw: 50 of 100 kW");
     }
 
+    /** A round of north, which is down, has locked half of the resource. */
+    @ParameterizedTest
+    @ValueSource(longs = {24, 36})
+    void pledgeWithAFalseConditionDoesNotQueueAheadOfItsSibling(long unmetKw) {
+        openRound("north:rival", createRoundTerms(20).setDeadlineMillis(DEADLINE - 500));
+        openRound(ROUND, createRoundTerms(4).setDecideByMillis(DEADLINE + 2_000));
+        submitAccepted("north:rival", "rival", createShared("west:plant", 20));
+        submitAccepted(
+                ROUND,
+                "unmet",
+                createShared("west:plant", unmetKw)
+                        .setCondition(Condition.newBuilder().setTotalAtLeastKw(800)));
+        submitAccepted(ROUND, "unconditional", createShared("west:plant", 4));
+        federation.runUntil(DEADLINE - 460);
+        federation.pause("north", HEAL);
+
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getPledge("west:unconditional").getEffectIssued()).isTrue();
+    }
+
     private void closeWithALockThatNeedsEast(RoundTerms.Builder roundTerms, PledgeTerms.Builder... otherPledges) {
         openRound(ROUND, roundTerms);
         for (PledgeTerms.Builder terms : otherPledges) {

@@ -114,6 +114,71 @@ class WindowEndTest extends Scenario {
         Promises.checkAll(federation);
     }
 
+    /** The round precommits, and its grace outlasts the window. Only west's unneeded pledge does not vote. */
+    @ParameterizedTest
+    @ValueSource(longs = {100, 600, 900, 1_200, 1_800, 2_500, 3_500})
+    void precommittedRoundIssuesEveryEffectOverASlowLink(long roundTripMillis) throws VerificationException {
+        Window window = WINDOW.toBuilder().setEndMillis(DEADLINE + 50_000).build();
+        putResources(80, "home:plant", "east:plant", "west:plant");
+        openRound("north:rival", createRoundTerms(80).setWindow(window).setDeadlineMillis(DEADLINE - 500));
+        openRound(ROUND, createRoundTerms(100).setWindow(window).setGraceMillis(60_000));
+        submitAccepted("north:rival", "rival", createShared("west:plant", 80));
+        submitAccepted(ROUND, "unconditional", createShared("home:plant", 10));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 45).setCondition(requirePledge("east:p")));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 45).setCondition(requirePledge("home:p")));
+        submitAccepted(ROUND, "p", createShared("west:plant", 1));
+        federation.runUntil(DEADLINE - 460);
+        federation.pause("north", DEADLINE + 80_000);
+        federation.delayLinks("east", roundTripMillis / 2 - 30);
+        federation.runUntil(DEADLINE + 120_000);
+
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasPrecommitted)).isTrue();
+        assertThat(List.of("home:unconditional", "home:p", "east:p"))
+                .allMatch(id -> getPledge(id).getEffectIssued());
+        Promises.checkAll(federation);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1200, 2600, true", "1200, 2600, false", "1100, 2300, true", "1800, 4000, true", "2500, 6000, false"})
+    void cappedRoundFinalizesWithoutAnUnneededSlowParticipant(
+            long roundTripMillis, long closingMillis, boolean hasDecideBy) throws VerificationException {
+        putResources(80, "home:plant", "east:plant");
+        var terms = createRoundTerms(40).setCapKw(40);
+        long limitMillis = DEADLINE + closingMillis;
+        openRound(
+                ROUND,
+                hasDecideBy
+                        ? terms.setDecideByMillis(limitMillis)
+                        : terms.setWindow(WINDOW.toBuilder().setEndMillis(limitMillis + 5_000)));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40).setPricePerMwh(10));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 1).setPricePerMwh(900));
+        federation.delayLinks("east", roundTripMillis / 2 - 30);
+        federation.runUntil(END);
+
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        Promises.checkAll(federation);
+    }
+
+    @Test
+    void activatesAnEffectWithoutAnAnswerOfItsOwner() throws VerificationException {
+        putResources(80, "home:plant", "east:plant", "west:plant");
+        openRound(ROUND, createRoundTerms(40).setWindow(WINDOW));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 40).setCondition(requirePledge("west:p")));
+        submitAccepted(ROUND, "p", createFirm("west:plant", 40));
+        federation.pause("west", DEADLINE + 2_000);
+        federation.pause("east", DEADLINE + 10_000);
+        federation.runUntil(DEADLINE + 1_900);
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasActivated)).isFalse();
+
+        federation.runUntil(DEADLINE + 3_000);
+
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasActivated)).isTrue();
+        federation.runUntil(END);
+        assertThat(getPledge("east:p").getEffectIssued()).isTrue();
+        Promises.checkAll(federation);
+    }
+
     private void closeRound(long targetKw, long returnOffsetMillis) throws VerificationException {
         federation.getOrganization("east").clockOffsetMillis = 1_500;
         putResources(80, "home:plant", "east:plant");
