@@ -147,9 +147,8 @@ public final class RebuiltEscrow {
                         .build())
                 .as("rebuilt row of %s", rebuilt.getId())
                 // These fields store the pledges, which belong to their resources.
-                .isEqualTo(liveRow.toBuilder()
+                .isEqualTo((rebuilt.isRetired() ? liveRow.toBuilder().clearConditionInputs() : liveRow.toBuilder())
                         .clearLog()
-                        .clearConditionInputs()
                         .clearLastPage()
                         .clearOfferedCount()
                         .clearAcceptedCount()
