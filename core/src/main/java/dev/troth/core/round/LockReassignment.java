@@ -20,6 +20,10 @@ record LockReassignment(BitSet locks, BitSet retries) {
             return null;
         }
         Closing closing = round.getClosing();
+        // A reassignment parks the round, which must first get the awaited confirmation or its timeout.
+        if (!closing.isParked() && ConfirmationRules.isAwaiting(round)) {
+            return null;
+        }
         BitSet available =
                 ConfirmationRules.removeSilent(round, PledgeSets.unite(votes.getReady(), closing.findAskable()));
         if (!closing.meetsTarget(closing.getSolver().solve(available))) {

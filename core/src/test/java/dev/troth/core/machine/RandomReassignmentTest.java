@@ -39,6 +39,11 @@ class RandomReassignmentTest {
                 .isGreaterThan(SEED_COUNT / 20);
     }
 
+    @Test
+    void doesNotParkWhileAConfirmationIsAwaited() throws VerificationException {
+        Promises.checkAll(runSeed(170));
+    }
+
     /** Returns whether a round reassigned a lock. */
     private static boolean checkSeed(long seed) {
         try {
