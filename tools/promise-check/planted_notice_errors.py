@@ -159,11 +159,10 @@ def issue_effect_after_window(entry: dict) -> None:
 
 @plant_error(
     notice_checks.check_expiry,
-    has_result("open_round", 200),
-    lambda _, outcome: any(each.get("effect_response") == "EXPIRED" for each in outcome["pledges"]),
+    lambda entry: is_final_commitment(entry) and not {"effect_issued", "effect_response"} & entry["response"].keys(),
 )
 def expire_effect_within_window(entry: dict) -> None:
-    entry["request"]["window"]["end"] = "2100-01-01T00:00:00Z"
+    entry["response"]["effect_response"] = "EXPIRED"
 
 
 @plant_error(notice_checks.check_expiry, lambda entry: is_final_commitment(entry) and "late" in entry["response"])
