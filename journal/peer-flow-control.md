@@ -41,7 +41,20 @@ With the feature disabled, the three cases of `SmallHeapTest` that involve a pee
 An owner can have fewer pending pledges at one home: about 9,000 plain ones among 60 organizations, where the limit was 280,000, and fewer if the home's heap
 is small. A home can exceed its 1 GiB by 256 MiB. A member with a small heap that is full or cut off limits the rounds that include it.
 
+## The window refused ordinary stampedes
+
+A model that tested this fix ran 2 of 60 organizations with heaps of 350 MiB and a block interval of 40 ms. One owner sent 3,000 pledges with a condition
+of two leaves, from 2 s to 0.5 s before each of 7 deadlines. Release 0.2.0 accepted all. With the windows, 3,392 of the 21,000 were late after their 429s.
+
+One cause was the owner's bound of 37 bytes for each encoded byte of a condition. It now parses the condition and counts its nodes as the home does, which
+admits 2.5 times as many such pledges. The cost is two more parses of each pledge's options, which I did not time.
+`FlowControllerTest.admitsAStampedeOfConditionalPledgesInOneWindow` failed with the old bound: at 8 GiB, one window now holds the whole stampede.
+At 350 MiB the retries halved, but pledges were still late (5,021, in one run beside other builds). At 1 GiB and 2 GiB, none got a 429.
+
 ## Not solved
 
 - An owner without version 3 rejects a retryable answer, so it still gets `ROUND_FULL`. A home without it obeys no window.
 - A home that has not yet heard of a smaller heap can fill it (`FlowControllerTest.storesTheRoundsThatWereAnnouncedBeforeItsHeapWasKnown`).
+- The window ignores how much of the home's memory is free, so a small heap in a large federation limits one owner's stampede
+  (`FlowControllerTest.refusesMostOfAStampedeAtAnIdleHomeWithASmallHeap`). A window that grows with the free memory must also be able to shrink while offers
+  are in flight, without a final refusal. That was not built.

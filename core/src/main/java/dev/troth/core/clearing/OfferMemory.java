@@ -1,8 +1,8 @@
 package dev.troth.core.clearing;
 
-import dev.troth.core.validation.Limits;
 import dev.troth.proto.Condition;
 import dev.troth.proto.Offer;
+import dev.troth.proto.PledgeTerms;
 
 /** The charge for an accepted pledge at its home: its peak memory, when its condition is compiled. It is part of the rules. */
 public final class OfferMemory {
@@ -15,31 +15,27 @@ public final class OfferMemory {
     /** An offer's product, zone, amount and escrow class, and the tags and lengths of its other fields. */
     private static final int MAX_OTHER_FIELD_BYTES = 152;
 
-    /** A leaf with a name has at least 7 encoded bytes, and any other node at least 4. */
-    private static final int MAX_NODE_CHARGE_PER_BYTE = Math.ceilDiv(NODE_BYTES + NAME_BYTES, 7);
-
     private OfferMemory() {}
 
     public static int computeCharge(Offer offer) {
         // The array that holds the offers doubles when it grows.
         int plainBytes = PLEDGE_BYTES + 2 * offer.getSerializedSize();
-        return plainBytes
-                + (offer.getTerms().hasCondition()
-                        ? computeCharge(offer.getTerms().getCondition())
-                        : 0);
+        return plainBytes + computeConditionCharge(offer.getTerms());
     }
 
     /**
-     * Returns an upper bound on {@link #computeCharge(Offer)} that needs no parsed condition.
+     * Returns an upper bound on {@link #computeCharge(Offer)}, without the charge for the condition's nodes.
      *
      * @param nameBytes of the pledge's name and its resource's id
      * @param optionBytes of the encoded terms without the resource, the amount and the escrow class
      */
-    public static long computeMaxCharge(long nameBytes, long optionBytes) {
-        return PLEDGE_BYTES
-                + 2 * (MAX_OTHER_FIELD_BYTES + nameBytes + optionBytes)
-                + Math.min(
-                        MAX_NODE_CHARGE_PER_BYTE * optionBytes, (NODE_BYTES + NAME_BYTES) * Limits.MAX_CONDITION_NODES);
+    public static long computeMaxBaseCharge(long nameBytes, long optionBytes) {
+        return PLEDGE_BYTES + 2 * (MAX_OTHER_FIELD_BYTES + nameBytes + optionBytes);
+    }
+
+    /** Returns the charge for the nodes of the condition in {@code terms}, or 0 if there is none. */
+    public static int computeConditionCharge(PledgeTerms terms) {
+        return terms.hasCondition() ? computeCharge(terms.getCondition()) : 0;
     }
 
     private static int computeCharge(Condition condition) {

@@ -71,11 +71,15 @@ final class PledgeIndexes {
         long bytes = sign * (PENDING_OVERHEAD_BYTES + pledge.get(PledgeField.OPTIONS_LENGTH));
         ByteCounter counter = pendingBytesByHome.computeIfAbsent(round.getHomeId(), _ -> new ByteCounter());
         counter.byteCount += bytes;
-        counter.chargeBytes += sign
-                * OfferMemory.computeMaxCharge(
-                        pledge.get(PledgeField.NAME_LENGTH)
-                                + pledge.getResourceId().length(),
-                        pledge.get(PledgeField.OPTIONS_LENGTH));
+        counter.chargeBytes += sign * computeMaxCharge(pledge);
         totalPendingBytes += bytes;
+    }
+
+    /** Counts the condition's nodes, because a bound from its encoded size is several times their charge. */
+    private static long computeMaxCharge(OwnPledge pledge) {
+        long baseBytes = OfferMemory.computeMaxBaseCharge(
+                pledge.get(PledgeField.NAME_LENGTH) + pledge.getResourceId().length(),
+                pledge.get(PledgeField.OPTIONS_LENGTH));
+        return baseBytes + (pledge.hasOptions() ? OfferMemory.computeConditionCharge(pledge.getTerms()) : 0);
     }
 }

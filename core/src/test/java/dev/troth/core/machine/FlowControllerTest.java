@@ -74,6 +74,20 @@ class FlowControllerTest extends Scenario {
     }
 
     @Test
+    void admitsAStampedeOfConditionalPledgesInOneWindow() {
+        // The window of a heap of 8 GiB among 60 organizations.
+        assertThat(countConditionalPledgesInWindow((256L << 20) / 59)).isBetween(3_000, 6_000);
+    }
+
+    /** Passes while the fault exists: the window ignores that the home's memory is free. */
+    @Test
+    @Tag("known-issue")
+    void refusesMostOfAStampedeAtAnIdleHomeWithASmallHeap() {
+        // The window of a heap of 1 GiB among 60 organizations.
+        assertThat(countConditionalPledgesInWindow((806L << 20) / 16 / 59)).isBetween(800, 1_000);
+    }
+
+    @Test
     void limitsAnnouncementsToHalfOfTheReceiversBudget() {
         setBudget("east");
 
@@ -113,8 +127,10 @@ class FlowControllerTest extends Scenario {
                 .setZone("z".repeat(64))
                 .build();
 
-        assertThat(OfferMemory.computeMaxCharge(
-                        130, PledgeTermsCodec.encodeOptions(terms.build()).size()))
+        assertThat(OfferMemory.computeMaxBaseCharge(
+                                130,
+                                PledgeTermsCodec.encodeOptions(terms.build()).size())
+                        + OfferMemory.computeConditionCharge(terms.build()))
                 .isGreaterThanOrEqualTo(OfferMemory.computeCharge(offer));
     }
 
@@ -140,6 +156,18 @@ class FlowControllerTest extends Scenario {
             assertThat(federation.getOrganization("east").listInvalidMessageReasons())
                     .isEmpty();
         }
+    }
+
+    private int countConditionalPledgesInWindow(long windowBytes) {
+        // Each of the 4 peers gets an equal part of a 16th of the budget.
+        federation.getOrganization("home").maxChargedBytes = 4 * 16 * windowBytes;
+        putResources(1_000_000, "east:plant");
+        openRound("home:peak", createRoundTerms(1));
+        PledgeTerms.Builder terms = createFirm("east:plant", 1);
+        var gate = terms.getConditionBuilder().getAllOfBuilder();
+        gate.addConditionsBuilder().setTotalAtLeastKw(800_000);
+        gate.addConditionsBuilder().setRequiresPledge("west:" + "n".repeat(36));
+        return countAdmitted("east", AGENT, 10_000, () -> createSubmit("home:peak", createName(), terms));
     }
 
     private void setBudget(String organizationId) {
