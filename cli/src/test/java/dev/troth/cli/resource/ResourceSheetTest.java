@@ -10,6 +10,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,6 +192,15 @@ class ResourceSheetTest {
         assertThat(parse(text, null).rows()).extracting(ResourceRow::capacityKw).containsExactly(250L, 1000L);
         assertThat(parse(text, null).notes()).anyMatch(note -> note.contains("250,500"));
         assertThat(parse(text, '.')).isEqualTo(parse(text, null));
+    }
+
+    /** Expected failure: the last row was typed for 40,500 kW, without its last cell. */
+    @Test
+    @Tag("known-issue")
+    void readsTheFirstGroupOfATypedNumberInAFileWithoutSeparators() {
+        String text = "name,capacity_kw,energy_kwh\nb,1000,4000\nc,40,500";
+
+        assertThat(parse(text, null).rows()).extracting(ResourceRow::capacityKw).containsExactly(1000L, 40L);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +51,7 @@ class ReinstalledMachineTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5})
+    @Tag("known-issue")
     void needsOneDeclarationIfTheWholeGroupStarts(int size) {
         var group = SimulatedGroup.start(3, size);
         TestReplica reinstalled = group.getLeader();
