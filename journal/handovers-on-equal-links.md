@@ -19,22 +19,23 @@ kept it past the deadline.
 A route's margin of silence shrinks only when heartbeats arrive, so a peer that died during a slow transfer stayed congested. Any later rise of the
 group's round trip then caused a handover. On real processes, stopping the nearer follower did. A route is now congested only while it is healthy.
 
-## The first handover was needless too
-
-Two cases remained, each as an expected failure. A group with equal links still changed its leader once, because nothing showed that the other links were
-no better. And a peer's narrow link looked like the leader's own when the nearer follower stopped, because the round trip to a majority rose.
-
-Both rules now need a report from `BandwidthProbe`: a follower has sent 128 KiB to a majority before the leader's link carried 16 KiB. For a saturated
-uplink the follower starts by itself, since a request would wait in the queue. `DownlinkMonitor` also keeps a baseline for each member, and needs all
-round trips to rise. I rejected sending padding to the leader for comparison, because the report would have queued behind it.
-
 ## Cost and limits
 
 - A successor whose own link is narrow keeps leading for up to a minute, unless its clock samples take over 2 s.
-- A leader stays if the others are less than about 8 times as fast, are too far apart to show that in four round trips, or run 0.1.0 or 0.2.0.
+- A group with equal links still changes its leader once, since nothing else shows that the other links are no better. At 1 Mbit/s the block time was
+  9.5 s, against 6.1 s without the rules and 16 s before this fix. The put on real processes still gets 503 when it causes that one change.
 - At 256 kbit/s, clock samples wait behind blocks, and leaders hand over for that. Ten runs of the first attempt had 5 to 8 terms with a leader, so that
   test has no bound on the term.
+- A peer behind a narrow link that still works, together with a rise of the group's round trip, looks like a saturated leader. One run on
+  a busy machine had such a handover while all three replicas ran.
 
-Tests, in `NarrowLeaderLinkTest`: `groupWithEqualAndSufficientLinksMeetsTheDeadline`, `groupWithEqualLinksChangesItsLeaderOnceForLargeBlocks`,
-`routeThatFailedWhileCongestedCausesNoHandover` and `keepsTheLeaderIfAStreamSaturatesEqualLinks`. `keepsTheLeaderOfAGroupWithEqualLinks` and
-`keepsLeadingForAPeersNarrowLinkIfTheNearFollowerStops` are the two former expected failures, with the opposite assertion.
+Tests: `groupWithEqualAndSufficientLinksMeetsTheDeadline`, `groupWithEqualLinksChangesItsLeaderOnceForLargeBlocks` and
+`routeThatFailedWhileCongestedCausesNoHandover` in `NarrowLeaderLinkTest`. Its `replacesTheLeaderOfAGroupWithEqualLinks` and
+`handsOverForAPeersNarrowLinkIfTheNearFollowerStops` are expected failures for the second and the last limit.
+
+## A failed attempt: measuring the followers' links
+
+In c0626086 a leader was replaced only after a follower had sent 128 KiB to a majority before the leader's link carried 16 KiB. That removed both needless
+handovers. But the measurement delayed a necessary one: in `NarrowLeaderLinkTest.healthyReplicasTakeOverBeforeTheDeadline` a round aborted. Measuring earlier
+passed that case, and brought back a handover on equal links. A leader beside followers of an earlier release also never handed over. An aborted round is worse than
+a needless handover, so the commit was undone.

@@ -1,4 +1,4 @@
-# A leader that loses packets kept leading
+# A leader that loses packets keeps leading (open)
 
 **Found by** a model that measured the latency of single faults.
 
@@ -8,15 +8,14 @@ The term did not change, and every write succeeded. The delay can make a pledge 
 **Cause.** One retransmission is shorter than the heartbeat timeout of 400 ms. The [rules for a narrow link](narrow-leader-link.md) need a congested stream,
 or 700 ms without a majority's acknowledgement.
 
-**Fix.** After three late heartbeats, `LossProbe` has all members exchange timestamps for 4 s. A retransmission timeout shows as a sudden rise of the delay on
-one connection. The leader transfers leadership if its connections to a majority have such rises, and that majority's own have none.
+**Not fixed.** These were rejected by reasoning:
 
-A queue or a pause of the leader delays all of its connections at once, so a rise that two of them share does not count. The losses must also be at least one in 200
-frames, because the followers exchange too few to show a lower rate.
+- Handing over when a share of the commits is slow. The leader sees the same if its followers lose packets or pause, so this needs
+  a comparison with the link between the followers, which no message reports.
+- Reading TCP's retransmission counts. They do not say which end of a link is at fault either, and the simulation has none.
 
-I rejected the share of slow commits and TCP's retransmission counts. Neither says which end of a link is at fault.
+**An attempt.** In c0626086 all members exchanged timestamps for 4 s after three late heartbeats, and the leader handed over if only its own connections showed
+retransmission delays. That passed in the simulation, but only without jitter, and never ran on real processes. It was undone with the
+[bandwidth measurement](handovers-on-equal-links.md) of the same commit.
 
-**Cost and limits.** A measurement sends 200 small frames on each link. Writes stay slow until it ends, and an idle leader can need a minute to suspect the loss.
-A leader also stays if it loses less, if fast retransmission repairs most losses, or if its followers run 0.1.0 or 0.2.0.
-
-**Tests.** `LossyLeaderTest`. Its `leaderThatLosesPacketsHandsOver` is the former expected failure, with the opposite assertions.
+**Test.** `LossyLeaderKnownIssueTest.leaderThatLosesPacketsKeepsLeadingAndDelaysWrites` is an expected failure.

@@ -20,9 +20,9 @@ inbound rule it handed over within a second in all six.
 ## Cost and limits
 
 If every link is narrow, the changes of leader gain nothing and repeat transfers. Each replica therefore applies each rule once in 5 minutes, and
-[only if the others are faster](handovers-on-equal-links.md). A pledge that arrives within the last second before a deadline can still be late.
+[a successor waits a minute](handovers-on-equal-links.md). A pledge that arrives within the last second before a deadline can still be late.
 
-A leader that loses a few percent of its packets needs another rule, because its round trips are normal between the losses. The journal of bf289fd
+A leader that loses a few percent of its packets is not detected, because its round trips are normal between the losses. The journal of bf289fd
 measured 1.5 to 5 times the healthy p99 for that. See [lossy-leader.md](lossy-leader.md).
 
 Tests: `NarrowLeaderLinkTest`. Without the fix, the round aborts at all six of its start times.

@@ -14,9 +14,7 @@ public enum GroupChannel {
     PEER_TUNNEL(10),
     RULES(11),
     /** Each message is a certificate that ends a key epoch. It is also accepted from a revoked replica. */
-    KEY_HISTORY(12),
-    BANDWIDTH_PROBE(13),
-    LOSS_PROBE(14);
+    KEY_HISTORY(12);
 
     private final int code;
 

@@ -51,8 +51,6 @@ public final class GroupMesh implements GroupLinks {
     private final Map<String, InboundProgress> inboundConnections = new ConcurrentHashMap<>();
 
     private final AtomicReference<Roster> roster;
-    private final BandwidthProbe bandwidthProbe;
-    private final LossProbe lossProbe;
     private volatile Consumer<String> disconnectListener = _ -> {};
     private volatile Consumer<String> progressListener = _ -> {};
     private volatile ObjLongConsumer<String> staleRevocationListener = (_, _) -> {};
@@ -66,10 +64,6 @@ public final class GroupMesh implements GroupLinks {
         this.replicaId = replicaId;
         this.incarnation = environment.getRandom().nextLong();
         this.roster = new AtomicReference<>(Roster.of(members));
-        bandwidthProbe = new BandwidthProbe(this, executor, nanoClock);
-        lossProbe = new LossProbe(this, executor, nanoClock, replicaId);
-        register(GroupChannel.BANDWIDTH_PROBE, bandwidthProbe::receiveMessage);
-        register(GroupChannel.LOSS_PROBE, lossProbe::receiveMessage);
     }
 
     public void start() {
@@ -167,31 +161,6 @@ public final class GroupMesh implements GroupLinks {
         return Duration.ofNanos(maxNanos);
     }
 
-    public BandwidthProbe getBandwidthProbe() {
-        return bandwidthProbe;
-    }
-
-    public LossProbe getLossProbe() {
-        return lossProbe;
-    }
-
-    /** Returns the members other than this replica and {@code excludedId}. */
-    List<String> listOtherMemberIds(String excludedId) {
-        return getMemberIds(getKeySet()).stream()
-                .filter(id -> !id.equals(replicaId) && !id.equals(excludedId))
-                .toList();
-    }
-
-    boolean isMajority(long memberCount) {
-        return memberCount > getKeySet().getMembersCount() / 2;
-    }
-
-    /** Returns the number of frames on the present connection from {@code senderId}. */
-    long getFrameCount(String senderId) {
-        InboundProgress progress = inboundConnections.get(senderId);
-        return progress == null ? 0 : progress.getFrameCount();
-    }
-
     /** Replaces the connections on which this replica sends, which discards the messages that are queued on them. */
     public void resetOutboundLinks() {
         executor.execute(() -> outboundLinks.values().forEach(OutboundLink::resetConnection));
@@ -267,13 +236,11 @@ public final class GroupMesh implements GroupLinks {
                 (address, listener) -> network.connect(organizationId, targetId, address, listener),
                 this::createHeartbeat,
                 heartbeat -> receiveHeartbeat(targetId, heartbeat),
-                lossProbe::onHeartbeatDelayed,
                 nanoClock);
     }
 
     /** Without these notices the sender would close the connection for its unanswered heartbeats, and begin again. */
     private void reportProgress() {
-        bandwidthProbe.expireMeasurement();
         inboundConnections.forEach((senderId, progress) -> {
             Connection connection = progress.getConnection();
             if (progress.pollBacklog() && !getRoster().isRevoked(senderId) && connection.getQueuedBytes() == 0) {
@@ -283,10 +250,6 @@ public final class GroupMesh implements GroupLinks {
                         .build();
                 connection.send(createFrame(HEARTBEAT_CODE, notice.toByteString()));
                 progressListener.accept(senderId);
-                if (progress.hasPersistentBacklog()) {
-                    long startBytes = connection.getReceivedBytes();
-                    bandwidthProbe.startMeasurement(senderId, () -> connection.getReceivedBytes() - startBytes);
-                }
             }
         });
     }

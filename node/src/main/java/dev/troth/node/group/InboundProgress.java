@@ -1,7 +1,6 @@
 package dev.troth.node.group;
 
 import dev.troth.node.runtime.Connection;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Detects an inbound connection that is slow but works: its bytes arrive, while its heartbeats wait behind them. */
 final class InboundProgress {
@@ -11,11 +10,9 @@ final class InboundProgress {
     // Written on an I/O thread.
     private volatile long bytesAtLastFrame;
     private volatile boolean heartbeatReceived;
-    private final AtomicLong frameCount = new AtomicLong();
 
     // Confined to the mesh's executor.
     private long bytesAtLastPoll;
-    private long backlogPollCount;
     private long pollCountWithoutHeartbeat;
 
     InboundProgress(Connection connection, long maxPollCountWithoutHeartbeat) {
@@ -27,12 +24,7 @@ final class InboundProgress {
         return connection;
     }
 
-    long getFrameCount() {
-        return frameCount.get();
-    }
-
     void recordFrame(boolean heartbeat) {
-        frameCount.incrementAndGet();
         bytesAtLastFrame = connection.getReceivedBytes();
         if (heartbeat) {
             heartbeatReceived = true;
@@ -46,14 +38,7 @@ final class InboundProgress {
         bytesAtLastPoll = receivedBytes;
         pollCountWithoutHeartbeat = heartbeatReceived ? 0 : pollCountWithoutHeartbeat + 1;
         heartbeatReceived = false;
-        boolean hasBacklog = advanced
+        return advanced
                 && (receivedBytes > bytesAtLastFrame || pollCountWithoutHeartbeat > maxPollCountWithoutHeartbeat);
-        backlogPollCount = hasBacklog ? backlogPollCount + 1 : (advanced ? 0 : backlogPollCount);
-        return hasBacklog;
-    }
-
-    /** Returns whether the last two polls with new bytes found a backlog. One alone also happens on a fast link. */
-    boolean hasPersistentBacklog() {
-        return backlogPollCount >= 2;
     }
 }

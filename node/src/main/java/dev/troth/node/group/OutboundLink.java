@@ -35,7 +35,6 @@ final class OutboundLink {
     private final Connector connector;
     private final Supplier<ByteString> heartbeat;
     private final Consumer<LinkHeartbeat> heartbeatReceiver;
-    private final Runnable delayListener;
     private final RoundTripMeter meter;
 
     private String address;
@@ -52,9 +51,7 @@ final class OutboundLink {
             Connector connector,
             Supplier<ByteString> heartbeat,
             Consumer<LinkHeartbeat> heartbeatReceiver,
-            Runnable delayListener,
             LongSupplier nanoClock) {
-        this.delayListener = delayListener;
         this.meter = new RoundTripMeter(nanoClock);
         this.executor = executor;
         this.address = address;
@@ -185,8 +182,8 @@ final class OutboundLink {
                 if (reply == null) {
                     return;
                 }
-                if (!reply.getReceiving() && meter.recordReply()) {
-                    delayListener.run();
+                if (!reply.getReceiving()) {
+                    meter.recordReply();
                 }
                 heartbeatReceiver.accept(reply);
             });

@@ -32,19 +32,16 @@ final class RoundTripMeter {
         sendTimesNanos.add(nanoClock.getAsLong());
     }
 
-    /** Returns whether the round trip has suddenly risen, as it does after a retransmission timeout. */
-    boolean recordReply() {
+    void recordReply() {
         Long sendNanos = sendTimesNanos.poll();
         if (sendNanos == null) {
-            return false;
+            return;
         }
-        Duration previous = samples.peekLast();
         samples.add(Duration.ofNanos(Math.clamp(nanoClock.getAsLong() - sendNanos, 0, MAX_ROUND_TRIP.toNanos())));
         if (samples.size() > SAMPLE_COUNT) {
             samples.remove();
         }
         roundTrip = Collections.min(samples);
-        return previous != null && samples.getLast().minus(previous).compareTo(LossMeasurement.MIN_DELAY_INCREASE) >= 0;
     }
 
     /** Call it when the connection closes. */

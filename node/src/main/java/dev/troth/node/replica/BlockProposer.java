@@ -139,7 +139,7 @@ final class BlockProposer {
         this.activator = activator;
         this.timer = timer;
         this.heap = new HeapBudget(environment.getMaxHeapBytes());
-        this.downlink = new DownlinkMonitor(environment.getMonotonicNanos(), clock, peers);
+        this.downlink = new DownlinkMonitor(environment.getMonotonicNanos());
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
         this.sealed = new Sealed(
                 loadedState.getLoadedHeight(),
@@ -263,7 +263,8 @@ final class BlockProposer {
         // After a suspension, a correct wall clock differs from the estimate until that is confirmed again.
         boolean outlier = clockMillis.isPresent() && clock.isOutlier();
         boolean unconfirmed = clock.getUnconfirmedDuration().compareTo(TIME_CONFIRMATION_TIMEOUT) >= 0;
-        boolean saturated = clockMillis.isPresent() && downlink.pollSaturation(nowNanos);
+        boolean saturated = clockMillis.isPresent()
+                && downlink.pollSaturation(nowNanos, clock.getRoundTrip(), peers.hasCongestedStream());
         if ((!caughtUp || outlier || unconfirmed || saturated || clock.isDisputed())
                 && nowNanos - current.nextHandoverNanos >= 0) {
             current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();

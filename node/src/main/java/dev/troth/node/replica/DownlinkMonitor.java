@@ -1,15 +1,9 @@
 package dev.troth.node.replica;
 
-import dev.troth.node.clock.GroupClock;
-import dev.troth.node.group.BandwidthProbe;
-import dev.troth.node.peer.PeerStreams;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.BinaryOperator;
 
 /**
  * Detects that the leader's own link is the bottleneck of a stream. A bottleneck further away, which would limit any leader,
@@ -27,42 +21,29 @@ final class DownlinkMonitor {
     /** Saturation that outlasts a change of leader is in all links, and each further change repeats a transfer. */
     private static final Duration SUCCESSOR_BACKOFF = Duration.ofMinutes(1);
 
-    private final GroupClock clock;
-    private final PeerStreams peers;
-    private final BandwidthProbe bandwidth;
-    /** The latest first. Each has the round trips by replica ID. */
-    private final Deque<Map<String, Duration>> roundTrips = new ArrayDeque<>();
-
-    private boolean queueing;
+    private final Deque<Duration> roundTrips = new ArrayDeque<>();
     private long nextSampleNanos;
     private long backoffEndNanos;
     private boolean following;
     private boolean saturated;
 
-    DownlinkMonitor(long nowNanos, GroupClock clock, PeerStreams peers) {
-        this.clock = clock;
-        this.peers = peers;
-        this.bandwidth = clock.getLinks().getBandwidthProbe();
+    DownlinkMonitor(long nowNanos) {
         nextSampleNanos = nowNanos;
         backoffEndNanos = nowNanos;
     }
 
-    /** Returns whether the leader should hand over. */
-    boolean pollSaturation(long nowNanos) {
+    /** Returns whether the leader should hand over. {@code roundTrip} is the latest one to a majority of the group. */
+    boolean pollSaturation(long nowNanos, Duration roundTrip, boolean hasCongestedStream) {
         if (nowNanos - nextSampleNanos >= 0) {
             nextSampleNanos = nowNanos + SAMPLE_INTERVAL.toNanos();
-            roundTrips.addFirst(clock.getRoundTrips());
+            roundTrips.addFirst(roundTrip);
             if (roundTrips.size() > BASELINE_SAMPLE_COUNT) {
                 roundTrips.removeLast();
             }
-            queueing = nowNanos - backoffEndNanos >= 0
-                    && peers.hasCongestedStream()
+            saturated = nowNanos - backoffEndNanos >= 0
+                    && hasCongestedStream
                     && countDelayedSamples() > RECENT_SAMPLE_COUNT / 2;
-            if (queueing) {
-                bandwidth.requestMeasurement(peers.getReceivedBytesPerSecond());
-            }
         }
-        saturated = queueing && bandwidth.hasFasterMajority();
         return saturated;
     }
 
@@ -73,7 +54,6 @@ final class DownlinkMonitor {
             extendBackoff(nowNanos, SUCCESSOR_BACKOFF);
         }
         following = hasOtherLeader;
-        queueing = false;
         saturated = false;
         roundTrips.clear();
     }
@@ -83,22 +63,10 @@ final class DownlinkMonitor {
     }
 
     private long countDelayedSamples() {
-        Map<String, Duration> baselines = new HashMap<>();
-        for (Map<String, Duration> sample : roundTrips) {
-            sample.forEach(
-                    (id, roundTrip) -> baselines.merge(id, roundTrip, BinaryOperator.minBy(Duration::compareTo)));
-        }
+        Duration threshold = Collections.min(roundTrips).multipliedBy(2).plus(MIN_QUEUEING_DELAY);
         return roundTrips.stream()
                 .limit(RECENT_SAMPLE_COUNT)
-                .filter(sample -> !sample.isEmpty() && isDelayed(sample, baselines))
+                .filter(roundTrip -> roundTrip.compareTo(threshold) > 0)
                 .count();
-    }
-
-    /** A queue on this replica's link adds to every round trip. A fault of another replica changes only its own. */
-    private static boolean isDelayed(Map<String, Duration> sample, Map<String, Duration> baselines) {
-        Duration minDelay = Collections.min(baselines.values()).plus(MIN_QUEUEING_DELAY);
-        return sample.entrySet().stream()
-                .map(entry -> entry.getValue().minus(baselines.getOrDefault(entry.getKey(), Duration.ZERO)))
-                .allMatch(delay -> delay.compareTo(minDelay) > 0);
     }
 }

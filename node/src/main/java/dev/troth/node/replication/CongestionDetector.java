@@ -1,10 +1,9 @@
 package dev.troth.node.replication;
 
-import dev.troth.node.group.BandwidthProbe;
 import java.util.Collection;
 
 /**
- * Detects a leader whose links delay every commit, while the other voters could form a faster majority without it. Durations are
+ * Detects a leader whose links delay every commit, while the other voters could form a majority without it. Durations are
  * counted in the log's ticks of 100 ms, so a pause of this process is no congestion.
  */
 final class CongestionDetector {
@@ -17,13 +16,11 @@ final class CongestionDetector {
     private static final int SUCCESSOR_BACKOFF_TICK_COUNT = 600;
 
     private final PeerHealth peers;
-    private final BandwidthProbe bandwidth;
     private int congestedTickCount;
     private int remainingBackoffTickCount;
 
-    CongestionDetector(PeerHealth peers, BandwidthProbe bandwidth) {
+    CongestionDetector(PeerHealth peers) {
         this.peers = peers;
-        this.bandwidth = bandwidth;
     }
 
     /** Call it on every tick while this replica follows another. */
@@ -37,9 +34,7 @@ final class CongestionDetector {
                 leading && !peers.hasResponsiveMajority(otherVoterIds) && peers.hasLiveMajorityOfOthers(otherVoterIds);
         congestedTickCount = congested ? congestedTickCount + 1 : 0;
         remainingBackoffTickCount = Math.max(0, remainingBackoffTickCount - 1);
-        if (congestedTickCount < MIN_CONGESTED_TICK_COUNT
-                || remainingBackoffTickCount > 0
-                || !bandwidth.hasFasterMajority()) {
+        if (congestedTickCount < MIN_CONGESTED_TICK_COUNT || remainingBackoffTickCount > 0) {
             return false;
         }
         remainingBackoffTickCount = BACKOFF_TICK_COUNT;

@@ -61,7 +61,7 @@ final class RaftParticipant {
         this.initialKeySet = initialKeySet;
         revoker = new Revoker(mesh, local.blocks());
         peers = new PeerHealth(environment);
-        congestion = new CongestionDetector(peers, mesh.getBandwidthProbe());
+        congestion = new CongestionDetector(peers);
         messenger = new RaftMessenger(mesh, local, recovery, gate, peers, this::getNode);
         stateMachine = new BlockStateMachine(local, () -> getNode().state(), mesh::setKeySet);
         timers = new RaftTimers(environment, executor, local.store()::getMinSyncMicros, this::getVoterRoundTrip);
@@ -215,9 +215,6 @@ final class RaftParticipant {
             leadership.reconcileVoters(keySet, local.blocks());
         }
         leadership.proposeKeySet(mesh.getKeySet(), keySet);
-        if (mesh.getLossProbe().pollLoss(environment.getMonotonicNanos())) {
-            leadership.resign(keySet, "its links lose packets, and those between the other members do not");
-        }
         leadership.resignIfLagging(keySet, local.blocks().getExecutionStatus().certifiedHeight());
         leadership.resignIfUnfit(
                 keySet,
