@@ -12,3 +12,5 @@ that it required had been issued.
 **Cost.** Each evaluation solves the round once more for each owner of an effect that is still deferred.
 
 **Test.** `WindowEndTest.activatesAnEffectWithoutAnAnswerOfItsOwner`, which failed without the fix.
+
+`PromiseCheckTest` then failed, because `check_deferred_effects` still required a fresh owner. For version 3 it now applies the rule that it applies at the decision.

@@ -13,6 +13,7 @@ from views import CLOCK_TOLERANCE_SECONDS, parse_millis
 MIN_BOUND_MILLIS = 100
 MAX_FIRST_BOUND_MILLIS = 1000
 ANSWER_LIFETIME_VERSION = 3
+INDEPENDENT_ACTIVATION_VERSION = 3
 MIN_LIFETIME_MILLIS = 2000
 
 
@@ -120,6 +121,12 @@ class HomeKnowledge:
 
         return {key for key in self.undeclined if not is_supported(key)}
 
+    def find_activatable_ids(self, now_millis: int) -> set[str]:
+        """From rules version 3, an activation needs the same support as an effect that the decision issues."""
+        if self.outcome.get("rules_version", 1) < INDEPENDENT_ACTIVATION_VERSION:
+            return set(self.solve_confirmed(now_millis))
+        return self.undeclined.keys() - self.find_deferred_ids(now_millis)
+
 
 def iterate_steps(history: History, round_id: str) -> Iterator[tuple[dict, HomeKnowledge]]:
     """Yields each event of a finalized round, and what the home knew just before it."""
@@ -149,7 +156,7 @@ def find_deferral_errors(history: History, round_id: str) -> Iterator[str]:
             if deferred_ids != (expected_ids := knowledge.find_deferred_ids(event["time_millis"])):
                 yield f"{round_id} deferred {sorted(deferred_ids)}, expected {sorted(expected_ids)}"
         for pledge_id in knowledge.get_ids(event, "activated"):
-            if pledge_id not in knowledge.solve_confirmed(event["time_millis"]):
+            if pledge_id not in knowledge.find_activatable_ids(event["time_millis"]):
                 yield f"{pledge_id} was activated at time_millis={event['time_millis']}, without confirmation"
 
 
