@@ -40,3 +40,17 @@ The same commands and machine, with 419c7d8. Each block now waits for [a majorit
 In each pair the steady median rose by 2 to 3.4 ms, and steady CPU by 5 to 9%. The stampede's p99 rose by 4 to 12 ms, and 2 to 4 more of its
 pledges missed the deadline. That fits one more round trip for each block, but I did not time that fix alone. These replicas share a machine,
 so a group that spans sites pays more.
+
+## With a second sync for each commit, and a failover
+
+The same method, with 32a9aaa. In place of the stampede, each run killed one leader with `bench failover --fault kill --rate 1000 --seconds 12 --no-replay`.
+
+| | 0.2.0 | 32a9aaa |
+| --- | --- | --- |
+| Steady: acknowledgement p50, ms | 21.6, 17.4, 13.8 | 29.3, 22.5, 22.5 |
+| Steady: acknowledgement p99, ms | 71.1, 40.8, 38.2 | 80.0, 51.5, 60.2 |
+| Steady: deadline to effect p99, ms | 67.4, 40.5, 31.9 | 66.1, 50.5, 71.2 |
+| Steady: CPU s per 1,000 pledges | 18.7, 18.3, 16.5 | 19.0, 18.8, 18.6 |
+| Failover: service resumes, ms | 100, 93, 85 | 111, 92, 110 |
+
+In each pair the steady median rose by 5 to 9 ms, and CPU by 2 to 12%. The host was contended during the first run of 0.2.0. The history checker passed every run.

@@ -47,3 +47,11 @@ prevented, this one stops the service and the other gives wrong answers.
 Tests: `FaultyPeerTest.haltsASecondHistoryThatRetiredEverySignerOfTheFirst`, `RetiredKeysTest.peerCannotRetractItsConfirmationAfterTheWholeGroupRestarts`,
 `doesNotHaltWhileAPeerOfAnOlderReleaseFollowsTheStream`, which failed without its fix, `haltsASecondHistoryForAPeerOfAnOlderRelease`,
 and for the cost `RetiredKeysTest.haltsForAForgeryOfAPeerThatNeverConfirmedTheRotation`.
+
+## Not every rollback is detected (open)
+
+A model that tested the link fixes refuted the claim above. It restored all replicas from snapshots, cut them off, rotated all three keys, and sent at least as many
+messages as a peer on 0.2.0 held. In both runs there was no halt or evidence within 90 s of reconnecting, and the round was `ABORTED` at its home and `FINALIZED`
+at the peer. With fewer messages, two replicas halted in 11 s.
+
+The peer rejects the slice for its key epoch, and 0.2.0 sends no dispute for an invalid slice. A peer of this release was not tried. There is no fix or test yet.
