@@ -54,4 +54,7 @@ A model that tested the link fixes refuted the claim above. It restored all repl
 messages as a peer on 0.2.0 held. In both runs there was no halt or evidence within 90 s of reconnecting, and the round was `ABORTED` at its home and `FINALIZED`
 at the peer. With fewer messages, two replicas halted in 11 s.
 
-The peer rejects the slice for its key epoch, and 0.2.0 sends no dispute for an invalid slice. A peer of this release was not tried. There is no fix or test yet.
+The peer rejects the slice for its key epoch, and 0.2.0 sends no dispute for an invalid slice. A peer of this release does, and the second history halts.
+`RetiredKeysTest.haltsALongerSecondHistoryOnlyIfThePeerDisputesItsSlices` shows both in the simulation.
+
+No fix was built. A cursor that stays behind proves no rollback, so the sender would have to get a certificate from the old peer by another route.

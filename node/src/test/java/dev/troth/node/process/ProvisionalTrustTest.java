@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -77,6 +78,15 @@ class ProvisionalTrustTest {
         assertThat(canConnect(second, ahead)).isTrue();
         assertThat(canConnect(formerKeyHolder, ahead)).isFalse();
         assertThat(canConnect(peer, ahead)).isFalse();
+    }
+
+    /** Expected failure: if the starting replica's clock is correct, both keys have expired. */
+    @Test
+    @Tag("known-issue")
+    void trustsTheHolderOfAMajoritysExpiredKeysAtItsAddresses() {
+        assertThat(canConnect(ahead, first)).isFalse();
+
+        assertThat(canConnect(ahead, formerKeyHolder)).isTrue();
     }
 
     @Test

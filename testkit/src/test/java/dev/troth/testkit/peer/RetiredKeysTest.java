@@ -135,6 +135,28 @@ class RetiredKeysTest {
         assertThat(follower.haltCauses).singleElement().asString().contains("has not accepted the end");
     }
 
+    /** Expected failure without disputes, which release 0.2.0 does not send for a slice of an unknown key epoch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("known-issue")
+    void haltsALongerSecondHistoryOnlyIfThePeerDisputesItsSlices(boolean sendsDisputes) {
+        sender.sendBatch(receiver, 5, 16, true);
+        federation.awaitDeliveryMillis(sender, receiver);
+        sender.listMachines().forEach(SimulatedMachine::crash);
+        federation.network.setFrameInterceptor((_, _, frame) ->
+                !sendsDisputes && ScriptedFederation.parseRequest(frame).hasDisputedCertificate()
+                        ? List.of()
+                        : List.of(frame));
+        sender.start(federation.definition);
+        sender.rotateKeys();
+
+        sender.sendBatch(receiver, 20, 16, true);
+        federation.runForMillis(60_000);
+
+        assertThat(sender.replicas.stream().anyMatch(replica -> !replica.haltCauses.isEmpty()))
+                .isEqualTo(sendsDisputes);
+    }
+
     private void repeatDisputeForTenSeconds() {
         Connection connection = connectToFollower();
         for (int index = 0; index < 10; index++) {
