@@ -14,3 +14,15 @@ condition that becomes false after the request still leaves that request queued 
 the pledge may be asked only at the deadline.
 
 **Test.** `EarlyRequestTest.pledgeWithAFalseConditionDoesNotQueueAheadOfItsSibling`. Both cases failed without the fix.
+
+## Undone (open)
+
+Another model that tested the core showed on real processes that the cost was a wrong outcome, with no fault. A pledge whose condition became true in the
+last round trip was asked after its sibling, or after a later round. That one took the capacity, and the round aborted with `TARGET_NOT_MET`.
+
+Withholding the siblings' early requests too would keep their order. It was not built, because a later round would still lock the capacity and finalize before
+the recall arrives. A fix needs a message that cancels a request.
+
+The original fault needs another round that keeps its lock, as when its home is down, so it is the lesser one. The home asks for every pledge again.
+Both cases of `EarlyRequestTest.commitsAPledgeWhoseConditionBecomesTrueInTheLastRoundTrip` failed before that.
+`queuesAPledgeWithAFalseConditionAheadOfItsSibling` shows the open fault.

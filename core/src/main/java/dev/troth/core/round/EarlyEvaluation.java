@@ -2,8 +2,6 @@ package dev.troth.core.round;
 
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.rules.Feature;
-import dev.troth.core.rules.Rules;
-import dev.troth.proto.ClosingRow;
 import dev.troth.proto.EarlyRequest;
 import dev.troth.proto.RoundEvent;
 import java.util.BitSet;
@@ -20,8 +18,7 @@ final class EarlyEvaluation {
     private EarlyEvaluation() {}
 
     /** Returns the next event, or null if the round must wait for a message or a timer. */
-    static @Nullable RoundEvent decideNextEvent(
-            RoundActor round, Rules blockRules, long nowMillis, ToIntFunction<String> leads) {
+    static @Nullable RoundEvent decideNextEvent(RoundActor round, long nowMillis, ToIntFunction<String> leads) {
         VoteTable votes = round.findVotes();
         if (votes != null && !votes.getRecalled().isEmpty()) {
             return RoundEvaluation.releaseLocks(votes.getRecalled(), /* requeue= */ true);
@@ -44,18 +41,13 @@ final class EarlyEvaluation {
         BitSet shared = votes == null
                 ? pledges.getShared()
                 : PledgeSets.subtract(pledges.getShared(), PledgeSets.unite(votes.getOutstanding(), votes.getReady()));
-        BitSet requested = new BitSet();
         for (int index = shared.nextSetBit(0); index >= 0 && !asked.isEmpty(); index = shared.nextSetBit(index + 1)) {
             if (asked.get(pledges.getOwnerIndex(index))
                     && pledges.isActive(index)
                     && (votes == null || votes.isIdle(index))) {
-                requested.set(index);
+                request.addNumbers(index + 1);
             }
         }
-        if (blockRules.has(Feature.PROVISIONAL_EARLY_LOCKS)) {
-            requested.andNot(findUnmetBeforeSibling(round, requested));
-        }
-        PledgeSets.forEachNumber(requested, request::addNumbers);
         return request.getOrganizationIdsCount() + request.getNumbersCount() == 0
                 ? null
                 : RoundEvent.newBuilder().setAskedEarly(request).build();
@@ -93,27 +85,6 @@ final class EarlyEvaluation {
             return Math.max(nowMillis, getRequestMillis(round, owner, leads));
         }
         return round.getPledges().isShared(index) ? nowMillis : TimerQueue.NEVER;
-    }
-
-    /**
-     * Returns the {@code candidates} with a false condition that precede a shared pledge of their resource. A request
-     * cannot be cancelled, so theirs would block that pledge in the resource's queue.
-     */
-    private static BitSet findUnmetBeforeSibling(RoundActor round, BitSet candidates) {
-        AcceptedPledges pledges = round.getPledges();
-        BitSet conditional = new BitSet();
-        candidates.stream().filter(pledges::isConditional).forEach(conditional::set);
-        if (conditional.isEmpty()) {
-            return conditional;
-        }
-        BitSet active = PledgeSets.select(pledges.size(), pledges::isActive);
-        BitSet preceding = new VoteRetries(pledges, new VoteTable(pledges, ClosingRow.getDefaultInstance()))
-                .selectBeforeSibling(conditional, active);
-        if (!preceding.isEmpty()) {
-            preceding.andNot(Closing.compileSolver(round.getTerms(), round.getRules(), pledges)
-                    .solve(active));
-        }
-        return preceding;
     }
 
     /** A round that misses its target aborts at the deadline without asking anyone, so it takes no lock. */

@@ -73,17 +73,6 @@ final class VoteRetries {
         return remaining;
     }
 
-    /** Returns the {@code indexes} that precede a shared pledge of their resource. {@code active} must contain them. */
-    BitSet selectBeforeSibling(BitSet indexes, BitSet active) {
-        Map<String, Integer> lastIndexByResource = new HashMap<>();
-        selectSiblings(active, indexes).stream().forEach(index -> lastIndexByResource.put(getResourceId(index), index));
-        BitSet preceding = new BitSet();
-        indexes.stream()
-                .filter(index -> index < lastIndexByResource.getOrDefault(getResourceId(index), index))
-                .forEach(preceding::set);
-        return preceding;
-    }
-
     /** Returns the shared {@code candidates} that have the resource of one of {@code indexes}. */
     BitSet selectSiblings(BitSet candidates, BitSet indexes) {
         BitSet owners = pledges.findOwners(indexes);
