@@ -1,5 +1,6 @@
 package dev.troth.audit;
 
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.EffectState.EFFECT_STATE_ISSUED;
 import static dev.troth.proto.EffectState.EFFECT_STATE_NOT_ISSUED;
 import static dev.troth.proto.EffectState.EFFECT_STATE_UNKNOWN;
@@ -160,6 +161,42 @@ class ExplanationAccuracyTest {
 
         assertThat(explainRound(history, "a:peak").getPledges(0).getReason())
                 .isEqualTo("it no longer fit within its resource's limits");
+    }
+
+    @Test
+    void appliesTheDeclineOfAReplacedPledgeToItsReplacement() throws Exception {
+        ScriptedHistory history = new ScriptedHistory(Rules.NEWEST, _ -> {}) {};
+        history.organizations.forEach(organization -> organization.start(history.getFederation(), history.timeMillis));
+        history.execute(history.b, ScriptedHistory.createResource("plant"));
+        Command.Builder round = ScriptedHistory.createRound("a:peak", 10, 10_000);
+        round.getOpenRoundBuilder().getTermsBuilder().setConfirmFirmPledges(false);
+        history.execute(history.a, round);
+        history.deliverMessages();
+        var terms = ScriptedHistory.createTerms("b:plant", 10);
+        history.execute(history.b, ScriptedHistory.createPledge("a:peak", "p", terms));
+        history.deliverMessages();
+        history.execute(history.b, ScriptedHistory.createPledge("a:peak", "q", terms.setReplaces("b:p")));
+        deliverToHome(history);
+        history.isolated.add(history.b);
+        history.skipTo(10_200);
+        Command.Builder decline = Command.newBuilder();
+        decline.getRespondToEffectBuilder().setEffectId("b:q").setResponse(EFFECT_RESPONSE_DECLINED);
+        history.execute(history.b, decline);
+        deliverToHome(history);
+
+        assertThat(explainRound(history, "a:peak").getPledges(1))
+                .extracting(PledgeExplanation::getEffectState, PledgeExplanation::getEffectResponse)
+                .containsExactly(EFFECT_STATE_NOT_ISSUED, EFFECT_RESPONSE_DECLINED);
+        history.isolated.clear();
+        history.deliverMessages();
+        assertThat(listPledgeIds(listEvents(history), EscrowEvent::hasEffectIssued))
+                .isEmpty();
+    }
+
+    private static void deliverToHome(ScriptedHistory history) throws VerificationException {
+        var receivedCount = history.a.getChainState().getInboxState().getReceivedCount("b");
+        assertThat(history.a.receiveSlices(history.b.buildSlices("a", receivedCount), history.timeMillis))
+                .isTrue();
     }
 
     private static List<Event> listEvents(ScriptedHistory history) {

@@ -11,6 +11,7 @@ import dev.troth.core.rules.Rules;
 import dev.troth.proto.Applied;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.EffectReport;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EffectState;
 import dev.troth.proto.PledgeExplanation;
 import dev.troth.proto.RoundEvent;
@@ -55,10 +56,14 @@ final class EffectEvidence {
     /** The effects that their owner may have withheld for a cause that the home learns only afterward. */
     private final BitSet possiblyWithheld = new BitSet();
 
+    /** By the id of the replaced pledge. */
+    private final Map<String, Integer> replacementNumbers = new HashMap<>();
+
     private final Set<String> refusedChangePledgeIds = new HashSet<>();
     private final Set<String> decliningOrganizationIds = new HashSet<>();
     private Rules roundRules = Rules.VERSION_1;
     private long windowEndMillis;
+    private int acceptedCount;
     private boolean settled;
 
     EffectEvidence(IntFunction<PledgeExplanation.Builder> getPledge) {
@@ -76,7 +81,12 @@ final class EffectEvidence {
             case OFFER_ANSWERED -> {
                 String replacedId =
                         event.getOfferAnswered().getOffer().getTerms().getReplaces();
-                if (event.getOfferAnswered().hasRefusal() && !replacedId.isEmpty()) {
+                if (!event.getOfferAnswered().hasRefusal()) {
+                    acceptedCount++;
+                    if (!replacedId.isEmpty()) {
+                        replacementNumbers.put(replacedId, acceptedCount);
+                    }
+                } else if (!replacedId.isEmpty()) {
                     recordRefusedChange(replacedId, ownerHeader.getOrganizationId());
                 }
             }
@@ -173,8 +183,18 @@ final class EffectEvidence {
     }
 
     private void recordReport(EffectReport report, String ownerId) {
-        int number = report.getNumber();
-        switch (report.getResponse()) {
+        recordResponse(report.getNumber(), report.getResponse(), ownerId);
+        // The owner has declined the replacement too, but reports that only once it has the replacement's number.
+        Integer replacementNumber =
+                replacementNumbers.get(getPledge.apply(report.getNumber()).getId());
+        if (replacementNumber != null && !settled) {
+            recordResponse(replacementNumber, report.getResponse(), ownerId);
+        }
+    }
+
+    private void recordResponse(int number, EffectResponse response, String ownerId) {
+        getPledge.apply(number).setEffectResponse(response);
+        switch (response) {
             case EFFECT_RESPONSE_ACKNOWLEDGED -> {
                 findings.put(number, Finding.ISSUED);
                 possiblyWithheld.clear(number);

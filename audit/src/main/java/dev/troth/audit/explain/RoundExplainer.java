@@ -92,9 +92,6 @@ public final class RoundExplainer {
                 Stream.concat(applied.getCommittedList().stream(), applied.getReleasedList().stream())
                         .forEach(number -> getPledge(number).setAppliedAtMillis(applied.getTimeMillis()));
             }
-            case EFFECT_REPORTED ->
-                getPledge(event.getEffectReported().getNumber())
-                        .setEffectResponse(event.getEffectReported().getResponse());
             case NOTICE_SENT -> explanation.setRemainingKw(event.getNoticeSent().getRemainingKw());
             default -> {}
         }
