@@ -4,6 +4,7 @@ import static dev.troth.cli.common.Quantities.formatPower;
 import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.common.ClientCommand;
+import dev.troth.cli.common.EmptyValues;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Text;
 import dev.troth.cli.common.TimeOptions;
@@ -30,10 +31,18 @@ public final class UpdatesCommand extends ClientCommand {
         OUTCOME
     }
 
-    @Option(names = "--home", paramLabel = "ORGANIZATION", description = "Only this home's rounds.")
+    @Option(
+            names = "--home",
+            paramLabel = "ORGANIZATION",
+            converter = EmptyValues.NonEmptyNameConverter.class,
+            description = "Only this home's rounds.")
     String homeId = "";
 
-    @Option(names = "--product", paramLabel = "PRODUCT", description = "Only rounds for this product.")
+    @Option(
+            names = "--product",
+            paramLabel = "PRODUCT",
+            converter = EmptyValues.NonEmptyNameConverter.class,
+            description = "Only rounds for this product.")
     String product = "";
 
     @Option(

@@ -20,6 +20,8 @@ class EmptyValuesTest {
                 "resource put org-01:battery --product=|'--product': expected a name",
                 "resource put org-01:battery --agent ,,|--agent=',,' has no items",
                 "token create org-01:agent --role agent --subject=|'--subject': expected a name",
+                "updates --home=|'--home': expected a name",
+                "updates --product=|'--product': expected a name",
                 "cluster stop --dir missing --only ,|--only=',' has no items"
             })
     void refusesAValueThatWouldSelectTheDefault(String command, String expectedMessage) {
