@@ -42,3 +42,7 @@ each condition. The cost: `c,40,500`, typed into such a file without its last ce
 A model that tested the clients found that an unquoted `1,200.5`, `40,000 kW` or `1,50,000` was still imported as its first group. The check asked whether the
 joined cells are a valid capacity, and these are not. It now also refuses what has the form of a grouped number, or ends with a unit of power. The cost: `a,40,12,500`
 needs quotes unless the file shows that it has no thousands separators. Four cases of `refusesAnUnquotedNumberInARowThatOmitsItsLastCell` fail without the fix.
+
+A model that tested the operator's tools found that `40,000 kWp`, `40,000kVA`, `40,000*` and `40,000 (est.)` were still read as 40 kW. It also found that `a,1,200,000,org-01`
+was skipped as a row of organization `200`. The check now covers those units and notes, and a row that would be skipped although a later cell names this organization.
+Such rows need quotes. Five more cases of that test fail without the fix.

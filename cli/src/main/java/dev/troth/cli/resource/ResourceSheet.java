@@ -32,9 +32,10 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
     private static final int MW_TO_KW_DIGITS = 3;
     private static final Pattern SUM_NAME =
             Pattern.compile("(sub|sous|grand)?total[se]?|totaal|sum|(zwischen|gesamt)?summe|gesamt(ergebnis)?");
-    /** Also matches what is no valid capacity: a fraction of a kW, groups of two digits, and a number with a unit. */
-    private static final Pattern SPLIT_CAPACITY = Pattern.compile(
-            "(?i)\\+?(([1-9][0-9]{0,2}|[1-9][0-9]?(,[0-9]{2})+),[0-9]{3}(\\.[0-9]+)?( ?[km]?w)?|[0-9]+,[0-9]+ ?[km]?w)(,|$)");
+    /** Also matches what is no valid capacity: a fraction of a kW, groups of two digits, and a number with a unit or a note. */
+    private static final Pattern SPLIT_CAPACITY =
+            Pattern.compile("(?i)\\+?(([1-9][0-9]{0,2}|[1-9][0-9]?(,[0-9]{2})+),[0-9]{3}(\\.[0-9]+)?"
+                    + "( ?([km](w|va)[a-z]*|w))?( ?[*(][^,]*)?|[0-9]+,[0-9]+ ?[km]?w)(,|$)");
 
     private static final Pattern POWER_TITLE = Pattern.compile("\\D*([kmg]w|watt)\\D*");
     private static final String SECOND_HEADER_ERROR =
@@ -199,8 +200,10 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             List<String> joined = new ArrayList<>(cells);
             String number = cells.get(index) + "," + joined.remove(index + 1);
             joined.set(index, number);
+            boolean mayHaveShiftedOwner = !mayBeOwnResource(header, cells)
+                    && cells.subList(index, cells.size()).contains(organizationId);
             boolean mayBeSplitCapacity = index == header.getCapacityIndex()
-                    && mayBeOwnResource(header, joined)
+                    && (mayBeOwnResource(header, joined) || mayHaveShiftedOwner)
                     && SPLIT_CAPACITY
                             .matcher(String.join(",", cells.subList(index, cells.size())))
                             .lookingAt();
