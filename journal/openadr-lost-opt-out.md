@@ -57,3 +57,13 @@ discarded, and the log kept `ACKNOWLEDGED`. The adapter compared each effect's e
 It now uses the time of arrival: the organization's last reported time, plus what the monotonic clock has counted since. Only the effects
 that had not ended then are stored, so a delivered one is not declined. The cost: a process that never reached the organization knows no time, so its successor
 declines all of the event's effects. `VenSessionTest.logsAStoredOptOutForTheEffectsThatHadNotEndedOnArrival` fails without the fix.
+
+## A number that the state file lacks
+
+A model found this by reading the code. After a lost or old state file, only the log shows which effects a number denotes. During an
+outage such an `optOut` matched no event, and was not stored.
+
+`UnmatchedOptOuts` now stores its id, number and time of arrival. The next read of the log matches it by the rule for any other answer,
+also against ended events. It keeps at most 1,000 for each VEN. A number that can denote several contents is still discarded.
+`VenSessionTest.logsAnOptOutToAnUnstoredNumberAfterAnOutage` and `appliesAnUnmatchedOptOutOnlyToTheEffectsThatHadNotEndedOnArrival` fail
+without the fix. The cost is one more field in the state file.

@@ -17,7 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class DistributionFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributionFile.class);
     private static final Contents EMPTY =
-            new Contents(List.of(), Position.START, SignalFormat.UNKNOWN, List.of(), Set.of(), Set.of());
+            new Contents(List.of(), Position.START, SignalFormat.UNKNOWN, List.of(), Map.of(), Set.of(), Set.of());
 
     /** {@code position} is the {@link EffectSnapshot#getPosition} that {@code events} reflect. */
     record Contents(
@@ -38,10 +40,12 @@ final class DistributionFile {
             Position position,
             SignalFormat format,
             List<Event> pendingOptOuts,
+            Map<Opt, Instant> unmatchedOptOuts,
             Set<String> unsentEffectIds,
             Set<String> restoredIds) {
         Contents withFormat(SignalFormat otherFormat) {
-            return new Contents(events, position, otherFormat, pendingOptOuts, unsentEffectIds, restoredIds);
+            return new Contents(
+                    events, position, otherFormat, pendingOptOuts, unmatchedOptOuts, unsentEffectIds, restoredIds);
         }
     }
 
@@ -91,6 +95,7 @@ final class DistributionFile {
                                 stored.getSignalSettings(),
                                 Set.copyOf(stored.getCertificateHashesList())),
                         decodeEvents(stored.getPendingOptOutsList()),
+                        decodeOptOuts(stored.getUnmatchedOptOutsList()),
                         Set.copyOf(stored.getUnsentEffectIdsList()),
                         Set.copyOf(stored.getRestoredEventIdsList()));
             }
@@ -121,6 +126,11 @@ final class DistributionFile {
                 .addAllCertificateHashes(contents.format().certificateHashes());
         contents.events().forEach(event -> distribution.addEvents(encodeEvent(event)));
         contents.pendingOptOuts().forEach(event -> distribution.addPendingOptOuts(encodeEvent(event)));
+        contents.unmatchedOptOuts()
+                .forEach((optOut, arrivalTime) -> distribution.addUnmatchedOptOuts(VenDistribution.OptOut.newBuilder()
+                        .setEventId(optOut.eventId())
+                        .setModificationNumber(optOut.modificationNumber())
+                        .setArrivedAtMillis(arrivalTime.isAfter(Instant.EPOCH) ? arrivalTime.toEpochMilli() : 0)));
         String temporaryName = fileName + ".tmp";
         try {
             Disk disk = new LocalDisk(directory);
@@ -152,6 +162,14 @@ final class DistributionFile {
                     .setOutcomeHeaderHash(effect.outcomeHeaderHash()));
         }
         return encoded;
+    }
+
+    private static Map<Opt, Instant> decodeOptOuts(List<VenDistribution.OptOut> optOuts) {
+        Map<Opt, Instant> arrivalTimes = new LinkedHashMap<>();
+        optOuts.forEach(optOut -> arrivalTimes.put(
+                new Opt(optOut.getEventId(), optOut.getModificationNumber(), false),
+                Instant.ofEpochMilli(optOut.getArrivedAtMillis())));
+        return arrivalTimes;
     }
 
     private static List<Event> decodeEvents(List<VenDistribution.Event> events) {

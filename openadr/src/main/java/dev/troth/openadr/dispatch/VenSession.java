@@ -52,6 +52,8 @@ public final class VenSession {
     private final ModificationNumbers numbers = new ModificationNumbers();
     /** The events whose optOut has arrived and is not yet logged, each with the time of arrival. */
     private final SequencedMap<Event, Supplier<Instant>> pendingOptOuts = new LinkedHashMap<>();
+
+    private final UnmatchedOptOuts unmatchedOptOuts = new UnmatchedOptOuts();
     /** By id. The events that the file had when this session began. */
     private final Map<String, Event> initialEvents;
     /** By id. Excludes the cancellations that the VEN has answered. */
@@ -99,6 +101,8 @@ public final class VenSession {
         this.sentFormat = stored.format();
         this.initialEvents = indexById(stored.events());
         stored.pendingOptOuts().forEach(event -> pendingOptOuts.put(event, () -> Instant.MIN));
+        stored.unmatchedOptOuts()
+                .forEach((optOut, arrivalTime) -> unmatchedOptOuts.addOptOut(optOut, () -> arrivalTime));
         this.unsentEffectIds = stored.unsentEffectIds();
         this.mayHaveLegacyIds = sentFormat.equals(SignalFormat.UNKNOWN);
         restoredIds.addIds(stored.restoredIds());
@@ -150,7 +154,7 @@ public final class VenSession {
      * a withheld effect. Call it once a second.
      */
     public void completePendingWork() {
-        if (!hasDerivedPastEvents || findPendingOptOut() != null) {
+        if (!hasDerivedPastEvents || hasStoredOptOut()) {
             var _ = readCurrentEvents();
         }
         if (++idleCallCount >= MAX_IDLE_CALL_COUNT) {
@@ -203,6 +207,10 @@ public final class VenSession {
                 restoredIds.recordAnswer(sent.id());
             }
         });
+        opts.stream()
+                .filter(opt -> !opt.optIn() && !sentEvents.containsKey(opt) && !numbers.isCreated(opt.eventId()))
+                .filter(opt -> !hasDerivedPastEvents || lastDistribution.containsKey(opt.eventId()))
+                .forEach(opt -> unmatchedOptOuts.addOptOut(opt, log.captureTime()));
         storeState();
         return new ReceivedOpts(opts, sentEvents);
     }
@@ -215,12 +223,15 @@ public final class VenSession {
         Map<String, Event> currentEvents = readCurrentEvents();
         Reply firstRefusal = Reply.OK;
         for (Opt opt : received.opts()) {
-            Reply reply =
-                    recordOpt(opt, Optional.ofNullable(received.sentEvents().get(opt)), currentEvents);
+            Reply reply = recordOpt(opt, findAnsweredEvent(received, opt), currentEvents);
             firstRefusal = firstRefusal.isOk() ? reply : firstRefusal;
         }
         storeState();
         return firstRefusal;
+    }
+
+    private synchronized Optional<Event> findAnsweredEvent(ReceivedOpts received, Opt opt) {
+        return Optional.ofNullable(received.sentEvents().get(opt)).or(() -> unmatchedOptOuts.findMatchedEvent(opt));
     }
 
     private Reply recordOpt(Opt opt, Optional<Event> sent, Map<String, Event> currentEvents) {
@@ -229,7 +240,7 @@ public final class VenSession {
             return new Reply(
                     ResponseCode.INVALID_ID, "eventID=" + InputErrors.quote(opt.eventId()) + " is not current");
         }
-        if (sent.isEmpty() && event.modificationNumber() != opt.modificationNumber() && !isUnstoredRepeat(opt, event)) {
+        if (sent.isEmpty() && !denotesDerivedEvent(opt, event)) {
             scheduleResend();
             return new Reply(
                     ResponseCode.OUT_OF_SEQUENCE,
@@ -245,6 +256,10 @@ public final class VenSession {
                 event.withModificationNumber(opt.modificationNumber()).withoutEndedEffects(now), opt.optIn());
     }
 
+    private boolean denotesDerivedEvent(Opt opt, Event derived) {
+        return derived.modificationNumber() == opt.modificationNumber() || isUnstoredRepeat(opt, derived);
+    }
+
     private boolean exceedsSentNumber(Opt opt) {
         Event sent = lastDistribution.get(opt.eventId());
         return sent != null && opt.modificationNumber() > sent.modificationNumber();
@@ -255,7 +270,7 @@ public final class VenSession {
      * content of {@code current}. Under one id, an event only gains effects.
      */
     private synchronized boolean isUnstoredRepeat(Opt opt, Event current) {
-        return exceedsSentNumber(opt)
+        return (exceedsSentNumber(opt) || !current.getEnd().isAfter(now))
                 && !numbers.isCreated(current.id())
                 && !restoredIds.containsId(current.id())
                 && opt.modificationNumber()
@@ -362,7 +377,18 @@ public final class VenSession {
 
     /** Returns the events by id, ordered by start, with the numbers that derive from the log. */
     private Map<String, Event> readCurrentEvents() {
-        now = log.readTime();
+        while (true) {
+            now = log.readTime();
+            logPendingOptOuts();
+            EffectSnapshot snapshot = log.readSnapshot(now);
+            Map<String, Event> events = deriveEvents(snapshot);
+            if (!matchOptOuts(snapshot)) {
+                return events;
+            }
+        }
+    }
+
+    private void logPendingOptOuts() {
         for (var optOut = findPendingOptOut(); optOut != null; optOut = findPendingOptOut()) {
             Event event = optOut.getKey();
             Reply reply =
@@ -375,7 +401,25 @@ public final class VenSession {
             }
         }
         storeState();
-        EffectSnapshot snapshot = log.readSnapshot(now);
+    }
+
+    /** Returns whether an unmatched optOut has become a pending one. */
+    private synchronized boolean matchOptOuts(EffectSnapshot snapshot) {
+        if (unmatchedOptOuts.isEmpty()) {
+            return false;
+        }
+        Map<String, Event> events = indexById(EventSchedule.computeEvents(snapshot, now, Instant.MIN));
+        Map<Event, Supplier<Instant>> matches = unmatchedOptOuts.matchEvents(
+                opt -> Optional.ofNullable(events.get(opt.eventId()))
+                        .filter(event -> denotesDerivedEvent(opt, event))
+                        .map(event -> event.withModificationNumber(opt.modificationNumber())),
+                now);
+        matches.forEach(pendingOptOuts::putIfAbsent);
+        storeState();
+        return !matches.isEmpty();
+    }
+
+    private Map<String, Event> deriveEvents(EffectSnapshot snapshot) {
         snapshotTime = now;
         lastReadPosition = snapshot.getPosition(now);
         List<Event> pastEvents = needsReplay()
@@ -389,6 +433,10 @@ public final class VenSession {
     /** A replay omits withheld effects, so it is repeated once one that the VEN may have ends, or is declined or verified. */
     private boolean needsReplay() {
         return !hasDerivedPastEvents || !listAnsweredWithheldIds(Set.of()).containsAll(initiallyWithheldIds);
+    }
+
+    private synchronized boolean hasStoredOptOut() {
+        return !pendingOptOuts.isEmpty() || !unmatchedOptOuts.isEmpty();
     }
 
     private synchronized Map.@Nullable Entry<Event, Supplier<Instant>> findPendingOptOut() {
@@ -544,6 +592,7 @@ public final class VenSession {
                 position,
                 sentFormat,
                 List.copyOf(pendingOptOuts.keySet()),
+                unmatchedOptOuts.getArrivalTimes(),
                 unsentEffectIds,
                 restoredIds.listIds()));
     }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VenSessionTest {
@@ -870,6 +871,78 @@ class VenSessionTest {
         assertThat(session.distributeEvents().getLast())
                 .extracting(Event::id, Event::modificationNumber)
                 .containsExactly("a", NOW.getEpochSecond());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false,20", "false,true,20", "true,false,20", "true,true,20", "false,false,200", "true,true,200"})
+    void logsAnOptOutToAnUnstoredNumberAfterAnOutage(boolean isFileLost, boolean isRestarted, int recoveryMinute)
+            throws IOException {
+        long heldNumber = answerRepeatAndRestoreFile("a").modificationNumber();
+        if (isFileLost) {
+            Files.delete(stateDirectory.resolve("pump.json"));
+            session = createSession();
+        }
+        sendOptOutDuringOutage("a", heldNumber);
+        log.time = toInstant(recoveryMinute);
+
+        (isRestarted ? createSession() : session).completePendingWork();
+
+        assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_DECLINED));
+    }
+
+    @Test
+    void appliesAnUnmatchedOptOutOnlyToTheEffectsThatHadNotEndedOnArrival() throws IOException {
+        log.addEffect("b", 10, 90, 150);
+        applyDistribution(new HashMap<>());
+        Files.delete(stateDirectory.resolve("pump.json"));
+        session = createSession();
+        log.time = toInstant(130);
+        sendOptOutDuringOutage("a", 1);
+
+        createSession().completePendingWork();
+
+        assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_ACKNOWLEDGED, "b", EFFECT_RESPONSE_DECLINED));
+    }
+
+    @Test
+    void discardsAStoredOptOutThatDenotesNoEvent() {
+        session = createSession();
+        sendOptOutDuringOutage("a", 7);
+        sendOptOutDuringOutage("b", 0);
+        session.completePendingWork();
+        log.addEffect("b", 10, 200, 260);
+
+        createSession().completePendingWork();
+
+        assertThat(log.responses).isEmpty();
+    }
+
+    /** Expected failure: the VEN has event a, whose answer was lost, so it needs a cancellation. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("known-issue")
+    void omitsAnUnansweredWithheldEffectThatIsDeclinedAfterFileIsLost(boolean isRestartedAgain) throws IOException {
+        Files.delete(stateDirectory.resolve("pump.json"));
+        log.withheldEffects.put(log.effects.getFirst(), "unknown home");
+        log.addEffect("b", 10, 200, 260);
+        session = createSession();
+        applyDistribution(new HashMap<>());
+        if (isRestartedAgain) {
+            session = createSession();
+        }
+        log.time = toInstant(60);
+
+        assertThat(session.distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("b", false));
+        assertThat(log.isDeclined("a")).isTrue();
+    }
+
+    private void sendOptOutDuringOutage(String eventId, long modificationNumber) {
+        log.available = false;
+        assertThatThrownBy(() -> recordOpt(session, eventId, modificationNumber, false))
+                .hasMessage("no quorum");
+        log.available = true;
     }
 
     /** Expected failure: the event never had the effect, so it should keep its id. */
