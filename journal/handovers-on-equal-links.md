@@ -30,8 +30,8 @@ group's round trip then caused a handover. On real processes, stopping the neare
   a busy machine had such a handover while all three replicas ran.
 
 Tests: `groupWithEqualAndSufficientLinksMeetsTheDeadline`, `groupWithEqualLinksChangesItsLeaderOnceForLargeBlocks` and
-`routeThatFailedWhileCongestedCausesNoHandover` in `NarrowLeaderLinkTest`. Its `replacesTheLeaderOfAGroupWithEqualLinks` and
-`handsOverForAPeersNarrowLinkIfTheNearFollowerStops` are expected failures for the second and the last limit.
+`routeThatFailedWhileCongestedCausesNoHandover` in `NarrowLeaderLinkTest`. Its `replacesTheLeaderOfAGroupWithEqualLinks`
+is an expected failure for the second limit.
 
 ## A failed attempt: measuring the followers' links
 
@@ -39,3 +39,9 @@ In c0626086 a leader was replaced only after a follower had sent 128 KiB to a ma
 handovers. But the measurement delayed a necessary one: in `NarrowLeaderLinkTest.healthyReplicasTakeOverBeforeTheDeadline` a round aborted. Measuring earlier
 passed that case, and brought back a handover on equal links. A leader beside followers of an earlier release also never handed over. An aborted round is worse than
 a needless handover, so the commit was undone.
+
+## A baseline for each member
+
+One part of that commit needs no measurement, and removes the last limit where only one follower's round trip changes. A queue on the leader's link
+delays every follower, so the leader now hands over only if each round trip exceeds its own baseline. It sends no more messages for that.
+`keepsLeadingForAPeersNarrowLinkIfTheNearFollowerStops` and `keepsLeadingForAPeersNarrowLinkIfTheNearFollowerBecomesDistant` fail without it.

@@ -69,11 +69,11 @@ public final class GroupClock {
     /** Each replica's wall clock minus the estimate, as of the last confirmation that had its sample. */
     private final Map<String, Long> confirmedSkewsMillis = new TreeMap<>();
 
+    private final Map<String, ClockSample> lastSamples = new TreeMap<>();
     private volatile Runnable confirmationListener = () -> {};
     private KeySet keySet;
     private long lastRequestId = Long.MIN_VALUE;
-    private long lastConfirmedRequestId = Long.MIN_VALUE;
-    private volatile Duration roundTrip = Duration.ZERO;
+    private long lastReplyNanos;
     private @Nullable LocalInstant lastRequestInstant;
     private @Nullable Anchor anchor;
 
@@ -155,9 +155,15 @@ public final class GroupClock {
         return timeMillis.isEmpty() ? 0 : environment.getWallMillis() - timeMillis.getAsLong();
     }
 
-    /** Returns how long the last confirmed request waited for its majority. */
-    public Duration getRoundTrip() {
-        return roundTrip;
+    /** Returns the last round trip to each replica whose reply is at most one sample interval older than the latest. */
+    public synchronized Map<String, Duration> getRoundTrips() {
+        Map<String, Duration> roundTrips = new TreeMap<>();
+        lastSamples.forEach((senderId, sample) -> {
+            if (lastReplyNanos - sample.replyNanos() <= SAMPLE_INTERVAL.toNanos()) {
+                roundTrips.put(senderId, Duration.ofNanos(sample.replyNanos() - sample.requestNanos()));
+            }
+        });
+        return roundTrips;
     }
 
     public boolean isOutlier() {
@@ -268,6 +274,8 @@ public final class GroupClock {
         }
         ClockSample sample = new ClockSample(reply.getReading(), request.start().nanos(), now.nanos());
         request.samples().put(senderId, sample);
+        lastSamples.put(senderId, sample);
+        lastReplyNanos = now.nanos();
         sample.estimateGroupMillis(now.nanos(), now.wallMillis())
                 .ifPresent(millis -> peerAnchor = new Anchor(millis, now.nanos()));
         if (findCandidates(request, now, now.wallMillis()).isEmpty()) {
@@ -284,10 +292,6 @@ public final class GroupClock {
             return false;
         }
         confirmationInstant = now;
-        if (reply.getRequestNanos() > lastConfirmedRequestId) {
-            lastConfirmedRequestId = reply.getRequestNanos();
-            roundTrip = Duration.ofNanos(now.nanos() - request.start().nanos());
-        }
         if (now.isWithin(MIN_SAMPLE_TIMEOUT, request.start())) {
             unconfirmedDuration = Duration.ZERO;
         }

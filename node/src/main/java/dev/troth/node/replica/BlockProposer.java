@@ -264,7 +264,7 @@ final class BlockProposer {
         boolean outlier = clockMillis.isPresent() && clock.isOutlier();
         boolean unconfirmed = clock.getUnconfirmedDuration().compareTo(TIME_CONFIRMATION_TIMEOUT) >= 0;
         boolean saturated = clockMillis.isPresent()
-                && downlink.pollSaturation(nowNanos, clock.getRoundTrip(), peers.hasCongestedStream());
+                && downlink.pollSaturation(nowNanos, clock.getRoundTrips(), peers.hasCongestedStream());
         if ((!caughtUp || outlier || unconfirmed || saturated || clock.isDisputed())
                 && nowNanos - current.nextHandoverNanos >= 0) {
             current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();

@@ -4,6 +4,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 
 /**
  * Detects that the leader's own link is the bottleneck of a stream. A bottleneck further away, which would limit any leader,
@@ -21,7 +24,9 @@ final class DownlinkMonitor {
     /** Saturation that outlasts a change of leader is in all links, and each further change repeats a transfer. */
     private static final Duration SUCCESSOR_BACKOFF = Duration.ofMinutes(1);
 
-    private final Deque<Duration> roundTrips = new ArrayDeque<>();
+    /** The latest first. Each has the round trips by replica ID. */
+    private final Deque<Map<String, Duration>> roundTrips = new ArrayDeque<>();
+
     private long nextSampleNanos;
     private long backoffEndNanos;
     private boolean following;
@@ -32,11 +37,11 @@ final class DownlinkMonitor {
         backoffEndNanos = nowNanos;
     }
 
-    /** Returns whether the leader should hand over. {@code roundTrip} is the latest one to a majority of the group. */
-    boolean pollSaturation(long nowNanos, Duration roundTrip, boolean hasCongestedStream) {
+    /** Returns whether the leader should hand over. {@code latestRoundTrips} is keyed by replica ID. */
+    boolean pollSaturation(long nowNanos, Map<String, Duration> latestRoundTrips, boolean hasCongestedStream) {
         if (nowNanos - nextSampleNanos >= 0) {
             nextSampleNanos = nowNanos + SAMPLE_INTERVAL.toNanos();
-            roundTrips.addFirst(roundTrip);
+            roundTrips.addFirst(latestRoundTrips);
             if (roundTrips.size() > BASELINE_SAMPLE_COUNT) {
                 roundTrips.removeLast();
             }
@@ -63,10 +68,22 @@ final class DownlinkMonitor {
     }
 
     private long countDelayedSamples() {
-        Duration threshold = Collections.min(roundTrips).multipliedBy(2).plus(MIN_QUEUEING_DELAY);
+        Map<String, Duration> baselines = new HashMap<>();
+        for (Map<String, Duration> sample : roundTrips) {
+            sample.forEach(
+                    (id, roundTrip) -> baselines.merge(id, roundTrip, BinaryOperator.minBy(Duration::compareTo)));
+        }
         return roundTrips.stream()
                 .limit(RECENT_SAMPLE_COUNT)
-                .filter(roundTrip -> roundTrip.compareTo(threshold) > 0)
+                .filter(sample -> !sample.isEmpty() && isDelayed(sample, baselines))
                 .count();
+    }
+
+    /** A queue on this replica's link adds to every round trip. A fault of another replica changes only its own. */
+    private static boolean isDelayed(Map<String, Duration> sample, Map<String, Duration> baselines) {
+        Duration minDelay = Collections.min(baselines.values()).plus(MIN_QUEUEING_DELAY);
+        return sample.entrySet().stream()
+                .map(entry -> entry.getValue().minus(baselines.getOrDefault(entry.getKey(), Duration.ZERO)))
+                .allMatch(delay -> delay.compareTo(minDelay) > 0);
     }
 }

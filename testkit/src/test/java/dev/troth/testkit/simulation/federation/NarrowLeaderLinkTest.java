@@ -133,10 +133,8 @@ class NarrowLeaderLinkTest extends TwoOrganizationScenario {
         assertThat(home.findLeader().getStatus().getTerm()).isEqualTo(term);
     }
 
-    /** Passes while the fault exists: the leader takes a longer round trip to its majority for a queue on its own link. */
     @Test
-    @Tag("known-issue")
-    void handsOverForAPeersNarrowLinkIfTheNearFollowerStops() {
+    void keepsLeadingForAPeersNarrowLinkIfTheNearFollowerStops() {
         long term = home.findLeader().getStatus().getTerm();
         SimulatedReplica nearFollower = congestPeerLinkBesideADistantFollower();
         assertThat(home.findLeader().getStatus().getTerm()).isEqualTo(term);
@@ -144,7 +142,18 @@ class NarrowLeaderLinkTest extends TwoOrganizationScenario {
         var _ = nearFollower.beginOutage(SimulatedMachine::crash);
         simulation.runFor(ofSeconds(5));
 
-        assertThat(home.findLeader().getStatus().getTerm()).isGreaterThan(term);
+        assertThat(home.findLeader().getStatus().getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void keepsLeadingForAPeersNarrowLinkIfTheNearFollowerBecomesDistant() {
+        long term = home.findLeader().getStatus().getTerm();
+        SimulatedReplica nearFollower = congestPeerLinkBesideADistantFollower();
+
+        simulation.getNetwork().setExtraRoundTrip(nearFollower.getMachine(), ofMillis(20));
+        simulation.runFor(ofSeconds(5));
+
+        assertThat(home.findLeader().getStatus().getTerm()).isEqualTo(term);
     }
 
     /** Returns the home's other follower, without which the round trip to a majority rises to 30 ms. */
