@@ -126,7 +126,7 @@ class GrpcApiTest {
         }
     }
 
-    /** Returns the numbers of the pledges that got UNAVAILABLE, as any can on a slow machine. */
+    /** Returns the numbers of the pledges that timed out, as any can on a slow machine. Any other UNAVAILABLE fails. */
     private List<Integer> streamPledges(String roundId, List<Integer> numbers) throws Exception {
         List<Integer> retryNumbers = new ArrayList<>();
         var stream = participant.streamPledges();
@@ -151,6 +151,9 @@ class GrpcApiTest {
                 if (number % 100 == 0) {
                     assertThat(result.getError().getMessage()).startsWith("kw");
                 } else if (result.getError().getCode() == ErrorCode.ERROR_CODE_UNAVAILABLE) {
+                    // The timeouts of CommandRouter and Watchdog.
+                    assertThat(result.getError().getMessage())
+                            .containsPattern("(was not certified within|has been stalled for) \\d+ s");
                     retryNumbers.add(number);
                 } else if (result.getStatus() != PledgeStatus.PLEDGE_STATUS_PENDING) {
                     assertThat(result.getStatus()).as("%s", result).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
