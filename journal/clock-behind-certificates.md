@@ -38,3 +38,9 @@ time, and so make itself valid.
 Cost: whoever holds the expired keys of a majority, and also answers at those members' addresses, is trusted by a replica that is starting.
 
 Test: `ProvisionalTrustTest`, two of whose three cases failed without the fix.
+
+## A majority's expired keys are trusted (open)
+
+A model that read the code found that this trust can outlast the start. Clock readings are unsigned, so the trusted servers can supply a group time at which
+their certificates are valid. No fix was built; signing those readings with the current signing keys is untried.
+`ProvisionalTrustTest.trustsTheHolderOfAMajoritysExpiredKeysAtItsAddresses` shows the trust at the start.

@@ -58,3 +58,12 @@ At 350 MiB the retries halved, but pledges were still late (5,021, in one run be
 - The window ignores how much of the home's memory is free, so a small heap in a large federation limits one owner's stampede
   (`FlowControllerTest.refusesMostOfAStampedeAtAnIdleHomeWithASmallHeap`). A window that grows with the free memory must also be able to shrink while offers
   are in flight, without a final refusal. That was not built.
+
+## A rejected attempt: larger windows while memory is free
+
+A home with under 30% of its budget charged made each window up to 9 times larger, and revoked that at 40%. It honoured its largest earlier window
+until the peer had acknowledged a reduction. The stampede test then admitted over 3,000 pledges, against 939. Offers that were in flight when a window shrank
+no longer got a final `ROUND_FULL`.
+
+But a peer that never acknowledges could exceed a small budget by twice its share of 256 MiB, unreachable peers could reserve half of the budget, and five
+tests needed other expectations. That trades a refusal for a crash, so it was not kept. It never ran on real processes. Both faults are open.

@@ -10,8 +10,10 @@ import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.createSubmit;
 import static dev.troth.core.machine.Requests.createWindow;
+import static dev.troth.core.machine.Requests.createWindowAtOffsets;
 import static dev.troth.core.machine.Requests.createWithdraw;
 import static dev.troth.core.machine.Requests.requirePledge;
+import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
@@ -379,6 +381,84 @@ class EarlyRequestTest extends Scenario {
         federation.runUntil(DEADLINE + 1_000);
 
         assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_CLOSING);
+    }
+
+    /** Expected failure: the unconditional pledge fits beside the rival's lock. */
+    @Test
+    @Tag("known-issue")
+    void blocksASiblingIfAConditionBecomesFalseAfterItsEarlyRequest() {
+        openRound("north:rival", createRoundTerms(20).setDeadlineMillis(DEADLINE - 500));
+        openRound(ROUND, createRoundTerms(4));
+        submitAccepted("north:rival", "rival", createShared("west:plant", 20));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 1));
+        submitAccepted(ROUND, "dependent", createShared("west:plant", 24).setCondition(requirePledge("home:p")));
+        submitAccepted(ROUND, "unconditional", createShared("west:plant", 4));
+        federation.runUntil(DEADLINE - 460);
+        federation.pause("north", HEAL);
+        federation.runUntil(DEADLINE - 1);
+        federation.execute("home", AGENT, createWithdraw(ROUND, "p"));
+
+        federation.runUntil(DEADLINE + 2_900);
+
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_CLOSING);
+        federation.runUntil(DEADLINE + 10_000);
+        assertThat(getPledge("west:unconditional").getEffectIssued()).isTrue();
+    }
+
+    @Test
+    void locksAPledgeWithATrueConditionAheadOfALaterRound() {
+        openRound(ROUND, createRoundTerms(28));
+        openRound("home:second", createRoundTerms(20));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 1));
+        submitAccepted(ROUND, "dependent", createShared("west:plant", 24).setCondition(requirePledge("home:p")));
+        submitAccepted(ROUND, "unconditional", createShared("west:plant", 4));
+        submitAccepted("home:second", "competing", createShared("west:plant", 20));
+
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getPledge("west:dependent").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+    }
+
+    /** Expected failure with a sibling: north answers throughout the first attempt, which could finalize in both cases. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("known-issue")
+    void expiresIfARequiredOrganizationFailsDuringAReassignment(boolean hasSibling) {
+        openRound(ROUND, createRoundTerms(40).setWindow(createWindowAtOffsets(10_000, 60_000)));
+        submitAccepted(ROUND, "p", createFirm("north:plant", 40));
+        submitAccepted(ROUND, "p", createShared("east:plant", 1));
+        submitAccepted(ROUND, "dependent", createShared("west:plant", 20).setCondition(requirePledge("east:p")));
+        if (hasSibling) {
+            submitAccepted(ROUND, "unconditional", createShared("west:plant", 20));
+        }
+        putResources(20, "west:plant");
+        federation.pause("east", HEAL);
+        federation.runUntil(DEADLINE + 4_000);
+        federation.pause("north", HEAL);
+
+        federation.runUntil(HEAL + 1_000);
+
+        assertThat(getRound(ROUND).getAbortReason() == ABORT_REASON_EXPIRED).isEqualTo(hasSibling);
+        assertThat(getPledge("north:p").getEffectIssued()).isEqualTo(!hasSibling);
+    }
+
+    @Test
+    void finalizesIfTheOwnerOfAReassignedLockFails() {
+        openRound(ROUND, createRoundTerms(20).setCapKw(20));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 20).setPricePerMwh(50));
+        submitAccepted(ROUND, "first", createShared("west:plant", 20).setPricePerMwh(900));
+        submitAccepted(ROUND, "second", createShared("west:plant", 20).setPricePerMwh(10));
+        putResources(20, "west:plant");
+        federation.runUntil(DEADLINE);
+        while (!hasRoundEvent(ROUND, RoundEvent::hasParked)) {
+            assertThat(federation.getTimeMillis()).isLessThan(DEADLINE + 1_000);
+            federation.runFor(1);
+        }
+        federation.pause("west", HEAL);
+
+        federation.runUntil(DEADLINE + 8_000);
+
+        assertThat(getPledge("east:p").getEffectIssued()).isTrue();
     }
 
     private void closeWithALockThatNeedsEast(RoundTerms.Builder roundTerms, PledgeTerms.Builder... otherPledges) {

@@ -13,6 +13,7 @@ import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Window;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,6 +158,37 @@ class WindowEndTest extends Scenario {
 
         assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
         Promises.checkAll(federation);
+    }
+
+    /** Expected failure with west's firm pledge, on which no other pledge rests. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("known-issue")
+    void expiresEveryEffectOverASlowLinkWhileAnUnneededOrganizationIsAwaited(boolean hasUnneededPledge) {
+        Window window = WINDOW.toBuilder().setEndMillis(DEADLINE + 50_000).build();
+        putResources(80, "home:plant", "east:plant", "west:plant", "north:plant");
+        openRound("north:rival", createRoundTerms(80).setWindow(window).setDeadlineMillis(DEADLINE - 500));
+        openRound(ROUND, createRoundTerms(100).setWindow(window).setGraceMillis(60_000));
+        submitAccepted("north:rival", "rival", createShared("west:plant", 80));
+        submitAccepted(ROUND, "unconditional", createShared("home:plant", 10));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 45).setCondition(requirePledge("east:p")));
+        submitAccepted(ROUND, "p", createFirm("east:plant", 45).setCondition(requirePledge("home:p")));
+        submitAccepted(ROUND, "p", createShared("west:plant", 1));
+        if (hasUnneededPledge) {
+            putResources(1, "west:other");
+            submitAccepted(ROUND, "unneeded", createFirm("west:other", 1));
+        }
+        federation.runUntil(DEADLINE - 460);
+        federation.pause("north", DEADLINE + 80_000);
+        federation.delayLinks("east", 1_220);
+        federation.runUntil(DEADLINE + 15_000);
+        federation.pause("west", DEADLINE + 80_000);
+        federation.runUntil(DEADLINE + 120_000);
+
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(List.of("home:unconditional", "home:p", "east:p"))
+                .map(id -> getPledge(id).getEffectIssued())
+                .containsOnly(!hasUnneededPledge);
     }
 
     @Test

@@ -71,7 +71,7 @@ final class TlsNetwork implements Network, AutoCloseable {
     private static final int USER_TIMEOUT_MILLIS = 30_000;
     private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofMillis(100);
 
-    /** The kernel closes a connection whose peer has vanished after about 30 s, whether it is idle or not. */
+    /** The kernel closes a connection whose peer has vanished after about 30 s, unless {@link ReceiverTimeout} replaces that limit. */
     private static final Map<ChannelOption<?>, Object> SOCKET_OPTIONS = Map.of(
             ChannelOption.TCP_NODELAY,
             true,

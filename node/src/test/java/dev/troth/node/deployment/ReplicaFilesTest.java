@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +147,21 @@ class ReplicaFilesTest {
         files.claimDataDirectory();
 
         assertThat(stateDirectory).doesNotExist();
+    }
+
+    /** Expected failure: each replica needs its own record. */
+    @Test
+    @Tag("known-issue")
+    void givesReplicasWithOneMembershipDirectoryTheSameRecord() {
+        Path first = openReplica("north").createMembershipDirectory();
+        Path configFile = directory.resolve("north/replica-2/node.json");
+        ConfigFiles.writePublic(
+                configFile,
+                new ReplicaFiles(configFile)
+                        .getConfig().toBuilder()
+                                .setMembershipDirectory(first.getParent().toString()));
+
+        assertThat(new ReplicaFiles(configFile).createMembershipDirectory()).isEqualTo(first);
     }
 
     @Test

@@ -97,6 +97,36 @@ class LongBlockTest extends AgentScenario {
         assertRefused(getReplica(0), submit("p0"), ErrorCode.ERROR_CODE_DEADLINE_PASSED);
     }
 
+    /** Expected failure: an effect that is first readable after its window should be a notice. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("known-issue")
+    void issuesAnEffectWithoutANoticeIfAStallOutlastsItsWindow(boolean isPipelineFull) {
+        long deadlineMillis = simulation.getWallMillis() + 5_000;
+        RoundTerms.Builder terms = RoundTerms.newBuilder().setTargetKw(1).setDeadlineMillis(deadlineMillis);
+        terms.getWindowBuilder().setStartMillis(deadlineMillis + 1_000).setEndMillis(deadlineMillis + 6_000);
+        var request =
+                OpenRoundRequest.newBuilder().setName("round").setTerms(terms).build();
+        call(home.findLeader(), putResource("plant"));
+        call(home.findLeader(), service -> service.openRound(ADMIN, request));
+        simulation.runFor(Duration.ofSeconds(1));
+        call(home.findLeader(), submit(ROUND_ID, "firm", "org-1:plant"));
+        call(getReplica(0), submit("firm"));
+        simulation.runFor(Duration.ofMillis(deadlineMillis - 1_000 - simulation.getWallMillis()));
+
+        SimulatedReplica leader = participant.findLeader();
+        participant.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, Duration.ofSeconds(8)));
+        for (int index = 0; isPipelineFull && index < 8; index++) {
+            var _ = send(leader, putResource("filler-" + index));
+            simulation.runFor(Duration.ofMillis(100));
+        }
+        simulation.runFor(Duration.ofSeconds(15));
+
+        var feed = readFeed(ADMIN, "");
+        assertThat(feed.getEffectsList()).singleElement().matches(effect -> !effect.getLate());
+        assertThat(feed.getNoticesList()).isEmpty();
+    }
+
     /** The round's deadline is 1 s after the last pledge, and 2 s before the stall ends. */
     private void submitDuringStall(SimulatedOrganization stalled, SimulatedReplica replica, String resourceId) {
         openRound(Duration.ofMillis(4_500));
