@@ -57,9 +57,7 @@ final class ConfirmationRules {
     /** Keeps the answers of a precommitted round fresh while it waits for votes, so that its outcome need not defer. */
     static @Nullable RoundEvent refreshAnswers(RoundActor round, Rules blockRules, long nowMillis) {
         Confirmations confirmations = round.findConfirmations();
-        if (confirmations == null
-                || confirmations.isAwaiting()
-                || !RoundTimers.isRefreshPeriod(round, blockRules, nowMillis)) {
+        if (confirmations == null || !RoundTimers.isRefreshPeriod(round, blockRules, nowMillis)) {
             return null;
         }
         long lastRefreshMillis = RoundTimers.getLastRefreshMillis(round);

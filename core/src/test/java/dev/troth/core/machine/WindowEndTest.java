@@ -13,7 +13,6 @@ import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Window;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -160,11 +159,11 @@ class WindowEndTest extends Scenario {
         Promises.checkAll(federation);
     }
 
-    /** Expected failure with west's firm pledge, on which no other pledge rests. */
+    /** No other pledge rests on west's firm pledge. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @Tag("known-issue")
-    void expiresEveryEffectOverASlowLinkWhileAnUnneededOrganizationIsAwaited(boolean hasUnneededPledge) {
+    void issuesEveryEffectOverASlowLinkWhileAnUnneededOrganizationIsAwaited(boolean hasUnneededPledge)
+            throws VerificationException {
         Window window = WINDOW.toBuilder().setEndMillis(DEADLINE + 50_000).build();
         putResources(80, "home:plant", "east:plant", "west:plant", "north:plant");
         openRound("north:rival", createRoundTerms(80).setWindow(window).setDeadlineMillis(DEADLINE - 500));
@@ -188,7 +187,8 @@ class WindowEndTest extends Scenario {
         assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
         assertThat(List.of("home:unconditional", "home:p", "east:p"))
                 .map(id -> getPledge(id).getEffectIssued())
-                .containsOnly(!hasUnneededPledge);
+                .containsOnly(true);
+        Promises.checkAll(federation);
     }
 
     @Test
