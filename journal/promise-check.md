@@ -239,3 +239,31 @@ second, the benchmark at 200 pledges a second, member changes and key rotations.
 | `603abc8` | 240 | 11, 11, 5, 17, 12 | 1,202 | 1,111 | 0, and the benchmark's 3 above |
 | `f163c1a`, with early requests and early commits | 240 | 12, 27, 4, 8, 5 | 1,094 | 884 | 0 |
 | `48cf404`, with the round feed | 200 | 15, 12, 4, 5, 8 | 1,025 | 1,043 | 0; all 96 planted errors caught |
+
+## The results for rules versions 1 and 2
+
+At commit `48cf404`, with rules version 2, a run of 200 s on one shared machine gave no violation, and all 96 planted errors were
+caught. It had 3 organizations of 3 replicas, 1,025 rounds, 1,043 notices, 18 key set changes, and the benchmark at 200 pledges a
+second. Its 44 faults were 15 kills, 12 pauses, and 17 empty, old or corrupt disks. This check has not run version 2 on separate
+machines, or with power loss, partitions or clock steps.
+
+At commit `1ba6953`, with rules version 1, the manual's commands gave no violation in 8 minutes with 277 faults and 62 key set changes. They ran on 17
+virtual machines of 4 cores with 40 ms between organizations, and two of 8 cores for the clients. All 64 planted errors of that
+version were caught.
+
+| Fault | Count |
+| --- | --- |
+| Kill; pause | 42; 86 |
+| Power loss of a replica; an organization; the federation | 4; 5; 4 |
+| Partition; one-way partition; packet loss, duplication and reordering | 18; 7; 5 |
+| Empty; old; corrupt; full; slow disk | 14; 13; 15; 29; 6 |
+| Clock step of 1 to 9 hours, either way | 29 |
+
+| Checker | Covered |
+| --- | --- |
+| `check_history.py` | 55,617 attempts to pledge, withdraw or cancel, and 31,256 with old names, resource writes or tokens |
+| | 2,325 rounds and their bundles, 139 with a precommit; 11,561 accepted pledges, 5,521 effects of which 344 were deferred, 63,046 receipts, 50 cap selections, and the replay and cross-check of all 4 logs |
+| `troth bench steady` | 1,441,571 pledges and 178,645 blocks, with replay |
+
+At this fault rate an organization often lacks a ready majority. Of the benchmark's timely pledges, 66.7% were acknowledged
+and the rest were refused. The slowest answer took 48.2 s.

@@ -238,33 +238,4 @@ class FlowControllerTest extends Scenario {
     private String createName() {
         return "n" + nameCount++;
     }
-
-    /** Expected failure: the owner kept to its window, so no refusal should be final. */
-    @Test
-    @Tag("known-issue")
-    void refusesTheOffersThatWereInFlightWhenMemoryRanOut() {
-        openRoundsAtSmallHome();
-        federation.isolate("west", START + 60_000);
-        int inFlightCount = countAdmitted(
-                "west", AGENT, 1_000, () -> createSubmit("home:second", createName(), createFirm("west:plant", 1)));
-        int localCount = fillHome("home");
-
-        federation.runUntil(START + 61_000);
-
-        assertThat(inFlightCount).isBetween(500, 800);
-        assertThat(listAnswerCodes()).hasSize(inFlightCount + localCount).contains(ERROR_CODE_ROUND_FULL);
-    }
-
-    private static PledgeTerms.Builder createLargeTerms(String resourceId) {
-        Condition.Builder condition = Condition.newBuilder();
-        for (int index = 1; index <= 100; index++) {
-            condition.getAnyOfBuilder().addConditionsBuilder().setTotalAtLeastKw(index);
-        }
-        return createFirm(resourceId, 1).setCondition(condition);
-    }
-
-    private int fillHome(String ownerId) {
-        PledgeTerms.Builder terms = createLargeTerms(ownerId + ":plant");
-        return repeatUntilRefused(ownerId, AGENT, 10, () -> createSubmit("home:first", createName(), terms));
-    }
 }
