@@ -917,6 +917,52 @@ class VenSessionTest {
         assertThat(log.responses).isEmpty();
     }
 
+    /** Expected failure: effect a should be declined. */
+    @ParameterizedTest
+    @CsvSource({"false,20", "true,20", "false,200", "true,200"})
+    @Tag("known-issue")
+    void discardsAnOptOutToAnExtendedEventAfterFileIsLost(boolean isRepeat, int recoveryMinute) throws IOException {
+        long heldNumber = isRepeat ? answerRepeatAndRestoreFile("a").modificationNumber() : 0;
+        log.addEffect("b", 10, 90, 150);
+        restartWithoutFile();
+        sendOptOutDuringOutage("a", heldNumber);
+        log.time = toInstant(recoveryMinute);
+
+        createSession().completePendingWork();
+
+        assertThat(log.isDeclined("a")).isFalse();
+    }
+
+    /** Expected failure: the VEN never got effect b, so it should have no response. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false"})
+    @Tag("known-issue")
+    void answersAnUnsentEffectAfterASecondStart(boolean optIn, boolean isOutage) throws IOException {
+        long heldNumber = answerRepeatAndRestoreFile("a").modificationNumber();
+        // The round was decided before the repeat, and its effect is issued after it.
+        log.time = NOW;
+        log.addEffect("b", 10, 90, 150);
+        log.time = toInstant(11);
+        restartWithoutFile();
+        session.completePendingWork();
+        session = createSession();
+
+        if (isOutage) {
+            sendOptOutDuringOutage("a", heldNumber);
+            session.completePendingWork();
+        } else {
+            recordOpt(session, "a", heldNumber, optIn);
+        }
+
+        assertThat(log.isDeclined("a")).isEqualTo(!optIn);
+        assertThat(log.isAnswered("b")).isTrue();
+    }
+
+    private void restartWithoutFile() throws IOException {
+        Files.delete(stateDirectory.resolve("pump.json"));
+        session = createSession();
+    }
+
     /** Expected failure: the VEN has event a, whose answer was lost, so it needs a cancellation. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
