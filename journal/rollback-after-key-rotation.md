@@ -29,7 +29,7 @@ The model that reviewed the open bugs noted that this fix gave retired keys thei
 One connection with that peer's TLS key was enough, although the peer itself had accepted the rotation.
 
 The 5 s now start again whenever that peer's own cursor keeps up with the stream. A correct peer of a lost history disputes only while its cursor is
-beyond the stream or stuck behind it, so every rollback is still detected. The serving replica tells the others, with its last epoch end, so that a
+beyond the stream or stuck behind it, so that wait hides no rollback. The serving replica tells the others, with its last epoch end, so that a
 survivor of the lost history cannot speak for the second one.
 
 | Not built | Reason |
@@ -48,13 +48,23 @@ Tests: `FaultyPeerTest.haltsASecondHistoryThatRetiredEverySignerOfTheFirst`, `Re
 `doesNotHaltWhileAPeerOfAnOlderReleaseFollowsTheStream`, which failed without its fix, `haltsASecondHistoryForAPeerOfAnOlderRelease`,
 and for the cost `RetiredKeysTest.haltsForAForgeryOfAPeerThatNeverConfirmedTheRotation`.
 
-## Not every rollback is detected (open)
+## An older peer never disputed a longer second history
 
-A model that tested the link fixes refuted the claim above. It restored all replicas from snapshots, cut them off, rotated all three keys, and sent at least as many
+I believed that every rollback was now detected. A model that tested the link fixes restored all replicas from snapshots, cut them off, rotated all three keys, and sent at least as many
 messages as a peer on 0.2.0 held. In both runs there was no halt or evidence within 90 s of reconnecting, and the round was `ABORTED` at its home and `FINALIZED`
 at the peer. With fewer messages, two replicas halted in 11 s.
 
 The peer rejects the slice for its key epoch, and 0.2.0 sends no dispute for an invalid slice. A peer of this release does, and the second history halts.
-`RetiredKeysTest.haltsALongerSecondHistoryOnlyIfThePeerDisputesItsSlices` shows both in the simulation.
 
-No fix was built. A cursor that stays behind proves no rollback, so the sender would have to get a certificate from the old peer by another route.
+A cursor that stays behind proves no rollback, so the sender needs a certificate from the old peer. Those releases have no request for one, but they answer a periodic
+heartbeat with it if the heartbeat's count is below their cursor. The sender therefore begins each direct subscription of such a peer that has a backlog with one
+heartbeat of `cursor - 1`, and then one with the true count. A heartbeat is not certified, and a lagging replica sends the same. A certificate of the sender's own
+history changes nothing. Receivers of this release set `disputes_invalid_slices`, and get no such heartbeat.
+
+| Not built | Reason |
+| --- | --- |
+| Withholding slices from a peer that seems stuck | A slow link looks the same |
+| Sending that heartbeat to every peer without a confirmed rotation | A receiver of this release would take it for a drained backlog, and forget which routes had stalled |
+
+It costs two heartbeats, one certificate and one archive read for each such subscription, and 2 bytes in each request.
+Test: `RetiredKeysTest.haltsALongerSecondHistoryBesideAPeerOfAnyRelease`, whose older peer failed without the fix.

@@ -412,6 +412,7 @@ final class ReceivedStream {
     private void sendRequest(Subscription subscription, StreamRequest.Builder request) {
         long freeBytes = getFreeBytes(subscription);
         request.setCursor(cursor.getReceivedCount())
+                .setDisputesInvalidSlices(true)
                 .setReceivedBytes(subscription.receivedBytes)
                 .setWindowBytes(freeBytes)
                 .setRequestNanos(context.getEnvironment().getMonotonicNanos());

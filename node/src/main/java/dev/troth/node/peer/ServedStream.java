@@ -46,6 +46,7 @@ final class ServedStream implements StreamSession {
     private boolean flushScheduled;
     private boolean readingArchive;
     private boolean readFailed;
+    private boolean certificateRequested;
     private volatile boolean closed;
 
     /** Throws if {@code request} comes from a relay and has no usable encryption key. */
@@ -89,9 +90,25 @@ final class ServedStream implements StreamSession {
                 .setRequestNanos(request.getRequestNanos())
                 .setReceiverKeyEpoch(context.getInboxState().getKeySet(receiver).getEpoch())
                 .setWallMillis(context.getEnvironment().getWallMillis()));
+        if (!certificateRequested && encryptor == null && !request.getDisputesInvalidSlices()) {
+            certificateRequested = true;
+            if (request.getCursor() > 0 && request.getCursor() < sentCount) {
+                requestCertificate(request.getCursor());
+            }
+        }
         if (!readFailed) {
             sendSlices();
         }
+    }
+
+    /**
+     * A receiver of release 0.1.0 or 0.2.0 rejects a second history's slices in silence, and subscribes again. It shows the
+     * certificate that {@link RollbackDetector} needs only for a heartbeat whose count is below its {@code cursor}, as
+     * that of a lagging replica is. The second heartbeat restores the count.
+     */
+    private void requestCertificate(long cursor) {
+        sendHeartbeat(StreamHeartbeat.newBuilder(), cursor - 1);
+        sendHeartbeat(StreamHeartbeat.newBuilder());
     }
 
     @Override
@@ -186,11 +203,15 @@ final class ServedStream implements StreamSession {
     }
 
     private void sendHeartbeat(StreamHeartbeat.Builder heartbeat) {
+        sendHeartbeat(heartbeat, server.getSentCount(receiver));
+    }
+
+    private void sendHeartbeat(StreamHeartbeat.Builder heartbeat, long sentCount) {
         if (hasQueueSpace()) {
             sendResponse(StreamResponse.newBuilder()
                     .setHeartbeat(heartbeat
                             .setCurrent(server.isCurrent() && !readFailed)
-                            .setSentCount(server.getSentCount(receiver))
+                            .setSentCount(sentCount)
                             .setKeyEpoch(context.getKeySet().getEpoch())));
         }
     }

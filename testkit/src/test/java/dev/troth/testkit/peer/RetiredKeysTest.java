@@ -8,10 +8,14 @@ import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.PeerStatus;
+import dev.troth.proto.StreamHeartbeat;
 import dev.troth.proto.StreamRequest;
+import dev.troth.proto.StreamResponse;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -135,26 +139,57 @@ class RetiredKeysTest {
         assertThat(follower.haltCauses).singleElement().asString().contains("has not accepted the end");
     }
 
-    /** Expected failure without disputes, which release 0.2.0 does not send for a slice of an unknown key epoch. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @Tag("known-issue")
-    void haltsALongerSecondHistoryOnlyIfThePeerDisputesItsSlices(boolean sendsDisputes) {
-        sender.sendBatch(receiver, 5, 16, true);
+    void haltsALongerSecondHistoryBesideAPeerOfAnyRelease(boolean isOlderRelease) {
+        int lostMessageCount = 5;
+        sender.sendBatch(receiver, lostMessageCount, 16, true);
         federation.awaitDeliveryMillis(sender, receiver);
         sender.listMachines().forEach(SimulatedMachine::crash);
+        // The receiver hears the second history only once it is the longer one.
         federation.network.setFrameInterceptor((_, _, frame) ->
-                !sendsDisputes && ScriptedFederation.parseRequest(frame).hasDisputedCertificate()
-                        ? List.of()
-                        : List.of(frame));
+                ScriptedFederation.parseRequest(frame).getSender().equals(sender.id) ? List.of() : List.of(frame));
         sender.start(federation.definition);
         sender.rotateKeys();
-
         sender.sendBatch(receiver, 20, 16, true);
+        federation.runForMillis(1_000);
+
+        if (isOlderRelease) {
+            emulateOlderReceiver(lostMessageCount);
+        } else {
+            federation.network.setFrameInterceptor((_, _, frame) -> List.of(frame));
+        }
         federation.runForMillis(60_000);
 
-        assertThat(sender.replicas.stream().anyMatch(replica -> !replica.haltCauses.isEmpty()))
-                .isEqualTo(sendsDisputes);
+        assertThat(sender.replicas)
+                .filteredOn(replica -> !replica.haltCauses.isEmpty())
+                .hasSizeGreaterThanOrEqualTo(2);
+    }
+
+    /** Releases 0.1.0 and 0.2.0 dispute a heartbeat below {@code cursor}, but no slice of an unknown key epoch. */
+    private void emulateOlderReceiver(long cursor) {
+        Set<Long> disputedSubscriptionIds = new HashSet<>();
+        federation.network.setFrameInterceptor((_, _, frame) -> {
+            StreamRequest request = ScriptedFederation.parseRequest(frame);
+            if (request.getSender().equals(sender.id)) {
+                return request.hasDisputedCertificate() && !disputedSubscriptionIds.remove(request.getSubscriptionId())
+                        ? List.of()
+                        : List.of(request.toBuilder()
+                                .clearDisputesInvalidSlices()
+                                .build()
+                                .toByteString());
+            }
+            StreamResponse response = ScriptedFederation.parseResponse(frame);
+            StreamHeartbeat heartbeat = response.getHeartbeat();
+            // The stream in the other direction is empty.
+            if (heartbeat.getCurrent()
+                    && !heartbeat.hasRequestNanos()
+                    && heartbeat.getSentCount() > 0
+                    && heartbeat.getSentCount() < cursor) {
+                disputedSubscriptionIds.add(response.getSubscriptionId());
+            }
+            return List.of(frame);
+        });
     }
 
     private void repeatDisputeForTenSeconds() {
@@ -207,9 +242,10 @@ class RetiredKeysTest {
         federation.network.setFrameInterceptor((_, _, frame) -> {
             StreamRequest request = ScriptedFederation.parseRequest(frame);
             return List.of(
-                    request.hasSenderEpochEndFingerprint()
+                    request.getDisputesInvalidSlices()
                             ? request.toBuilder()
                                     .clearSenderEpochEndFingerprint()
+                                    .clearDisputesInvalidSlices()
                                     .build()
                                     .toByteString()
                             : frame);
