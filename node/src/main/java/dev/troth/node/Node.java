@@ -74,6 +74,7 @@ public final class Node {
                 .withMaxRules(files.getMaxRules());
         var environment = new ProcessEnvironment(
                 files.getDataDirectory(), files.createMembershipDirectory(), identity, config.getPeerListenAddress());
+        environment.lockMembershipRecord(files.getMembershipLockFile());
         files.claimDataDirectory();
         CompletableFuture.allOf(storeLibrary, signatureLibrary).join();
         LoadedReplica loaded = loadReplica(environment, replicaConfig);

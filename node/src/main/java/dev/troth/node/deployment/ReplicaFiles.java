@@ -104,6 +104,12 @@ public final class ReplicaFiles {
         }
     }
 
+    /** The file is beside the record's directory, and its name omits the addresses, because correcting one moves that directory. */
+    public Path getMembershipLockFile() {
+        Path directory = getMembershipDirectory(clearAddresses(createOwner()));
+        return directory.resolveSibling(directory.getFileName() + ".lock");
+    }
+
     /**
      * Returns the certificate and the key only if they are a pair that the federation accepts for this replica. The caller
      * checks the expiry, which needs the group's time.
@@ -146,7 +152,7 @@ public final class ReplicaFiles {
     /**
      * Records whose data the directory holds, or refuses another's. A log that continued under another federation id or
      * other initial keys could never be verified again. The first block has a checksum, so it overrules a damaged
-     * record. The caller must hold the directory's lock.
+     * record. The caller must hold the locks of the directory and of the membership record.
      */
     public void claimDataDirectory() {
         Path ownerFile = getDataDirectory().resolve(OWNER_FILE);

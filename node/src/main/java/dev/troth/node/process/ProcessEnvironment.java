@@ -52,6 +52,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final WorkerPool workers;
     private @Nullable RocksStateStore stateStore;
+    private @Nullable FileChannel membershipLockFile;
 
     public ProcessEnvironment(Path dataDirectory, Path hostDirectory, TlsIdentity identity, String peerListenAddress) {
         this.dataDirectory = dataDirectory.toAbsolutePath();
@@ -65,6 +66,18 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
                     "cannot lock data_directory=" + dataDirectory + ": " + InputErrors.describeFileFailure(e), e);
         }
         this.workers = new WorkerPool(this::halt);
+    }
+
+    /** Locks {@code file} until {@link #close}, so that no other replica uses the record in the host directory meanwhile. */
+    public void lockMembershipRecord(Path file) {
+        try {
+            membershipLockFile = acquireLock(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "cannot lock membership_directory=" + file.getParent() + " (each replica needs its own): "
+                            + InputErrors.describeFileFailure(e),
+                    e);
+        }
     }
 
     @Override
@@ -168,16 +181,21 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
                 stateStore.close();
             }
         }
-        try {
+        try (FileChannel _ = membershipLockFile) {
             lockFile.close();
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot unlock data_directory=" + dataDirectory, e);
+            throw new UncheckedIOException(
+                    "cannot unlock data_directory=" + dataDirectory + " or the membership_directory", e);
         }
     }
 
     /** Creates {@code directory} and excludes other processes from it until the result is closed. */
     public static FileChannel lockDirectory(Path directory) throws IOException {
-        FileChannel file = FileChannel.open(createDirectory(directory).resolve(LOCK_FILE), CREATE, WRITE);
+        return acquireLock(createDirectory(directory).resolve(LOCK_FILE));
+    }
+
+    private static FileChannel acquireLock(Path path) throws IOException {
+        FileChannel file = FileChannel.open(path, CREATE, WRITE);
         long startNanos = System.nanoTime();
         while (file.tryLock() == null) {
             if (System.nanoTime() - startNanos > LOCK_TIMEOUT.toNanos()) {

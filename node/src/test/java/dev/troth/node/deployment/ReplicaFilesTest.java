@@ -1,5 +1,6 @@
 package dev.troth.node.deployment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.node.Node;
+import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
@@ -19,8 +22,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -149,19 +152,70 @@ class ReplicaFilesTest {
         assertThat(stateDirectory).doesNotExist();
     }
 
-    /** Expected failure: each replica needs its own record. */
     @Test
-    @Tag("known-issue")
-    void givesReplicasWithOneMembershipDirectoryTheSameRecord() {
-        Path first = openReplica("north").createMembershipDirectory();
-        Path configFile = directory.resolve("north/replica-2/node.json");
+    @Timeout(120)
+    void refusesToStartWithTheMembershipDirectoryOfARunningReplica() throws IOException, InterruptedException {
+        var files = new ReplicaFiles(configureSharedMembershipDirectory("north/replica-1"));
+        Path configFile = configureSharedMembershipDirectory("north/replica-2");
+        try (var environment = new ProcessEnvironment(
+                files.getDataDirectory(), files.createMembershipDirectory(), files.readTlsIdentity(), "127.0.0.1:0")) {
+            environment.lockMembershipRecord(files.getMembershipLockFile());
+            Process process = new ProcessBuilder(
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            ReplicaProgram.class.getName(),
+                            configFile.toString())
+                    .redirectErrorStream(true)
+                    .start();
+            try {
+                assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+                        .contains("cannot lock membership_directory=" + directory.resolve("shared")
+                                + " (each replica needs its own): another process is using it");
+            } finally {
+                process.destroyForcibly().waitFor();
+            }
+        }
+        assertThat(configFile.resolveSibling("data/owner.json")).doesNotExist();
+    }
+
+    @Test
+    void usesOneMembershipLockFileForEachOrganizationRegardlessOfAddresses() {
+        Path expected = new ReplicaFiles(configureSharedMembershipDirectory("north/replica-1")).getMembershipLockFile();
+        Organization.Builder corrected = north.toBuilder();
+        corrected.getKeySetBuilder().getMembersBuilder(1).setUrl("https://corrected.example:7400");
+        writeFederation("hiraeth", corrected.build(), createOrganization("south", "south"));
+
+        assertThat(openReplica("north").getMembershipLockFile()).isEqualTo(expected);
+        assertThat(new ReplicaFiles(configureSharedMembershipDirectory("south/replica-1")).getMembershipLockFile())
+                .isNotEqualTo(expected);
+    }
+
+    /** Returns the path of {@code node.json}. Its malformed listen address ends a start that passes the locks. */
+    private Path configureSharedMembershipDirectory(String replicaDirectory) {
+        Path configFile = directory.resolve(replicaDirectory).resolve("node.json");
         ConfigFiles.writePublic(
                 configFile,
                 new ReplicaFiles(configFile)
                         .getConfig().toBuilder()
-                                .setMembershipDirectory(first.getParent().toString()));
+                                .setDataDirectory("data")
+                                .setPeerListenAddress("malformed")
+                                .setMembershipDirectory(
+                                        directory.resolve("shared").toString()));
+        return configFile;
+    }
 
-        assertThat(new ReplicaFiles(configFile).createMembershipDirectory()).isEqualTo(first);
+    static final class ReplicaProgram {
+        static void main(String[] arguments) throws InterruptedException {
+            try {
+                Node.run(Path.of(arguments[0]));
+            } catch (RuntimeException exception) {
+                System.out.println(exception.getMessage());
+            } finally {
+                System.exit(1);
+            }
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.troth.node.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.tls.CertificateAuthority;
@@ -55,6 +56,18 @@ class ProcessEnvironmentTest {
             assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
                     .contains("data_directory=" + directory + ": another process is using it");
             assertThat(process.waitFor()).isEqualTo(1);
+        }
+    }
+
+    /** A replica starts again in the same process after it has discarded a corrupt state. */
+    @Test
+    void releasesTheMembershipLockOnClose() {
+        Path lockFile = directory.resolve("membership.lock");
+        try (var environment = createEnvironment(directory)) {
+            environment.lockMembershipRecord(lockFile);
+        }
+        try (var environment = createEnvironment(directory)) {
+            assertThatCode(() -> environment.lockMembershipRecord(lockFile)).doesNotThrowAnyException();
         }
     }
 
