@@ -55,6 +55,9 @@ At 350 MiB the retries halved, but pledges were still late (5,021, in one run be
 
 - An owner without version 3 rejects a retryable answer, so it still gets `ROUND_FULL`. A home without it obeys no window.
 - A home that has not yet heard of a smaller heap can fill it (`FlowControllerTest.storesTheRoundsThatWereAnnouncedBeforeItsHeapWasKnown`).
+- Offers that are in flight while the window shrinks, as when a replica with a smaller heap becomes the leader, get a final `ROUND_FULL` from a full home
+  once they exceed twice the new window (`FlowControllerTest.givesOffersInFlightAFinalRefusalIfTheWindowShrinks`). Their names are bound by then, so the home
+  could only accept them beyond its heap, as the attempt below did.
 - The window ignores how much of the home's memory is free, so a small heap in a large federation limits one owner's stampede
   (`FlowControllerTest.refusesMostOfAStampedeAtAnIdleHomeWithASmallHeap`). A window that grows with the free memory must also be able to shrink while offers
   are in flight, without a final refusal. That was not built.

@@ -14,6 +14,7 @@ import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_FULL;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNSPECIFIED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.clearing.OfferMemory;
@@ -71,6 +72,29 @@ class FlowControllerTest extends Scenario {
 
         assertThat(inFlightCount).isBetween(100, 200);
         assertThat(listAnswerCodes()).hasSize(inFlightCount + localCount).containsOnly(ERROR_CODE_UNSPECIFIED);
+    }
+
+    /** Passes while the fault exists: the home judges offers in flight by its new window. The control keeps the window. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("known-issue")
+    void givesOffersInFlightAFinalRefusalIfTheWindowShrinks(boolean shrinksWindow) {
+        putResources(1_000_000, "home:plant", "west:plant");
+        openRound("home:first", createRoundTerms(1).setDeadlineMillis(START + HOUR));
+        federation.isolate("west", START + 60_000);
+        PledgeTerms.Builder terms = createLargeTerms("west");
+        assertThat(countAdmitted("west", AGENT, 200, () -> createSubmit("home:first", createName(), terms)))
+                .isEqualTo(200);
+        if (shrinksWindow) {
+            setBudget("home");
+            fillHome("home");
+        }
+
+        federation.runUntil(START + 61_000);
+
+        assertThat(getPledge("west:n0").getStatus()).isEqualTo(PLEDGE_STATUS_ACCEPTED);
+        assertThat(getPledge("west:n199").getRefusal().getCode())
+                .isEqualTo(shrinksWindow ? ERROR_CODE_ROUND_FULL : ERROR_CODE_UNSPECIFIED);
     }
 
     @Test
@@ -185,12 +209,16 @@ class FlowControllerTest extends Scenario {
 
     /** Pledges to the first round until a whole batch is refused, and returns how many were admitted. */
     private int fillHome(String ownerId) {
+        PledgeTerms.Builder terms = createLargeTerms(ownerId);
+        return repeatUntilRefused(ownerId, AGENT, 10, () -> createSubmit("home:first", createName(), terms));
+    }
+
+    private static PledgeTerms.Builder createLargeTerms(String ownerId) {
         Condition.Builder condition = Condition.newBuilder();
         for (int index = 1; index <= 100; index++) {
             condition.getAnyOfBuilder().addConditionsBuilder().setTotalAtLeastKw(index);
         }
-        PledgeTerms.Builder terms = createFirm(ownerId + ":plant", 1).setCondition(condition);
-        return repeatUntilRefused(ownerId, AGENT, 10, () -> createSubmit("home:first", createName(), terms));
+        return createFirm(ownerId + ":plant", 1).setCondition(condition);
     }
 
     private void openRoundsUntilRefused(RoundTerms.Builder terms) {
