@@ -139,7 +139,8 @@ public final class RoundExplainer {
                 detail.getTakenByCount() == 0
                         ? "it no longer fit within its resource's limits"
                         : "its shared capacity was taken by " + String.join(", ", detail.getTakenByList());
-            case DISPOSITION_UNCONFIRMED -> "its shared capacity was not locked within the grace period";
+            case DISPOSITION_UNCONFIRMED ->
+                "its shared capacity was not locked within the grace period, or by the cutoff before the window's end";
             case DISPOSITION_WITHDRAWN -> Objects.requireNonNull(withdrawals.get(pledge.getId()));
             case DISPOSITION_ROUND_ABORTED ->
                 "the round " + EventDescriptions.describeOutcome(explanation.getOutcome())
