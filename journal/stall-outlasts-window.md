@@ -1,11 +1,34 @@
-# An effect is logged as timely, but is readable only after its window (open)
+# An effect was logged as timely, but was readable only after its window
 
 A model found it by reading the code, and the simulation confirmed it.
 
-**Symptom.** Execution stalls on all of an owner's replicas from before the outcome until after the window. The feed then has the effect without `late`, and no notice.
+**Symptom.** Execution stalled on a majority of an owner's replicas from before the outcome until after the window. The feed then had the effect without `late`,
+and neither its agent nor its dependents got a notice.
 
 **Cause.** The outcome gets its block time when it is proposed, and the rules compare only that time with the window.
 
-**No fix was built.** The rules cannot know when a block becomes readable, so a fix needs a later input that records it.
+**Fix.** A replica that executes an effect after its window tells the others until when it had not signed that block. Once every quorum has such a member,
+no certificate can have existed in time, and those replicas submit an ordinary decline (`OverdueEffectDecliner`). The agent gets `DECLINED`, the home
+sends its `Notice`, and the audit shows the decline. The rules and the stored formats are unchanged. It applies to blocks of rules version 3, because an
+earlier release would take the report for a signature.
 
-**Test.** `LongBlockTest.issuesAnEffectWithoutANoticeIfAStallOutlastsItsWindow` is an expected failure.
+**Rejected without a run.**
+
+- Letting a later block record when a height was certified. An outage just after the certificate, or a slow leader alone, would then cancel an effect
+  that was delivered. It also needs one more block after each effect.
+- Logging the effect as `EXPIRED`. The audit, the console and released clients take that to mean "never issued".
+
+**Cost.** One clock reading for each block with effects, and one comparison for each effect, which I did not time. The round is still half executed:
+the fix only reports it.
+
+**Tests.** `LongBlockTest.declinesAnEffectIfAStallOutlastsItsWindow` and `OverdueEffectTest`. Nine of their runs failed without the decline. The tests for
+false notices failed when one report sufficed, when a restarted replica reported old blocks, and when a report trusted the local clock.
+
+On real processes, a debugger held the executing thread. Both notices came when two or three replicas stalled until 2 s after the window, and three until 48 s after.
+None came when any one replica stalled, or when all three resumed 3 s before its end.
+
+**Still open.** Without that proof, nothing is declined until the agent does so, as [sdk.md](../docs/sdk.md) tells it to.
+
+- A replica that is dead, or has restarted since the commit, may have signed in time. `OverdueEffectTest.givesNoNoticeIfTheStalledReplicasRestartAfterTheWindow`
+  is an expected failure. A restarted replica could know only if it synced a record before each signature.
+- A stall or an outage after the signatures cannot be told from one after the agent's read.

@@ -31,6 +31,7 @@ final class ExecutionPipeline {
     private final Certifier certifier;
     private final CheckpointWriter checkpoints;
     private final StageTimer timer;
+    private final Consumer<SealedBlock> beforeSigning;
     private final Consumer<SealedBlock> onSealed;
 
     // Guarded by this.
@@ -40,7 +41,7 @@ final class ExecutionPipeline {
     // Confined to the fold executor.
     private long executedHeight;
 
-    /** {@code onSealed} is called on the seal executor, before the block is certified. */
+    /** {@code beforeSigning} and {@code onSealed} are called on the seal executor, before the block is certified. */
     ExecutionPipeline(
             Stages stages,
             BlockSource source,
@@ -48,6 +49,7 @@ final class ExecutionPipeline {
             Certifier certifier,
             CheckpointWriter checkpoints,
             StageTimer timer,
+            Consumer<SealedBlock> beforeSigning,
             Consumer<SealedBlock> onSealed) {
         this.stages = stages;
         this.source = source;
@@ -55,6 +57,7 @@ final class ExecutionPipeline {
         this.certifier = certifier;
         this.checkpoints = checkpoints;
         this.timer = timer;
+        this.beforeSigning = beforeSigning;
         this.onSealed = onSealed;
         this.executedHeight = executor.getLoadedHeight();
     }
@@ -124,6 +127,7 @@ final class ExecutionPipeline {
     private void sealBlock(CommittedBlock block, ExecutedBlock executed) {
         SealedBlock sealed = executor.seal(executed);
         timer.startStage(block.height(), StageTimer.Stage.CERTIFY);
+        beforeSigning.accept(sealed);
         Certificate certificate = block.certificate();
         ReplicaSignature signature = certificate == null ? certifier.signAndBroadcast(sealed) : null;
         onSealed.accept(sealed);

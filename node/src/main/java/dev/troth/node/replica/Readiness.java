@@ -79,6 +79,11 @@ final class Readiness {
         publishedHeight = height;
     }
 
+    /** Returns whether {@code height} is known to have been committed after this process started. */
+    boolean isCommittedAfterStart(long height) {
+        return height > requiredHeight;
+    }
+
     boolean isCaughtUp() {
         return publishedHeight >= Math.max(requiredHeight, getGroupHeight() - MAX_LAG_BLOCKS);
     }

@@ -89,6 +89,7 @@ public final class Replica implements ReplicaService {
     private final QueryScheduler queryScheduler;
     private final ProgressMonitor progress;
     private final Readiness readiness;
+    private final OverdueEffectDecliner overdueEffects;
     private final KeySetGuard keySetGuard;
     private final TokenLookup tokenLookup;
     private final DiskDeclarations declarations;
@@ -142,14 +143,6 @@ public final class Replica implements ReplicaService {
                 timer,
                 executor,
                 archive.getHeight());
-        pipeline = new ExecutionPipeline(
-                stages,
-                new BlockSource(history, log, transfers),
-                executor,
-                certifier,
-                checkpoints,
-                timer,
-                proposer::onSealed);
         router = new CommandRouter(
                 environment::getMonotonicNanos,
                 environment.getRandom().nextLong(),
@@ -161,6 +154,17 @@ public final class Replica implements ReplicaService {
         progress = new ProgressMonitor(environment, replicaId, stages, log, clock, history::getCertifiedHeight);
         readiness = new Readiness(
                 config, stages.publish(), log, clock, history, signer, repair, progress, peers::getMaxReportedHeight);
+        overdueEffects = new OverdueEffectDecliner(
+                environment::getMonotonicNanos, replicaId, stages.publish(), links, clock, readiness, router);
+        pipeline = new ExecutionPipeline(
+                stages,
+                new BlockSource(history, log, transfers),
+                executor,
+                certifier,
+                checkpoints,
+                timer,
+                overdueEffects::inspectBlock,
+                proposer::onSealed);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, waiters, readiness::isCaughtUp);
         tokenLookup = new TokenLookup(stages.publish(), links);
         declarations = new DiskDeclarations(
@@ -202,11 +206,13 @@ public final class Replica implements ReplicaService {
     public void start() {
         SerialExecutor transferExecutor = environment.createExecutor("transfer");
         BlockTransferServer transferServer = new BlockTransferServer(transferExecutor, links, history, log);
-        registerHandler(
-                GroupChannel.CERTIFICATION,
-                BlockSignature.parser(),
-                Runnable::run,
-                (_, signature) -> certifier.onSignature(signature));
+        registerHandler(GroupChannel.CERTIFICATION, BlockSignature.parser(), Runnable::run, (senderId, message) -> {
+            if (message.hasUnsignedUntilMillis()) {
+                stages.publish().execute(() -> overdueEffects.onReport(senderId, message));
+            } else {
+                certifier.onSignature(message);
+            }
+        });
         var keyHistory = new KeyHistoryExchange(
                 config.federation().getId(), config.organizationId(), links, history::getKeyHistory);
         links.setStaleRevocationListener(
@@ -398,6 +404,7 @@ public final class Replica implements ReplicaService {
         }
         waiters.onPublished(block.height());
         readiness.onPublished(block.height());
+        overdueEffects.onPublished(block.height());
     }
 
     private void trustOrganizations(Federation admitted) {
@@ -426,6 +433,7 @@ public final class Replica implements ReplicaService {
     }
 
     private void onTick() {
+        overdueEffects.onTick();
         router.expireRequests(links.getMaxRoundTrip(links.getConnectedReplicaIds()));
         waiters.expireWaiters();
         readiness.probeLeader();

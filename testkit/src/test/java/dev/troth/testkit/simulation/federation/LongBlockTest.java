@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Escrow;
+import dev.troth.proto.NoticeReason;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.RoundTerms;
@@ -97,11 +98,9 @@ class LongBlockTest extends AgentScenario {
         assertRefused(getReplica(0), submit("p0"), ErrorCode.ERROR_CODE_DEADLINE_PASSED);
     }
 
-    /** Expected failure: an effect that is first readable after its window should be a notice. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @Tag("known-issue")
-    void issuesAnEffectWithoutANoticeIfAStallOutlastsItsWindow(boolean isPipelineFull) {
+    void declinesAnEffectIfAStallOutlastsItsWindow(boolean isPipelineFull) {
         long deadlineMillis = simulation.getWallMillis() + 5_000;
         RoundTerms.Builder terms = RoundTerms.newBuilder().setTargetKw(1).setDeadlineMillis(deadlineMillis);
         terms.getWindowBuilder().setStartMillis(deadlineMillis + 1_000).setEndMillis(deadlineMillis + 6_000);
@@ -124,7 +123,10 @@ class LongBlockTest extends AgentScenario {
 
         var feed = readFeed(ADMIN, "");
         assertThat(feed.getEffectsList()).singleElement().matches(effect -> !effect.getLate());
-        assertThat(feed.getNoticesList()).isEmpty();
+        assertThat(feed.getNoticesList())
+                .singleElement()
+                .matches(notice -> notice.getReason() == NoticeReason.NOTICE_REASON_DECLINED && notice.getIssued());
+        assertThat(readRound().getRemainingKw()).isEqualTo(1);
     }
 
     /** The round's deadline is 1 s after the last pledge, and 2 s before the stall ends. */
