@@ -50,6 +50,21 @@ Nothing was built for these two, for the following reasons. The Python client an
 
 - **Keys from one replica.** The client's settings are URLs, CA certificates and a token. No CA signs a receipt key, so a replica can invent a federation
   and sign everything in it, and the client sees what it would see in an honest federation with those keys. New replicas could countersign the keys with their
-  TLS keys, but a liar would claim to run 0.2.0, which the client must accept. The only alternative is to refuse every client with one URL.
+  TLS keys, but a liar would claim to run 0.2.0, which the client must accept. A second source would have to be [discovered](#discovering-a-second-replica).
 - **Several organizations' CAs.** Those settings do not say which CA is the client's own. If another organization's server answers at its URLs, the client
   sees what a client of that organization sees. The only alternative is to refuse a development cluster's `ca.pem`, which both releases accept.
+
+## Discovering a second replica
+
+I worked through two more designs against the code, and built neither, because each stops a documented client from working.
+
+**Confirm the keys at a member that the first replica names.** A replica cannot pass itself off as that member if the client compares the subjects of the two TLS
+certificates, and it cannot claim to be alone, because a key set has at least 3 members. But it can name addresses at which nothing answers. An honest replica
+gives the same response if a tunnel or firewall exposes only its own URL, or once the other initial members have been replaced. The client cannot tell
+these apart. If it accepts, the liar succeeds; if it refuses, every pledge of that honest client is unknown, although release 0.2.0 documents this default as trusting
+"the replica that answers". The same holds for the third member of a client with two URLs.
+
+**Ask the other URLs whether a server is still a member.** Take a client whose URLs are A, B and C, of which only C answers. In one execution C is a member, and
+the client's links to A and B are down. In another, C was removed, and replays what it sent in the first. The client receives the same bytes in both, so it
+either trusts the removed replica or gives up failover to one reachable member. Only proof of recent membership separates them, such as a majority's
+signatures over the client's nonce. The released replicas serve none, and a removed replica would claim to run such a release.
