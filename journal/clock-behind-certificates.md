@@ -39,8 +39,23 @@ Cost: whoever holds the expired keys of a majority, and also answers at those me
 
 Test: `ProvisionalTrustTest`, two of whose three cases failed without the fix.
 
-## A majority's expired keys are trusted (open)
+## A majority's expired keys are trusted (partly fixed)
 
 A model that read the code found that this trust can outlast the start. Clock readings are unsigned, so the trusted servers can supply a group time at which
-their certificates are valid. No fix was built; signing those readings with the current signing keys is untried.
-`ProvisionalTrustTest.trustsTheHolderOfAMajoritysExpiredKeysAtItsAddresses` shows the trust at the start.
+their certificates are valid. I reproduced it on real processes under libfaketime. A group certified blocks after its first certificates had expired. Two
+replicas then returned with those certificates and early clocks, and the third stayed connected to them.
+
+**Fix.** A replica refuses a certificate that has expired by both its own clock and its last certified block. Block time never decreases, so the
+servers cannot undo that. The check repeats on open connections, because a starting replica is still executing the blocks after its checkpoint.
+In the same run the third replica now has no connection. Groups with one clock past the others' expiry, or past its own, still restart.
+
+Cost: a connection whose certificate has expired by the local clock is checked every 100 ms. A member whose certificate expired before the last
+block no longer counts toward the majority that makes a replica doubt its clock.
+
+Tests: `ProvisionalTrustTest.refusesAMajoritysKeysThatExpiredBeforeTheLastBlock` and
+`closesTheConnectionsIfABlockConfirmsTheExpiryDespiteAnEarlyGroupTime` fail without the fix.
+
+**Still open:** a replica that has executed no block from after the expiry, because its disk is empty or it has been down since. It sees what a
+replica with a wrong clock sees in an honest group, and that one must connect. I did not build signed readings. They would stop a holder of TLS keys
+alone, but not one who also has the signing keys that this replica knows, and the released replicas send none.
+`ProvisionalTrustTest.trustsTheHolderOfAMajoritysExpiredKeysAtItsAddresses` is the expected failure.

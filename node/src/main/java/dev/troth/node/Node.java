@@ -1,5 +1,6 @@
 package dev.troth.node;
 
+import dev.troth.core.block.ChainState;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.api.server.ApiServer;
 import dev.troth.node.deployment.Cluster;
@@ -78,6 +79,7 @@ public final class Node {
         files.claimDataDirectory();
         CompletableFuture.allOf(storeLibrary, signatureLibrary).join();
         LoadedReplica loaded = loadReplica(environment, replicaConfig);
+        environment.getExpiryClock().setBlockClock(() -> getBlockTime(loaded.replica()));
         loaded.replica().start();
         requireUnexpiredCertificate(environment.getExpiryClock(), identity, config);
         if (Boolean.getBoolean(Cluster.BOOTSTRAP_PROPERTY)) {
@@ -97,6 +99,11 @@ public final class Node {
                     config.getApiListenAddress());
             environment.monitorStorage();
         }
+    }
+
+    private static Instant getBlockTime(Replica replica) {
+        ChainState state = replica.getHistory().getChainState();
+        return state == null ? Instant.EPOCH : Instant.ofEpochMilli(state.getTimeMillis());
     }
 
     private static void requireUnexpiredCertificate(ExpiryClock clock, TlsIdentity identity, NodeConfig config)

@@ -323,25 +323,34 @@ final class TlsNetwork implements Network, AutoCloseable {
                     }
                     provisionalTrust.recordServer(name, certificate);
                 }
-                if (enforceExpiry(context, certificate)) {
+                if (enforceExpiry(context, certificate, false)) {
                     onAuthenticated.accept(context.channel(), name);
                 }
             }
         }
 
-        /** Returns false if it has closed the channel. It repeats while {@code certificate} is trusted only provisionally. */
-        private boolean enforceExpiry(ChannelHandlerContext context, X509Certificate certificate) {
-            if (!provisionalTrust.isExpired(certificate)) {
+        /**
+         * Returns false if it has closed the channel. It repeats while {@code certificate} is expired by the local clock.
+         *
+         * @param wasValid an earlier call found it valid by the {@link ExpiryClock}, so only a certified block ends the trust
+         */
+        private boolean enforceExpiry(ChannelHandlerContext context, X509Certificate certificate, boolean wasValid) {
+            if (!provisionalTrust.isExpiredLocally(certificate)) {
                 return true;
             }
+            boolean isValid = wasValid || !provisionalTrust.isExpired(certificate);
             try {
-                provisionalTrust.checkExpiry(certificate);
+                if (isValid) {
+                    provisionalTrust.checkCertifiedExpiry(certificate);
+                } else {
+                    provisionalTrust.checkExpiry(certificate);
+                }
             } catch (CertificateException exception) {
                 exceptionCaught(context, exception);
                 return false;
             }
             if (context.channel().isOpen()) {
-                groupLoop.schedule(EXPIRY_CHECK_INTERVAL, () -> enforceExpiry(context, certificate));
+                groupLoop.schedule(EXPIRY_CHECK_INTERVAL, () -> enforceExpiry(context, certificate, isValid));
             }
             return true;
         }

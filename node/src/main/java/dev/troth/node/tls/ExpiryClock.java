@@ -15,6 +15,7 @@ public final class ExpiryClock implements InstantSource {
     private final InstantSource localClock;
     private final X509Certificate ownCertificate;
     private volatile Supplier<OptionalLong> groupClock = OptionalLong::empty;
+    private volatile InstantSource blockClock = InstantSource.fixed(Instant.EPOCH);
 
     public ExpiryClock(InstantSource localClock, X509Certificate ownCertificate) {
         this.localClock = localClock;
@@ -24,6 +25,11 @@ public final class ExpiryClock implements InstantSource {
     /** {@code clock} returns milliseconds since the Unix epoch, or nothing while the group's time is unknown. */
     public void setGroupClock(Supplier<OptionalLong> clock) {
         groupClock = clock;
+    }
+
+    /** {@code clock} returns the time of the last certified block, or the Unix epoch before the first. */
+    public void setBlockClock(InstantSource clock) {
+        blockClock = clock;
     }
 
     @Override
@@ -39,6 +45,14 @@ public final class ExpiryClock implements InstantSource {
     /** Returns whether only the local clock is known, and is past that expiry. */
     public boolean isProvisional() {
         return !hasGroupTime() && isOwnCertificateExpired();
+    }
+
+    boolean isExpiredLocally(X509Certificate certificate) {
+        return localClock.instant().isAfter(certificate.getNotAfter().toInstant());
+    }
+
+    Instant getBlockTime() {
+        return blockClock.instant();
     }
 
     boolean hasGroupTime() {

@@ -44,15 +44,20 @@ public final class ProvisionalTrust {
         return clock.instant().isAfter(certificate.getNotAfter().toInstant());
     }
 
+    public boolean isExpiredLocally(X509Certificate certificate) {
+        return clock.isExpiredLocally(certificate);
+    }
+
     /** Call it when the server at the address of {@code name} has authenticated as that replica. */
     public void recordServer(ReplicaName name, X509Certificate certificate) {
-        if (!clock.hasGroupTime() && isExpired(certificate)) {
+        if (!clock.hasGroupTime() && isExpired(certificate) && !isExpiryCertified(certificate)) {
             serverCertificates.put(name.replicaId(), certificate);
         }
     }
 
     /** Throws unless {@code certificate} is unexpired, or is trusted until the group's time is known. */
     public void checkExpiry(X509Certificate certificate) throws CertificateException {
+        checkCertifiedExpiry(certificate);
         boolean isTrusted = !clock.hasGroupTime()
                 && serverCertificates.containsValue(certificate)
                 && isMajority.test(serverCertificates.keySet());
@@ -61,5 +66,22 @@ public final class ProvisionalTrust {
                     + " expired at " + certificate.getNotAfter().toInstant() + " (this machine's clock reads "
                     + clock.instant() + ")");
         }
+    }
+
+    /**
+     * Throws if both the local clock and the last certified block are past the expiry of {@code certificate}. The group's time
+     * cannot overrule them, because the holders of expired keys could have supplied it.
+     */
+    public void checkCertifiedExpiry(X509Certificate certificate) throws CertificateException {
+        if (isExpiryCertified(certificate)) {
+            throw new CertificateExpiredException("the certificate of " + ReplicaName.fromCertificate(certificate)
+                    + " expired at " + certificate.getNotAfter().toInstant() + " (the last certified block's time is "
+                    + clock.getBlockTime() + ")");
+        }
+    }
+
+    private boolean isExpiryCertified(X509Certificate certificate) {
+        return isExpiredLocally(certificate)
+                && clock.getBlockTime().isAfter(certificate.getNotAfter().toInstant());
     }
 }

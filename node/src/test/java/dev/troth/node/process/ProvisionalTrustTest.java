@@ -11,6 +11,7 @@ import dev.troth.proto.Organization;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -80,13 +81,45 @@ class ProvisionalTrustTest {
         assertThat(canConnect(peer, ahead)).isFalse();
     }
 
-    /** Expected failure: if the starting replica's clock is correct, both keys have expired. */
+    /** Expected failure: if the starting replica's clock is correct, both keys have expired since its last block. */
     @Test
     @Tag("known-issue")
     void trustsTheHolderOfAMajoritysExpiredKeysAtItsAddresses() {
         assertThat(canConnect(ahead, first)).isFalse();
 
         assertThat(canConnect(ahead, formerKeyHolder)).isTrue();
+    }
+
+    @Test
+    void refusesAMajoritysKeysThatExpiredBeforeTheLastBlock() {
+        setBlockTime(ahead, localTime);
+
+        assertThat(canConnect(ahead, first)).isFalse();
+        assertThat(canConnect(ahead, formerKeyHolder)).isFalse();
+        assertThat(canConnect(ahead, first)).isFalse();
+        assertThat(canConnect(formerKeyHolder, ahead)).isFalse();
+    }
+
+    @Test
+    void closesTheConnectionsIfABlockConfirmsTheExpiryDespiteAnEarlyGroupTime() throws Exception {
+        groupMillis = OptionalLong.of(localTime.minus(Duration.ofDays(1)).toEpochMilli());
+        Attempt outbound = startAttempt(ahead, formerKeyHolder);
+        assertThat(outbound.greeted.join()).isTrue();
+        Attempt inbound = startAttempt(first, ahead);
+        assertThat(inbound.greeted.join()).isTrue();
+
+        setBlockTime(ahead, localTime);
+
+        assertThat(canConnect(ahead, formerKeyHolder)).isFalse();
+        CompletableFuture.allOf(outbound.closed, inbound.closed).get();
+    }
+
+    @Test
+    void ignoresABlockTimePastTheExpiryIfTheLocalClockIsBeforeIt() {
+        setBlockTime(first, localTime);
+
+        assertThat(canConnect(first, second)).isTrue();
+        assertThat(canConnect(second, first)).isTrue();
     }
 
     @Test
@@ -130,6 +163,10 @@ class ProvisionalTrustTest {
             return new Attempt();
         });
         return new Endpoint(network, organizationId, replicaId, address);
+    }
+
+    private static void setBlockTime(Endpoint endpoint, Instant blockTime) {
+        endpoint.network().getExpiryClock().setBlockClock(InstantSource.fixed(blockTime));
     }
 
     private static Instant readExpiry(TlsIdentity identity) {
