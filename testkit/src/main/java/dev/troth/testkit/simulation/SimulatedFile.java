@@ -93,6 +93,9 @@ final class SimulatedFile {
     void flipBit(int position, int bitIndex) {
         cached.flipBit(position, bitIndex);
         durable.flipBit(position, bitIndex);
+        // A sync writes the cached page, so it must not restore the original byte on the device.
+        unsynced.replaceAll(
+                operation -> operation instanceof Write write ? write.flipBit(position, bitIndex) : operation);
     }
 
     /** Keeps none of the unsynced operations, a prefix that ends in a torn write, or any subset of their sectors. */
@@ -162,6 +165,16 @@ final class SimulatedFile {
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Write(int position, byte[] bytes) implements Operation {
+        Write flipBit(int filePosition, int bitIndex) {
+            int index = filePosition - position;
+            if (index < 0 || index >= bytes.length) {
+                return this;
+            }
+            byte[] flipped = bytes.clone();
+            flipped[index] = (byte) (flipped[index] ^ (1 << bitIndex));
+            return new Write(position, flipped);
+        }
+
         Write slice(int start, int end) {
             return new Write(position + start, Arrays.copyOfRange(bytes, start, end));
         }

@@ -120,6 +120,22 @@ class SimulatedStorageTest {
         assertThat(keptResults).containsExactly(false, true);
     }
 
+    @Test
+    void bitFlipInAnUnsyncedWriteReachesTheDevice() {
+        Disk disk = machine.start().openDisk("log");
+        appendText(disk, "synced").sync();
+        DiskFile file = appendText(disk, "unsynced");
+        machine.getStorage().corruptByte("log", "file", 8);
+
+        file.sync();
+
+        ByteBuffer stored = ByteBuffer.allocate((int) file.getSize());
+        disk.openUncached("file").read(0, stored);
+        assertThat(new String(stored.array(), StandardCharsets.UTF_8))
+                .isEqualTo(readText())
+                .isNotEqualTo("syncedunsynced");
+    }
+
     private static DiskFile appendText(Disk disk, String text) {
         DiskFile file = disk.open("file");
         file.write(file.getSize(), StandardCharsets.UTF_8.encode(text));
