@@ -104,17 +104,25 @@ final class DiskDeclarations {
         return submissions.computeIfAbsent(batch, _ -> {
             CompletableFuture<List<CommandResult>> result = new CompletableFuture<>();
             router.submit(batch.getCaller(), batch.getCommandsList(), result);
-            return result.handleAsync((_, failure) -> failure == null, executor).thenAccept(certified -> {
-                submissions.remove(batch);
-                if (!certified) {
-                    throw ApiErrors.createException(
-                            ErrorCode.ERROR_CODE_UNAVAILABLE,
-                            "the declaration has taken effect at replica " + replicaId
-                                    + ", which logs it once the organization has a leader");
-                }
-                removeBatch(batch);
-            });
+            CompletableFuture<Void> submission = new CompletableFuture<>();
+            // A plain task halts the replica on a disk error, which a future's stage would capture.
+            var _ = result.whenComplete(
+                    (_, failure) -> executor.execute(() -> completeSubmission(batch, submission, failure == null)));
+            return submission;
         });
+    }
+
+    private void completeSubmission(CommandBatch batch, CompletableFuture<Void> submission, boolean certified) {
+        submissions.remove(batch);
+        if (certified) {
+            removeBatch(batch);
+            submission.complete(null);
+        } else {
+            submission.completeExceptionally(ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "the declaration has taken effect at replica " + replicaId
+                            + ", which logs it once the organization has a leader"));
+        }
     }
 
     private synchronized List<CommandBatch> listPendingBatches() {

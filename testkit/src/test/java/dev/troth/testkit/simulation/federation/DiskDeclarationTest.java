@@ -73,6 +73,23 @@ class DiskDeclarationTest extends TwoOrganizationScenario {
     }
 
     @Test
+    void haltsIfTheDiskFailsWhileItRemovesALoggedDeclaration() {
+        getReplica(2).decommission();
+        restartReplica(getReplica(0));
+        restartReplica(getReplica(1));
+        SimulatedMachine machine = getReplica(0).getMachine();
+        var _ = declareDisk(getReplica(0), createRequest("first reason"));
+        simulation.runFor(Duration.ofMillis(100));
+        machine.getStorage().setFailingSyncs("declarations"::equals);
+
+        var _ = declareDisk(getReplica(1), createRequest("second reason"));
+
+        simulation.runUntil("the replica halts", () -> !machine.isRunning(), ofSeconds(30));
+        simulation.runFor(Duration.ofMillis(500));
+        assertThat(readLogText(getReplica(1))).contains("first reason");
+    }
+
+    @Test
     void emptyReplicaAcceptsARecentSignatureWithATokenThatOnlyTheSurvivorKnows() {
         String secret = createToken("rotated", Role.ROLE_ADMIN);
         SimulatedReplica erased = getReplica(1);
