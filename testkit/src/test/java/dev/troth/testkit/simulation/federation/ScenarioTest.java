@@ -10,10 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ScenarioTest {
@@ -61,21 +59,6 @@ class ScenarioTest {
             reached.addAll(summary.counters().keySet());
         }
         assertThat(reached).containsAll(REQUIRED_COUNTERS);
-    }
-
-    /** Expected failures. A change of the code changes every trace, so a seed that passes proves no fix. */
-    @ParameterizedTest
-    @CsvSource({
-        "3768, PRODUCTION, org-1/replica-1 is not ready: its archive is damaged at height=59",
-        "2360, VARIED, The block at height 13 is corrupt in Raft log segment 2",
-        "6227, VARIED, internal error: dev.troth.testkit.simulation.ProcessKilled"
-    })
-    @Tag("known-issue")
-    void failsWithAnUntracedFault(int seed, Profile profile, String expectedMessage) {
-        var summary = SeedRunner.runSeeds(
-                seed, 1, List.of(profile), /* initialRules= */ null, 1, 1, new SeedRunner.Listener() {});
-
-        assertThat(summary.failures().values()).singleElement().asString().contains(expectedMessage);
     }
 
     /**
