@@ -200,11 +200,11 @@ final class ConfirmationModel {
 
     private boolean isTooLateToActivate(long timeMillis) {
         long remainingMillis = round.terms.getWindow().getEndMillis() - round.getDeliveryMarginMillis() - timeMillis;
-        return round.isTooLateToDefer(timeMillis)
-                || (round.precommitted
-                        && round.blockVersion.includesVersion3()
-                        && remainingMillis > 0
-                        && remainingMillis <= getSlowestRoundTripMillis() * 5 / 4 + estimateRefreshMillis());
+        return remainingMillis > 0
+                && (round.isTooLateToDefer(timeMillis)
+                        || (round.precommitted
+                                && round.blockVersion.includesVersion3()
+                                && remainingMillis <= getSlowestRoundTripMillis() * 5 / 4 + estimateRefreshMillis()));
     }
 
     /** Returns whether the answers of {@code organizationIds} alone would confirm the carrying set. */

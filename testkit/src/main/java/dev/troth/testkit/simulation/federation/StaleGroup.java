@@ -87,7 +87,9 @@ final class StaleGroup {
         endings.add(retired.bootAfterDecommissioning());
         context.schedule(choices.drawDuration(2_000, 5_000), () -> {
             endings.forEach(Runnable::run);
-            confirmReinstalledMachines();
+            if (!rollsBack) {
+                confirmReinstalledMachines();
+            }
             onDone.run();
         });
     }
