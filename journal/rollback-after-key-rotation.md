@@ -61,10 +61,14 @@ heartbeat with it if the heartbeat's count is below their cursor. The sender the
 heartbeat of `cursor - 1`, and then one with the true count. A heartbeat is not certified, and a lagging replica sends the same. A certificate of the sender's own
 history changes nothing. Receivers of this release set `disputes_invalid_slices`, and get no such heartbeat.
 
+A model that tested this fix found no halt if both histories had rotated. The old peer takes its certificate from the heartbeat's key epoch, and the sender
+cannot verify an epoch of the lost history. These heartbeats now name each epoch in turn, as do the periodic ones while the peer is ahead. My first attempt did the latter
+only in answer to a request without a dispute, and the test of a shorter second history still failed.
+
 | Not built | Reason |
 | --- | --- |
 | Withholding slices from a peer that seems stuck | A slow link looks the same |
 | Sending that heartbeat to every peer without a confirmed rotation | A receiver of this release would take it for a drained backlog, and forget which routes had stalled |
 
 It costs two heartbeats, one certificate and one archive read for each such subscription, and 2 bytes in each request.
-Test: `RetiredKeysTest.haltsALongerSecondHistoryBesideAPeerOfAnyRelease`, whose older peer failed without the fix.
+Test: `RetiredKeysTest.haltsARotatedSecondHistoryBesideAPeerOfAnyRelease`. Its cases with an older peer failed without their fixes.

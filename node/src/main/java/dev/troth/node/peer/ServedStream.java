@@ -39,6 +39,9 @@ final class ServedStream implements StreamSession {
     /** The number of certified messages when the last request arrived. */
     private long lastRequestSentCount;
 
+    /** The last cursor of a direct receiver of release 0.1.0 or 0.2.0, or -1. */
+    private long olderReceiverCursor = -1;
+
     private long sentBytes;
     private long limitBytes;
     private ByteString slice = ByteString.EMPTY;
@@ -46,7 +49,6 @@ final class ServedStream implements StreamSession {
     private boolean flushScheduled;
     private boolean readingArchive;
     private boolean readFailed;
-    private boolean certificateRequested;
     private volatile boolean closed;
 
     /** Throws if {@code request} comes from a relay and has no usable encryption key. */
@@ -90,11 +92,13 @@ final class ServedStream implements StreamSession {
                 .setRequestNanos(request.getRequestNanos())
                 .setReceiverKeyEpoch(context.getInboxState().getKeySet(receiver).getEpoch())
                 .setWallMillis(context.getEnvironment().getWallMillis()));
-        if (!certificateRequested && encryptor == null && !request.getDisputesInvalidSlices()) {
-            certificateRequested = true;
-            if (request.getCursor() > 0 && request.getCursor() < sentCount) {
-                requestCertificate(request.getCursor());
+        if (encryptor == null && !request.getDisputesInvalidSlices()) {
+            if (olderReceiverCursor < 0 && request.getCursor() > 0 && request.getCursor() < sentCount) {
+                requestCertificate(request.getCursor() - 1);
+                // Restores the count.
+                sendHeartbeat(StreamHeartbeat.newBuilder());
             }
+            olderReceiverCursor = request.getCursor();
         }
         if (!readFailed) {
             sendSlices();
@@ -103,17 +107,21 @@ final class ServedStream implements StreamSession {
 
     /**
      * A receiver of release 0.1.0 or 0.2.0 rejects a second history's slices in silence, and subscribes again. It shows the
-     * certificate that {@link RollbackDetector} needs only for a heartbeat whose count is below its {@code cursor}, as
-     * that of a lagging replica is. The second heartbeat restores the count.
+     * certificate that {@link RollbackDetector} needs only for a heartbeat whose {@code sentCount} is below its cursor, as
+     * that of a lagging replica is, and takes it from that heartbeat's key epoch.
      */
-    private void requestCertificate(long cursor) {
-        sendHeartbeat(StreamHeartbeat.newBuilder(), cursor - 1);
-        sendHeartbeat(StreamHeartbeat.newBuilder());
+    private void requestCertificate(long sentCount) {
+        sendHeartbeat(StreamHeartbeat.newBuilder(), sentCount, server.selectCertificateEpoch(receiver));
     }
 
     @Override
     public void onTick() {
-        sendHeartbeat(StreamHeartbeat.newBuilder());
+        long sentCount = server.getSentCount(receiver);
+        if (sentCount < olderReceiverCursor) {
+            requestCertificate(sentCount);
+        } else {
+            sendHeartbeat(StreamHeartbeat.newBuilder());
+        }
         sendSlices();
     }
 
@@ -203,16 +211,17 @@ final class ServedStream implements StreamSession {
     }
 
     private void sendHeartbeat(StreamHeartbeat.Builder heartbeat) {
-        sendHeartbeat(heartbeat, server.getSentCount(receiver));
+        sendHeartbeat(
+                heartbeat, server.getSentCount(receiver), context.getKeySet().getEpoch());
     }
 
-    private void sendHeartbeat(StreamHeartbeat.Builder heartbeat, long sentCount) {
+    private void sendHeartbeat(StreamHeartbeat.Builder heartbeat, long sentCount, long keyEpoch) {
         if (hasQueueSpace()) {
             sendResponse(StreamResponse.newBuilder()
                     .setHeartbeat(heartbeat
                             .setCurrent(server.isCurrent() && !readFailed)
                             .setSentCount(sentCount)
-                            .setKeyEpoch(context.getKeySet().getEpoch())));
+                            .setKeyEpoch(keyEpoch)));
         }
     }
 

@@ -49,6 +49,7 @@ final class StreamServer {
     private final Map<String, SequencedSet<Client>> clients = new HashMap<>();
 
     private final SortedMap<String, List<Session>> sessionsByReceiver = new TreeMap<>();
+    private final Map<String, Long> certificateRequestCountsByReceiver = new HashMap<>();
     /** The state after the last block in {@link #recent}, which the context's may be ahead of. */
     private @Nullable ChainState state;
 
@@ -116,6 +117,13 @@ final class StreamServer {
         if (group.isCaughtUp() && context.getKeySet().getEpoch() > 0) {
             rollbackDetector.getConfirmations().recordCurrentPeer(receiver);
         }
+    }
+
+    /** Returns each key epoch in turn, from the latest down, because only those that two histories share can be verified. */
+    long selectCertificateEpoch(String receiver) {
+        long latestEpoch = context.getKeySet().getEpoch();
+        return latestEpoch
+                - (certificateRequestCountsByReceiver.merge(receiver, 1L, Long::sum) - 1) % (latestEpoch + 1);
     }
 
     long getSentCount(String receiver) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.disk.DiskFile;
+import dev.troth.ledger.key.Certificates;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
 import dev.troth.proto.Certificate;
@@ -13,13 +14,18 @@ import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart must not make a replica take retired keys for current ones. */
@@ -140,22 +146,30 @@ class RetiredKeysTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void haltsALongerSecondHistoryBesideAPeerOfAnyRelease(boolean isOlderRelease) {
-        int lostMessageCount = 5;
-        sender.sendBatch(receiver, lostMessageCount, 16, true);
+    @CsvSource({"false,false,20", "false,true,20", "true,false,20", "true,true,20", "true,true,1"})
+    void haltsARotatedSecondHistoryBesideAPeerOfAnyRelease(
+            boolean isOlderRelease, boolean hasLostRotation, int messageCount) {
+        if (hasLostRotation) {
+            sender.sendMessage(receiver);
+            sender.rotateKeys();
+        }
+        sender.sendBatch(receiver, 5, 16, true);
         federation.awaitDeliveryMillis(sender, receiver);
+        long cursor = sender.getState().getSentCount(receiver.id);
+        NavigableMap<Long, Certificate> certificatesByEpoch = new TreeMap<>();
+        sender.blocks.forEach(block -> certificatesByEpoch.put(
+                Certificates.getTrustedHeader(block.certificate()).getKeyEpoch(), block.certificate()));
         sender.listMachines().forEach(SimulatedMachine::crash);
-        // The receiver hears the second history only once it is the longer one.
+        // The receiver hears the second history only once it is complete.
         federation.network.setFrameInterceptor((_, _, frame) ->
                 ScriptedFederation.parseRequest(frame).getSender().equals(sender.id) ? List.of() : List.of(frame));
         sender.start(federation.definition);
         sender.rotateKeys();
-        sender.sendBatch(receiver, 20, 16, true);
+        sender.sendBatch(receiver, messageCount, 16, true);
         federation.runForMillis(1_000);
 
         if (isOlderRelease) {
-            emulateOlderReceiver(lostMessageCount);
+            emulateOlderReceiver(cursor, certificatesByEpoch);
         } else {
             federation.network.setFrameInterceptor((_, _, frame) -> List.of(frame));
         }
@@ -166,18 +180,25 @@ class RetiredKeysTest {
                 .hasSizeGreaterThanOrEqualTo(2);
     }
 
-    /** Releases 0.1.0 and 0.2.0 dispute a heartbeat below {@code cursor}, but no slice of an unknown key epoch. */
-    private void emulateOlderReceiver(long cursor) {
-        Set<Long> disputedSubscriptionIds = new HashSet<>();
+    /**
+     * Releases 0.1.0 and 0.2.0 dispute no slice that they cannot verify. They dispute a periodic heartbeat below
+     * {@code cursor}, with the last certificate of its key epoch.
+     */
+    private void emulateOlderReceiver(long cursor, NavigableMap<Long, Certificate> certificatesByEpoch) {
+        Map<Long, Queue<Certificate>> disputesBySubscriptionId = new HashMap<>();
         federation.network.setFrameInterceptor((_, _, frame) -> {
             StreamRequest request = ScriptedFederation.parseRequest(frame);
             if (request.getSender().equals(sender.id)) {
-                return request.hasDisputedCertificate() && !disputedSubscriptionIds.remove(request.getSubscriptionId())
-                        ? List.of()
-                        : List.of(request.toBuilder()
-                                .clearDisputesInvalidSlices()
-                                .build()
-                                .toByteString());
+                StreamRequest.Builder older =
+                        request.toBuilder().clearDisputesInvalidSlices().clearSenderEpochEndFingerprint();
+                if (request.hasDisputedCertificate()) {
+                    Queue<Certificate> disputes = disputesBySubscriptionId.get(request.getSubscriptionId());
+                    if (disputes == null || disputes.isEmpty()) {
+                        return List.of();
+                    }
+                    older.setDisputedCertificate(disputes.remove());
+                }
+                return List.of(older.build().toByteString());
             }
             StreamResponse response = ScriptedFederation.parseResponse(frame);
             StreamHeartbeat heartbeat = response.getHeartbeat();
@@ -186,7 +207,11 @@ class RetiredKeysTest {
                     && !heartbeat.hasRequestNanos()
                     && heartbeat.getSentCount() > 0
                     && heartbeat.getSentCount() < cursor) {
-                disputedSubscriptionIds.add(response.getSubscriptionId());
+                disputesBySubscriptionId
+                        .computeIfAbsent(response.getSubscriptionId(), _ -> new ArrayDeque<>())
+                        .add(certificatesByEpoch
+                                .floorEntry(heartbeat.getKeyEpoch())
+                                .getValue());
             }
             return List.of(frame);
         });
