@@ -64,9 +64,8 @@ A model found this by reading the code. After a lost or old state file, only the
 outage such an `optOut` matched no event, and was not stored.
 
 `UnmatchedOptOuts` now stores its id, number and time of arrival. The next read of the log matches it by the rule for any other answer,
-also against ended events. It keeps at most 1,000 for each VEN. A number that can denote several contents is still discarded.
+also against ended events. It keeps at most 1,000 for each VEN.
 `VenSessionTest.logsAnOptOutToAnUnstoredNumberAfterAnOutage` and `appliesAnUnmatchedOptOutOnlyToTheEffectsThatHadNotEndedOnArrival` fail
 without the fix. The cost is one more field in the state file.
 
-A model that tested this fix found an open fault, in 2 of 2 runs. The first start after a lost file stores a derived event that was never sent, and the second takes
-it for the sent one. An `optOut` then also declines an effect that the controller lacks. A direct `optOut` already did; now a stored one does too. It has no test.
+A number that can denote several contents is the subject of [openadr-unknown-version.md](openadr-unknown-version.md).

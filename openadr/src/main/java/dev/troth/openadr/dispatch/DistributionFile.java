@@ -31,8 +31,17 @@ import org.slf4j.LoggerFactory;
  */
 final class DistributionFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributionFile.class);
-    private static final Contents EMPTY =
-            new Contents(List.of(), Position.START, SignalFormat.UNKNOWN, List.of(), Map.of(), Set.of(), Set.of());
+    private static final Contents EMPTY = new Contents(
+            List.of(),
+            Position.START,
+            SignalFormat.UNKNOWN,
+            List.of(),
+            Map.of(),
+            Set.of(),
+            Set.of(),
+            Instant.EPOCH,
+            List.of(),
+            Set.of());
 
     /** {@code position} is the {@link EffectSnapshot#getPosition} that {@code events} reflect. */
     record Contents(
@@ -42,10 +51,22 @@ final class DistributionFile {
             List<Event> pendingOptOuts,
             Map<Opt, Instant> unmatchedOptOuts,
             Set<String> unsentEffectIds,
-            Set<String> restoredIds) {
+            Set<String> restoredIds,
+            Instant eventsReadAt,
+            List<Event> unconfirmedOptOuts,
+            Set<String> derivedIds) {
         Contents withFormat(SignalFormat otherFormat) {
             return new Contents(
-                    events, position, otherFormat, pendingOptOuts, unmatchedOptOuts, unsentEffectIds, restoredIds);
+                    events,
+                    position,
+                    otherFormat,
+                    pendingOptOuts,
+                    unmatchedOptOuts,
+                    unsentEffectIds,
+                    restoredIds,
+                    eventsReadAt,
+                    unconfirmedOptOuts,
+                    derivedIds);
         }
     }
 
@@ -97,7 +118,10 @@ final class DistributionFile {
                         decodeEvents(stored.getPendingOptOutsList()),
                         decodeOptOuts(stored.getUnmatchedOptOutsList()),
                         Set.copyOf(stored.getUnsentEffectIdsList()),
-                        Set.copyOf(stored.getRestoredEventIdsList()));
+                        Set.copyOf(stored.getRestoredEventIdsList()),
+                        Instant.ofEpochMilli(stored.getEventsReadAtMillis()),
+                        decodeEvents(stored.getUnconfirmedOptOutsList()),
+                        Set.copyOf(stored.getDerivedEventIdsList()));
             }
         } catch (ApiException e) {
             LOGGER.error("Cannot read the last distribution, so it is derived from the log: {}", e.getMessage());
@@ -121,11 +145,14 @@ final class DistributionFile {
                         Math.max(0, contents.position().expiryThreshold().toEpochMilli()))
                 .addAllUnsentEffectIds(contents.unsentEffectIds())
                 .addAllRestoredEventIds(contents.restoredIds())
+                .setEventsReadAtMillis(contents.eventsReadAt().toEpochMilli())
+                .addAllDerivedEventIds(contents.derivedIds())
                 .setProduct(contents.format().product())
                 .setSignalSettings(contents.format().settings())
                 .addAllCertificateHashes(contents.format().certificateHashes());
         contents.events().forEach(event -> distribution.addEvents(encodeEvent(event)));
         contents.pendingOptOuts().forEach(event -> distribution.addPendingOptOuts(encodeEvent(event)));
+        contents.unconfirmedOptOuts().forEach(event -> distribution.addUnconfirmedOptOuts(encodeEvent(event)));
         contents.unmatchedOptOuts()
                 .forEach((optOut, arrivalTime) -> distribution.addUnmatchedOptOuts(VenDistribution.OptOut.newBuilder()
                         .setEventId(optOut.eventId())

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
@@ -37,13 +37,14 @@ final class UnmatchedOptOuts {
     }
 
     /** Removes every optOut. Returns the events that {@code matcher} finds for them, each with the time of arrival. */
-    Map<Event, Supplier<Instant>> matchEvents(Function<Opt, Optional<Event>> matcher, Instant now) {
+    Map<Event, Supplier<Instant>> matchEvents(BiFunction<Opt, Instant, Optional<Event>> matcher, Instant now) {
         matchedEvents.values().removeIf(event -> !event.getEnd().isAfter(now));
         Map<Event, Supplier<Instant>> matches = new LinkedHashMap<>();
-        arrivalTimes.forEach((optOut, arrivalTime) -> matcher.apply(optOut).ifPresent(event -> {
-            matchedEvents.put(optOut, event);
-            matches.putIfAbsent(event.withoutEndedEffects(arrivalTime.get()), arrivalTime);
-        }));
+        arrivalTimes.forEach((optOut, arrivalTime) -> matcher.apply(optOut, arrivalTime.get())
+                .ifPresent(event -> {
+                    matchedEvents.put(optOut, event);
+                    matches.putIfAbsent(event.withoutEndedEffects(arrivalTime.get()), arrivalTime);
+                }));
         arrivalTimes.clear();
         return matches;
     }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -54,10 +55,17 @@ public final class VenSession {
     private final SequencedMap<Event, Supplier<Instant>> pendingOptOuts = new LinkedHashMap<>();
 
     private final UnmatchedOptOuts unmatchedOptOuts = new UnmatchedOptOuts();
+    private final UnconfirmedOptOuts unconfirmedOptOuts = new UnconfirmedOptOuts();
     /** By id. The events that the file had when this session began. */
     private final Map<String, Event> initialEvents;
+    /** A version that was numbered before this time may lack effects of {@link #initialEvents}. */
+    private final Instant initialEventsReadAt;
     /** By id. Excludes the cancellations that the VEN has answered. */
     private Map<String, Event> lastDistribution;
+    /** The time of the last read that changed an uncancelled event of {@link #lastDistribution}. */
+    private Instant eventsReadAt;
+    /** The events of {@link #lastDistribution} that a replay added, and that have not been sent since. */
+    private final Set<String> derivedIds = new HashSet<>();
 
     private Instant lastDistributionTime = Instant.EPOCH;
     /** The position in the history that {@link #lastDistribution} reflects. */
@@ -100,6 +108,10 @@ public final class VenSession {
         this.position = stored.position();
         this.sentFormat = stored.format();
         this.initialEvents = indexById(stored.events());
+        this.initialEventsReadAt = stored.eventsReadAt();
+        this.eventsReadAt = stored.eventsReadAt();
+        derivedIds.addAll(stored.derivedIds());
+        stored.unconfirmedOptOuts().forEach(unconfirmedOptOuts::addOptOut);
         stored.pendingOptOuts().forEach(event -> pendingOptOuts.put(event, () -> Instant.MIN));
         stored.unmatchedOptOuts()
                 .forEach((optOut, arrivalTime) -> unmatchedOptOuts.addOptOut(optOut, () -> arrivalTime));
@@ -160,6 +172,7 @@ public final class VenSession {
         if (++idleCallCount >= MAX_IDLE_CALL_COUNT) {
             // An offline VEN keeps running its events, so this read must not decline one that has lost its condition.
             now = log.readTime();
+            logPendingOptOuts();
             log.refreshWithheldEffects(now);
             declineEffects(listDueUnsentEffects());
             idleCallCount = 0;
@@ -203,6 +216,9 @@ public final class VenSession {
                 Supplier<Instant> arrivalTime = log.captureTime();
                 pendingOptOuts.putIfAbsent(sent.withoutEndedEffects(arrivalTime.get()), arrivalTime);
             }
+            if (!sent.cancelled()) {
+                unconfirmedOptOuts.recordAnswer(sent);
+            }
             if (sentFormat.equals(format)) {
                 restoredIds.recordAnswer(sent.id());
             }
@@ -240,7 +256,7 @@ public final class VenSession {
             return new Reply(
                     ResponseCode.INVALID_ID, "eventID=" + InputErrors.quote(opt.eventId()) + " is not current");
         }
-        if (sent.isEmpty() && !denotesDerivedEvent(opt, event)) {
+        if (isUnconfirmed(opt) || (sent.isEmpty() && !denotesDerivedEvent(opt, event))) {
             scheduleResend();
             return new Reply(
                     ResponseCode.OUT_OF_SEQUENCE,
@@ -254,6 +270,10 @@ public final class VenSession {
         }
         return recordResponses(
                 event.withModificationNumber(opt.modificationNumber()).withoutEndedEffects(now), opt.optIn());
+    }
+
+    private synchronized boolean isUnconfirmed(Opt opt) {
+        return unconfirmedOptOuts.containsOpt(opt);
     }
 
     private boolean denotesDerivedEvent(Opt opt, Event derived) {
@@ -276,7 +296,63 @@ public final class VenSession {
                 && opt.modificationNumber()
                         >= current.effects().getLast().decidedAt().getEpochSecond()
                 && opt.modificationNumber() <= now.getEpochSecond()
-                && (current.effects().size() == 1 || current.hasContentOf(initialEvents.get(current.id())));
+                && (current.effects().size() == 1 || current.effects().equals(listStoredEffects(opt)));
+    }
+
+    /** Returns the effects that, by the initial file, the event had before the Unix time that is {@code opt}'s number. */
+    private List<CertifiedEffect> listStoredEffects(Opt opt) {
+        Event stored = initialEvents.get(opt.eventId());
+        return stored != null && !stored.cancelled() && opt.modificationNumber() > initialEventsReadAt.getEpochSecond()
+                ? stored.effects()
+                : List.of();
+    }
+
+    /**
+     * Matches an optOut to a version that the file lacks, and that may have only some of the effects of {@code current}.
+     * Returns those that it certainly has, and adds the possible ones to {@link #unconfirmedOptOuts}.
+     */
+    private Optional<Event> matchUnknownVersion(Opt opt, Instant arrivalTime, Event current) {
+        // Every version has the effect after which its event is named.
+        List<CertifiedEffect> effects = current.effects().stream()
+                .dropWhile(effect ->
+                        !current.id().equals(opt.eventId()) && !(opt.eventId() + "~").startsWith(effect.id() + "~"))
+                .toList();
+        long number = opt.modificationNumber();
+        boolean isTimeNumber = number > current.modificationNumber();
+        Predicate<CertifiedEffect> mayPrecedeVersion =
+                effect -> !isTimeNumber || effect.decidedAt().getEpochSecond() <= number;
+        if (effects.isEmpty() || !mayPrecedeVersion.test(effects.getFirst()) || !mayBeHeldVersion(opt, current)) {
+            return Optional.empty();
+        }
+        List<CertifiedEffect> storedEffects = isTimeNumber ? listStoredEffects(opt) : List.of();
+        List<CertifiedEffect> certain = new ArrayList<>();
+        List<CertifiedEffect> possible = new ArrayList<>();
+        for (CertifiedEffect effect : effects) {
+            if (certain.isEmpty() || storedEffects.contains(effect)) {
+                certain.add(effect);
+            } else if (mayPrecedeVersion.test(effect)
+                    // An effect that overlaps no earlier one had its own event, which the VEN may still run.
+                    && Stream.concat(certain.stream(), possible.stream())
+                            .anyMatch(earlier -> earlier.overlaps(effect.start(), effect.end()))) {
+                possible.add(effect);
+            }
+        }
+        unconfirmedOptOuts.addOptOut(
+                new Event(opt.eventId(), number, false, possible).withoutEndedEffects(arrivalTime));
+        return Optional.of(new Event(opt.eventId(), number, false, List.copyOf(certain)));
+    }
+
+    /** Returns false if {@code opt} is known to be superseded, or if its number may be that of a cancellation. */
+    private boolean mayBeHeldVersion(Opt opt, Event current) {
+        String id = opt.eventId();
+        boolean isSuperseded = lastDistribution.containsKey(id) && !derivedIds.contains(id) && !exceedsSentNumber(opt);
+        boolean mayHaveBeenCancelled = !current.id().equals(id)
+                || (restoredIds.containsId(id)
+                        && current.effects().getFirst().end().isAfter(now));
+        return !isSuperseded
+                && !numbers.isCreated(id)
+                && opt.modificationNumber() <= now.getEpochSecond()
+                && (opt.modificationNumber() == 0 || !mayHaveBeenCancelled);
     }
 
     private Optional<Event> findSentEvent(Opt opt) {
@@ -389,6 +465,11 @@ public final class VenSession {
     }
 
     private void logPendingOptOuts() {
+        synchronized (this) {
+            unconfirmedOptOuts
+                    .removeDueOptOuts(now)
+                    .forEach(event -> pendingOptOuts.putIfAbsent(event, () -> Instant.MIN));
+        }
         for (var optOut = findPendingOptOut(); optOut != null; optOut = findPendingOptOut()) {
             Event event = optOut.getKey();
             Reply reply =
@@ -410,9 +491,13 @@ public final class VenSession {
         }
         Map<String, Event> events = indexById(EventSchedule.computeEvents(snapshot, now, Instant.MIN));
         Map<Event, Supplier<Instant>> matches = unmatchedOptOuts.matchEvents(
-                opt -> Optional.ofNullable(events.get(opt.eventId()))
+                (opt, arrivalTime) -> Optional.ofNullable(events.get(opt.eventId()))
                         .filter(event -> denotesDerivedEvent(opt, event))
-                        .map(event -> event.withModificationNumber(opt.modificationNumber())),
+                        .map(event -> event.withModificationNumber(opt.modificationNumber()))
+                        .or(() -> events.values().stream()
+                                .map(event -> matchUnknownVersion(opt, arrivalTime, event))
+                                .flatMap(Optional::stream)
+                                .findFirst()),
                 now);
         matches.forEach(pendingOptOuts::putIfAbsent);
         storeState();
@@ -506,8 +591,12 @@ public final class VenSession {
     /** The file may be lost or old, so any event since its position may have been sent. */
     private void addPastEvents(List<Event> pastEvents, Map<String, Event> currentEvents) {
         for (Event event : currentEvents.values()) {
-            if (lastDistribution.putIfAbsent(event.id(), event) == null && hasAnsweredEffect(event)) {
-                numbers.markNumberStale(event.id());
+            if (lastDistribution.putIfAbsent(event.id(), event) == null) {
+                derivedIds.add(event.id());
+                eventsReadAt = now;
+                if (hasAnsweredEffect(event)) {
+                    numbers.markNumberStale(event.id());
+                }
             }
         }
         for (Event past : pastEvents) {
@@ -539,6 +628,10 @@ public final class VenSession {
                         .anyMatch(cancelled -> cancelled.getStart().isBefore(event.getEnd()))));
         numbers.setExistingIds(lastReadIds);
         restoredIds.recordDistribution(currentEvents.keySet(), now);
+        if (currentEvents.values().stream().anyMatch(event -> !event.hasContentOf(lastDistribution.get(event.id())))) {
+            eventsReadAt = now;
+        }
+        derivedIds.clear();
         lastDistribution = indexById(distribution);
         lastDistributionTime = now;
         position = lastReadPosition;
@@ -557,7 +650,10 @@ public final class VenSession {
         }
         boolean isAnswered =
                 sent.effects().stream().allMatch(effect -> !effect.end().isAfter(now) || log.isAnswered(effect.id()));
-        return numbers.numberRepeat(sent, isAnswered && !restoredIds.containsId(sent.id()), now);
+        return numbers.numberRepeat(
+                sent,
+                isAnswered && !restoredIds.containsId(sent.id()) && !unconfirmedOptOuts.containsEffectOf(sent),
+                now);
     }
 
     private boolean hasAnsweredEffect(Event event) {
@@ -594,7 +690,10 @@ public final class VenSession {
                 List.copyOf(pendingOptOuts.keySet()),
                 unmatchedOptOuts.getArrivalTimes(),
                 unsentEffectIds,
-                restoredIds.listIds()));
+                restoredIds.listIds(),
+                eventsReadAt,
+                unconfirmedOptOuts.listOptOuts(),
+                Set.copyOf(derivedIds)));
     }
 
     private List<Event> listSentEvents() {

@@ -102,7 +102,7 @@ class VenSessionTest {
         log.addEffect("b", 10, 90, 150);
         VenSession restarted = createSession();
 
-        assertThat(recordOpt(restarted, "a", 0, false).code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
+        assertThat(recordOpt(restarted, "a", 0, true).code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
         assertThat(recordOpt(restarted, "other", 0, false).code()).isEqualTo(ResponseCode.INVALID_ID);
         assertThat(log.responses).isEmpty();
         assertThat(recordOpt(restarted, "a", 1, true)).isEqualTo(Reply.OK);
@@ -917,11 +917,9 @@ class VenSessionTest {
         assertThat(log.responses).isEmpty();
     }
 
-    /** Expected failure: effect a should be declined. */
     @ParameterizedTest
     @CsvSource({"false,20", "true,20", "false,200", "true,200"})
-    @Tag("known-issue")
-    void discardsAnOptOutToAnExtendedEventAfterFileIsLost(boolean isRepeat, int recoveryMinute) throws IOException {
+    void logsAnOptOutToAnExtendedEventAfterFileIsLost(boolean isRepeat, int recoveryMinute) throws IOException {
         long heldNumber = isRepeat ? answerRepeatAndRestoreFile("a").modificationNumber() : 0;
         log.addEffect("b", 10, 90, 150);
         restartWithoutFile();
@@ -930,14 +928,14 @@ class VenSessionTest {
 
         createSession().completePendingWork();
 
-        assertThat(log.isDeclined("a")).isFalse();
+        assertThat(log.isDeclined("a")).isTrue();
+        // Number 0 may have had b. After its window, b is undelivered in either case.
+        assertThat(log.isAnswered("b")).isEqualTo(!isRepeat && recoveryMinute == 200);
     }
 
-    /** Expected failure: the VEN never got effect b, so it should have no response. */
     @ParameterizedTest
     @CsvSource({"false,false", "false,true", "true,false"})
-    @Tag("known-issue")
-    void answersAnUnsentEffectAfterASecondStart(boolean optIn, boolean isOutage) throws IOException {
+    void logsNoAnswerForAnUnsentEffectAfterASecondStart(boolean optIn, boolean isOutage) throws IOException {
         long heldNumber = answerRepeatAndRestoreFile("a").modificationNumber();
         // The round was decided before the repeat, and its effect is issued after it.
         log.time = NOW;
@@ -955,7 +953,146 @@ class VenSessionTest {
         }
 
         assertThat(log.isDeclined("a")).isEqualTo(!optIn);
-        assertThat(log.isAnswered("b")).isTrue();
+        assertThat(log.isAnswered("b")).isFalse();
+    }
+
+    /** The VEN ignores number 1, which is below the one that it holds. */
+    @Test
+    void logsNoAnswerForAnEffectThatWasSentUnderALowerNumber() throws IOException {
+        long heldNumber = advanceTime(VenSession.RESEND_INTERVAL)
+                .distributeEvents()
+                .getFirst()
+                .modificationNumber();
+        log.addEffect("b", 10, 90, 150);
+        restartWithoutFile();
+        assertThat(session.distributeEvents())
+                .extracting(Event::modificationNumber)
+                .containsExactly(1L);
+
+        recordOpt(createSession(), "a", heldNumber, false);
+
+        assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_DECLINED));
+    }
+
+    @Test
+    void logsAnOptOutForEveryEffectThatAnOldFileHadBeforeTheRepeat() throws IOException {
+        log.addEffect("b", 10, 90, 150);
+        var _ = session.distributeEvents();
+        long heldNumber = answerRepeatAndRestoreFile("a").modificationNumber();
+        log.addEffect("c", 10, 90, 150);
+
+        assertThat(recordOpt(session, "a", heldNumber, false)).isEqualTo(Reply.OK);
+        assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_DECLINED, "b", EFFECT_RESPONSE_DECLINED));
+    }
+
+    @Test
+    void logsNoOptOutToASupersededVersionAfterARestart() {
+        log.addEffect("b", 10, 90, 150);
+        var _ = session.distributeEvents();
+
+        assertThat(recordOpt(createSession(), "a", 0, false).code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
+        assertThat(log.responses).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestsAnotherAnswerForAnEffectThatAnOptOutMayHaveCovered(boolean optIn) throws IOException {
+        sendOptOutToTwoEffectsWithoutFile();
+        Event first = session.distributeEvents().getLast();
+        Event repeat =
+                advanceTime(VenSession.RESEND_INTERVAL).distributeEvents().getLast();
+        assertThat(repeat.effects()).extracting(CertifiedEffect::id).containsExactly("c");
+        assertThat(repeat.modificationNumber()).isGreaterThan(first.modificationNumber());
+
+        assertThat(recordOpt(session, repeat.id(), repeat.modificationNumber(), optIn))
+                .isEqualTo(Reply.OK);
+        runWithoutPollUntil(toInstant(215));
+
+        assertThat(log.isDeclined("c")).isEqualTo(!optIn);
+    }
+
+    @Test
+    void declinesAnEffectThatAnOptOutMayHaveCoveredIfItBeginsWithoutAnAnswer() throws IOException {
+        sendOptOutToTwoEffectsWithoutFile();
+        session = createSession();
+
+        runWithoutPollUntil(toInstant(209));
+        assertThat(log.isDeclined("c")).isFalse();
+        runWithoutPollUntil(toInstant(210).plusSeconds(VenSession.MAX_IDLE_CALL_COUNT));
+        assertThat(log.isDeclined("c")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,b", "b,a"})
+    void declinesOnlyTheNamedOneOfTwoEventsThatWereJoinedAfterFileIsLost(String declinedId, String deliveredId)
+            throws IOException {
+        log.addEffect("b", 10, 200, 260);
+        applyDistribution(new HashMap<>());
+        log.addEffect("c", 5, 100, 210);
+        restartWithoutFile();
+        sendOptOutDuringOutage(declinedId, 0);
+        log.time = toInstant(300);
+
+        session.completePendingWork();
+
+        assertThat(log.isDeclined(declinedId)).isTrue();
+        assertThat(log.isDeclined(deliveredId)).isFalse();
+    }
+
+    /** Expected failure: the VEN opted out of b too. The adapter's inputs equal those of a VEN that ran b as its own event. */
+    @Test
+    @Tag("known-issue")
+    void keepsAJoinedEffectAcknowledgedIfAnOutageOutlastsItAfterFileIsLost() throws IOException {
+        log.addEffect("first", 10, 200, 260);
+        log.addEffect("b", 10, 300, 360);
+        log.addEffect("c", 5, 250, 310);
+        applyDistribution(new HashMap<>());
+        restartWithoutFile();
+        sendOptOutDuringOutage("first", 0);
+        log.time = toInstant(400);
+
+        session.completePendingWork();
+
+        assertThat(log.responses)
+                .containsEntry("first", EFFECT_RESPONSE_DECLINED)
+                .containsEntry("b", EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    /** Expected failure: effect a should be declined. The number could also be that of the id's cancellation. */
+    @Test
+    @Tag("known-issue")
+    void discardsAnOptOutToARepeatOfAReplacedEventAfterFileIsLost() throws IOException {
+        log.addEffect("b", 10, 90, 150);
+        var _ = session.distributeEvents();
+        long heldNumber = answerRepeatAndRestoreFile("a").modificationNumber();
+        log.declineEffect("b");
+        restartWithoutFile();
+        sendOptOutDuringOutage("a", heldNumber);
+        log.time = toInstant(400);
+
+        session.completePendingWork();
+
+        assertThat(log.responses).containsEntry("a", EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    /** The VEN holds effects b and c as number 0, which can also denote b alone. It opts out after a second start. */
+    private void sendOptOutToTwoEffectsWithoutFile() throws IOException {
+        log.addEffect("b", 10, 200, 260);
+        log.addEffect("c", 10, 210, 270);
+        applyDistribution(new HashMap<>());
+        restartWithoutFile();
+        session.completePendingWork();
+        session = createSession();
+
+        assertThat(recordOpt(session, "b", 0, false).code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
+        assertThat(log.isDeclined("b")).isTrue();
+        assertThat(log.isDeclined("c")).isFalse();
+    }
+
+    private void runWithoutPollUntil(Instant endTime) {
+        while (log.time.isBefore(endTime)) {
+            advanceTime(Duration.ofSeconds(1)).completePendingWork();
+        }
     }
 
     private void restartWithoutFile() throws IOException {
