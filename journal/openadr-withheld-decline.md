@@ -12,3 +12,11 @@ release 0.2.0 or while the product was in doubt, is treated as one that is used 
 It remains for an effect whose outcome cannot be verified. That depends on the federation file, and no read of an agent says whether a declined
 effect was ever sent. Leaving it out would make a cancelled id current whenever a home is missing from the file, so this was not built. The dispatched kW
 are right. `VenSessionTest.replacesAnEventWhenAnOverlappingUnverifiedEffectIsDeclined` is the expected failure.
+
+Three narrower designs were rejected by reasoning, because each exchanges this replacement for a worse fault.
+
+| Keep the id if | Fault |
+| --- | --- |
+| The state file lists the event without the effect | An old file equals a current one. The id may have been cancelled since, or the controller may hold it with the declined effect. |
+| A stored list says that the effect was never sent | Every later id of the chain depends on that list, so a lost file leaves 2^k ids to cancel. |
+| This process has sent every version | The replacement moves to the next restart, which must keep ids. |

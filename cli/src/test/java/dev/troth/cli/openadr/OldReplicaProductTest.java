@@ -65,6 +65,9 @@ class OldReplicaProductTest {
                 .build()) {
             var format = new SignalFormat("absorb", "positive", Set.of());
             var session = new VenSession(client, "org-01:battery", format, stateDirectory);
+            // An effect that precedes the first read may have been sent, and would get a cancellation.
+            session.completePendingWork();
+            replica.hasEffect = true;
 
             assertThat(session.distributeEvents()).isEmpty();
             assertThat(replica.pledge.getEffectResponse()).isEqualTo(EffectResponse.EFFECT_RESPONSE_DECLINED);
@@ -76,6 +79,7 @@ class OldReplicaProductTest {
 
     /** Reports no pledge's product, like release 0.2.0. Its resource has changed to absorb during an effect of a shed round. */
     private static final class OldReplica extends TrothGrpc.TrothImplBase {
+        volatile boolean hasEffect;
         volatile Pledge pledge = Pledge.newBuilder().setId("org-01:p1").build();
 
         @Override
@@ -97,7 +101,11 @@ class OldReplicaProductTest {
                     .setWindow(Window.newBuilder().setEndMillis(60_000));
             sendResponse(
                     observer,
-                    ListEffectsResponse.newBuilder().addEffects(effect).build());
+                    hasEffect
+                            ? ListEffectsResponse.newBuilder()
+                                    .addEffects(effect)
+                                    .build()
+                            : ListEffectsResponse.getDefaultInstance());
         }
 
         @Override

@@ -320,11 +320,14 @@ class OpenAdrTest {
 
     @Test
     void keepsAnEventWhenAnOverlappingEffectOfAnotherProductIsDeclined() throws Exception {
-        issueLineEffect("hybrid");
+        putResource("hybrid", "line");
+        // An effect that precedes the first read may have been sent, and would get a cancellation.
+        startServer("hybrid", ", \"product\": \"shed\"");
+        assertThat(ven.requestEvents("hybrid").listTexts("eventID")).isEmpty();
+        finalizeLinePledge("hybrid");
         await(admin.prepareResourceUpdate("hybrid", terms -> terms.setProduct("shed"))
                 .thenCompose(admin::putResource));
         issueEffect("hybrid-shed", "hybrid", 0);
-        startServer("hybrid", "");
         assertThat(ven.requestEvents("hybrid").listTexts("eventID")).containsExactly(toId("hybrid-shed"));
 
         declineEffect("hybrid");
@@ -688,6 +691,10 @@ class OpenAdrTest {
 
     private void issueLineEffect(String name) {
         putResource(name, "line");
+        finalizeLinePledge(name);
+    }
+
+    private void finalizeLinePledge(String name) {
         putResource(name + "-load", "shed");
         try (var _ = BlockTimeFreeze.begin(cluster)) {
             openRound(name, System.currentTimeMillis() + 4_000, 0, 1);

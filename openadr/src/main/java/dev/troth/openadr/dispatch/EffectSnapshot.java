@@ -54,6 +54,16 @@ record EffectSnapshot(
                 changesByExpiry.getOrDefault(false, List.of()), expiredEnd, unorderedDeclinedIds, deferredIds);
     }
 
+    EffectSnapshot withoutEffects(Set<CertifiedEffect> excludedEffects) {
+        return new EffectSnapshot(
+                history.stream()
+                        .filter(change -> !excludedEffects.contains(change.effect()))
+                        .toList(),
+                lastExpiredEnd,
+                unorderedDeclinedIds,
+                deferredIds);
+    }
+
     /** Returns the effects in feed order, including the declined ones. */
     List<CertifiedEffect> listEffects() {
         return history.stream()

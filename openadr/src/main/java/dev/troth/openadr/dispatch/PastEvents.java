@@ -5,6 +5,7 @@ import static java.time.temporal.ChronoUnit.DAYS;
 import com.google.common.collect.Sets;
 import dev.troth.openadr.dispatch.EffectSnapshot.Change;
 import dev.troth.openadr.dispatch.EffectSnapshot.Position;
+import dev.troth.protocol.Identifiers;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,6 +19,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,6 +31,9 @@ final class PastEvents {
 
     /** For the ids of releases before 0.3.0, every subset of at most this many unordered declines of a chain is replayed. */
     static final int MAX_UNORDERED_DECLINE_COUNT = 8;
+
+    /** A chain with at most this many homes is replayed without each set of them, and a larger one without each single home. */
+    private static final int MAX_COMBINED_HOME_COUNT = 4;
 
     private static final Comparator<CertifiedEffect> END_ORDER = Comparator.comparing(CertifiedEffect::end);
 
@@ -58,7 +64,34 @@ final class PastEvents {
         var replay = new PastEvents(log, position, includesLegacyIds, now);
         replay.readEarlierSnapshots(snapshot).forEach(replay::replayHistory);
         Stream.of(snapshot, log.getReplaySnapshot(now)).distinct().forEach(replay::replayHistory);
-        return replay.lastEffectsByEventId.entrySet().stream()
+        return replay.createCancellations();
+    }
+
+    /**
+     * As {@link #listCancellations}, for a process that could send the effects that {@code snapshot} leaves out: together
+     * with the others if its federation file differed, or instead of them if its product did.
+     */
+    static WithheldEvents deriveWithheldEvents(
+            EffectLog log, EffectSnapshot snapshot, Position position, boolean includesLegacyIds, Instant now) {
+        EffectSnapshot complete = log.getReplaySnapshot(Instant.MAX);
+        Set<CertifiedEffect> sendableEffects = Set.copyOf(snapshot.listEffects());
+        NavigableMap<Instant, List<Change>> groupsByStart = createOverlapGroups(complete.listEffects());
+        Set<Instant> affectedStarts = complete.listEffects().stream()
+                .filter(effect -> !sendableEffects.contains(effect))
+                .map(effect -> groupsByStart.floorKey(effect.start()))
+                .collect(Collectors.toSet());
+        if (affectedStarts.isEmpty()) {
+            return new WithheldEvents(List.of(), List.of());
+        }
+        var replay = new PastEvents(log, position, includesLegacyIds, now);
+        replay.replayHistory(complete, effect -> affectedStarts.contains(groupsByStart.floorKey(effect.start())));
+        var withheldReplay = new PastEvents(log, position, includesLegacyIds, now);
+        withheldReplay.replayHistory(complete, effect -> !sendableEffects.contains(effect));
+        return new WithheldEvents(replay.createCancellations(), withheldReplay.createCancellations());
+    }
+
+    private List<Event> createCancellations() {
+        return lastEffectsByEventId.entrySet().stream()
                 .map(entry -> createCancellation(entry.getKey(), List.of(entry.getValue())))
                 .toList();
     }
@@ -94,6 +127,10 @@ final class PastEvents {
     }
 
     private void replayHistory(EffectSnapshot snapshot) {
+        replayHistory(snapshot, _ -> true);
+    }
+
+    private void replayHistory(EffectSnapshot snapshot, Predicate<CertifiedEffect> isIncluded) {
         List<Change> history = snapshot.history();
         int positionIndex = snapshot.findIndex(position);
         NavigableMap<Instant, List<Change>> groupsByStart = createOverlapGroups(snapshot.listEffects());
@@ -101,11 +138,19 @@ final class PastEvents {
             Change change = history.get(index);
             List<Change> group =
                     groupsByStart.floorEntry(change.effect().start()).getValue();
-            group.add(change);
+            if (isIncluded.test(change.effect())) {
+                group.add(change);
+            }
             if (index == positionIndex) {
-                groupsByStart.values().forEach(changes -> addEvents(snapshot, changes));
+                for (List<Change> changes : groupsByStart.values()) {
+                    addEvents(snapshot, changes);
+                    // A process without this file may have run since. It sent nothing while it withheld an answered
+                    // effect.
+                    addEventsWithoutHomes(snapshot, changes, effect -> !log.isAnswered(effect.id()));
+                }
             } else if (index > positionIndex) {
                 addEvents(snapshot, group);
+                addEventsWithoutHomes(snapshot, group, _ -> true);
                 List<Change> sendable = group.stream()
                         .filter(member ->
                                 !possiblyWithheldIds.contains(member.effect().id()))
@@ -115,6 +160,35 @@ final class PastEvents {
                 }
             }
         }
+    }
+
+    /** Adds the events of a process whose federation file lacked homes. A declined effect of such a home still counted. */
+    private void addEventsWithoutHomes(
+            EffectSnapshot snapshot, List<Change> group, Predicate<CertifiedEffect> mayBeWithheld) {
+        Set<CertifiedEffect> declinedEffects =
+                group.stream().filter(Change::isDecline).map(Change::effect).collect(Collectors.toSet());
+        Map<String, List<CertifiedEffect>> effectsByHomeId = group.stream()
+                .map(Change::effect)
+                .filter(effect -> !declinedEffects.contains(effect))
+                .collect(Collectors.groupingBy(PastEvents::getHomeId, TreeMap::new, Collectors.toList()));
+        effectsByHomeId.values().removeIf(effects -> !effects.stream().allMatch(mayBeWithheld));
+        Collection<Set<String>> homeIdSets = effectsByHomeId.size() <= MAX_COMBINED_HOME_COUNT
+                ? Sets.powerSet(effectsByHomeId.keySet())
+                : effectsByHomeId.keySet().stream().map(Set::of).toList();
+        for (Set<String> missingHomeIds : homeIdSets) {
+            if (!missingHomeIds.isEmpty()) {
+                addEvents(
+                        snapshot,
+                        group.stream()
+                                .filter(change -> declinedEffects.contains(change.effect())
+                                        || !missingHomeIds.contains(getHomeId(change.effect())))
+                                .toList());
+            }
+        }
+    }
+
+    private static String getHomeId(CertifiedEffect effect) {
+        return Identifiers.getOrganizationId(effect.roundId());
     }
 
     private void addEvents(EffectSnapshot snapshot, List<Change> group) {

@@ -35,9 +35,12 @@ final class RestoredIds {
         attemptsById.remove(eventId);
     }
 
-    void recordDistribution(Set<String> currentIds, Instant now) {
-        attemptsById.keySet().retainAll(currentIds);
-        attemptsById.replaceAll((_, attempts) -> now.isBefore(attempts.answerDeadline())
+    /** While {@code hasWithheldEffect}, a corrected configuration can restore an id that is not in {@code currentIds}. */
+    void recordDistribution(Set<String> currentIds, boolean hasWithheldEffect, Instant now) {
+        if (!hasWithheldEffect) {
+            attemptsById.keySet().retainAll(currentIds);
+        }
+        attemptsById.replaceAll((id, attempts) -> !currentIds.contains(id) || now.isBefore(attempts.answerDeadline())
                 ? attempts
                 : new Attempts(attempts.count() + 1, now.plus(VenSession.RESEND_INTERVAL)));
     }

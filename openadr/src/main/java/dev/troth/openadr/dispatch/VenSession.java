@@ -1,5 +1,6 @@
 package dev.troth.openadr.dispatch;
 
+import com.google.common.collect.Maps;
 import dev.troth.client.TrothClient;
 import dev.troth.openadr.dispatch.EffectSnapshot.Position;
 import dev.troth.proto.EffectResponse;
@@ -82,6 +83,7 @@ public final class VenSession {
     private Set<String> unsentEffectIds;
 
     private final RestoredIds restoredIds = new RestoredIds();
+    private WithheldEvents withheldEvents = new WithheldEvents(List.of(), List.of());
     private final boolean mayHaveLegacyIds;
 
     private Instant now = Instant.EPOCH;
@@ -89,6 +91,7 @@ public final class VenSession {
     private Instant snapshotTime = Instant.EPOCH;
 
     private boolean hasDerivedPastEvents;
+    private boolean hasRestoredReplacedIds;
     private int idleCallCount;
     private volatile int maxEventCount;
 
@@ -219,7 +222,7 @@ public final class VenSession {
             if (!sent.cancelled()) {
                 unconfirmedOptOuts.recordAnswer(sent);
             }
-            if (sentFormat.equals(format)) {
+            if (sentFormat.equals(format) && !sent.cancelled()) {
                 restoredIds.recordAnswer(sent.id());
             }
         });
@@ -391,7 +394,8 @@ public final class VenSession {
         undeliverable.addAll(listBlockingEffects(events));
         declineEffects(undeliverable);
         idleCallCount = 0;
-        return undeliverable.isEmpty() ? events : readCurrentEvents();
+        // A decline is itself a change that a withheld effect may block.
+        return undeliverable.isEmpty() ? events : readDeliverableEvents();
     }
 
     /** The pledges that rest on an effect must learn that it is not delivered. */
@@ -447,6 +451,7 @@ public final class VenSession {
     private boolean mayBeHeld(CertifiedEffect withheld) {
         return initiallyWithheldIds.contains(withheld.id())
                 || lastDistribution.values().stream()
+                        .filter(sent -> !sent.cancelled())
                         .flatMap(sent -> sent.effects().stream())
                         .anyMatch(sent -> sent.id().equals(withheld.id()));
     }
@@ -510,6 +515,9 @@ public final class VenSession {
         List<Event> pastEvents = needsReplay()
                 ? PastEvents.listCancellations(log, snapshot, position, mayHaveLegacyIds, now)
                 : List.of();
+        if (!hasDerivedPastEvents) {
+            withheldEvents = PastEvents.deriveWithheldEvents(log, snapshot, position, mayHaveLegacyIds, now);
+        }
         // The reads may have waited for a quorum.
         now = log.readTime();
         return applySnapshot(snapshot, pastEvents);
@@ -534,7 +542,9 @@ public final class VenSession {
         events.values().removeIf(event -> !event.getEnd().isAfter(now));
         Set<String> possiblyCancelledIds = listPossiblyCancelledIds(snapshot, events.keySet());
         for (Event event : events.values()) {
-            if (mayHaveEndedBefore(event) || possiblyCancelledIds.contains(event.id())) {
+            if (mayHaveEndedBefore(event)
+                    || possiblyCancelledIds.contains(event.id())
+                    || restoredIds.containsId(event.id())) {
                 restoredIds.addIds(List.of(event.id()));
                 // The event's next number then exceeds every earlier one.
                 lastDistribution.putIfAbsent(event.id(), PastEvents.createCancellation(event.id(), event.effects()));
@@ -550,8 +560,29 @@ public final class VenSession {
             hasDerivedPastEvents = true;
         }
         unsentEffectIds = listAnsweredWithheldIds(initiallyWithheldIds);
+        cancelWithheldEvents(snapshot, events);
         storeState();
         return events;
+    }
+
+    /** An effect without an answer may still have been sent, if both that answer and the file were lost. */
+    private void cancelWithheldEvents(EffectSnapshot snapshot, Map<String, Event> currentEvents) {
+        // While an effect prevents every distribution, the VEN keeps its events.
+        if (withheldEvents.listIds().isEmpty() || streamWithheldEffects().anyMatch(this::mayBeHeld)) {
+            return;
+        }
+        if (!hasRestoredReplacedIds) {
+            // A process that could send every effect would have cancelled these ids.
+            Set<String> replacedIds = new HashSet<>(currentEvents.keySet());
+            EventSchedule.computeEvents(log.getReplaySnapshot(Instant.MAX), now)
+                    .forEach(event -> replacedIds.remove(event.id()));
+            restoredIds.addIds(replacedIds);
+            replacedIds.forEach(numbers::markNumberStale);
+            hasRestoredReplacedIds = true;
+        }
+        List<Event> cancellations = withheldEvents.removeDueCancellations(log, snapshot, currentEvents.keySet(), now);
+        restoredIds.addIds(cancellations.stream().map(Event::id).toList());
+        addPastEvents(cancellations, Maps.filterKeys(currentEvents, withheldEvents.listIds()::contains));
     }
 
     /** A decline of another product's effect did cancel an id in an earlier release, or while that product was in doubt. */
@@ -627,7 +658,8 @@ public final class VenSession {
                 || cancellations.stream()
                         .anyMatch(cancelled -> cancelled.getStart().isBefore(event.getEnd()))));
         numbers.setExistingIds(lastReadIds);
-        restoredIds.recordDistribution(currentEvents.keySet(), now);
+        restoredIds.recordDistribution(
+                currentEvents.keySet(), streamWithheldEffects().findAny().isPresent(), now);
         if (currentEvents.values().stream().anyMatch(event -> !event.hasContentOf(lastDistribution.get(event.id())))) {
             eventsReadAt = now;
         }

@@ -39,8 +39,11 @@ final class InMemoryEffectLog implements EffectLog {
     }
 
     void addEffect(String id, long kw, long startMinute, long endMinute) {
-        effects.add(
-                new CertifiedEffect(id, "home:round", kw, toInstant(startMinute), toInstant(endMinute), time, "00"));
+        addEffect(id, "home:round", kw, startMinute, endMinute);
+    }
+
+    void addEffect(String id, String roundId, long kw, long startMinute, long endMinute) {
+        effects.add(new CertifiedEffect(id, roundId, kw, toInstant(startMinute), toInstant(endMinute), time, "00"));
         history.add(new Change(effects.getLast(), false));
     }
 

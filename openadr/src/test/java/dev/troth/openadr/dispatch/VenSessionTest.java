@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.troth.protocol.ApiException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -1100,11 +1101,10 @@ class VenSessionTest {
         session = createSession();
     }
 
-    /** Expected failure: the VEN has event a, whose answer was lost, so it needs a cancellation. */
+    /** The VEN has event a, whose answer was lost. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @Tag("known-issue")
-    void omitsAnUnansweredWithheldEffectThatIsDeclinedAfterFileIsLost(boolean isRestartedAgain) throws IOException {
+    void cancelsAnUnansweredWithheldEffectThatIsDeclinedAfterFileIsLost(boolean isRestartedAgain) throws IOException {
         Files.delete(stateDirectory.resolve("pump.json"));
         log.withheldEffects.put(log.effects.getFirst(), "unknown home");
         log.addEffect("b", 10, 200, 260);
@@ -1117,8 +1117,197 @@ class VenSessionTest {
 
         assertThat(session.distributeEvents())
                 .extracting(Event::id, Event::cancelled)
-                .containsExactly(tuple("b", false));
+                .containsExactly(tuple("a", true), tuple("b", false));
         assertThat(log.isDeclined("a")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelsAnUnansweredEventWithAWithheldEffectBeforeItsOtherEffectBegins(boolean isDeclined) throws IOException {
+        Map<String, Event> heldEvents = withholdFirstEffectWithoutFile();
+        if (isDeclined) {
+            log.declineEffect("b");
+        }
+        log.time = toInstant(26);
+
+        applyDistribution(heldEvents);
+
+        assertThat(heldEvents.keySet()).isEqualTo(isDeclined ? Set.of() : Set.of("b"));
+        assertThat(log.isAnswered("a")).isFalse();
+    }
+
+    @Test
+    void declinesAnIgnoredEventThatWasCancelledWhileItsEffectWasWithheld() throws IOException {
+        Map<String, Event> heldEvents = withholdFirstEffectWithoutFile();
+        log.time = toInstant(30);
+        applyDistribution(heldEvents);
+        log.withheldEffects.clear();
+        session = createSession();
+
+        for (int attempt = 0; attempt <= RestoredIds.MAX_ATTEMPT_COUNT; attempt++) {
+            assertThat(advanceTime(VenSession.RESEND_INTERVAL).distributeEvents())
+                    .allMatch(event -> event.modificationNumber() >= log.time.getEpochSecond());
+        }
+
+        assertThat(log.responses).isEqualTo(Map.of("a", EFFECT_RESPONSE_DECLINED, "b", EFFECT_RESPONSE_DECLINED));
+    }
+
+    @Test
+    void cancelsAnUnansweredEventOfTheFormerProductAfterFileIsLost() throws IOException {
+        log.addEffect("w", 1, 70, 90);
+        log.withheldEffects.put(log.effects.getLast(), "another product");
+        log.otherProductIds.add("w");
+        restartWithoutFile();
+        applyDistribution(new HashMap<>());
+        log.time = toInstant(70);
+
+        assertThat(session.distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("w", true), tuple("a", false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelsAnEventThatWasSentWithoutOneHomeAfterFileIsLost(boolean isAcknowledgedByAgent) throws IOException {
+        log.addEffect("w", "new:round", 1, 200, 260);
+        log.withheldEffects.put(log.effects.getLast(), "unknown home");
+        log.addEffect("b", 1, 210, 270);
+        assertThat(session.distributeEvents()).extracting(Event::id).containsExactly("a", "b");
+        if (isAcknowledgedByAgent) {
+            log.effects.forEach(effect -> log.recordResponse(effect.id(), EFFECT_RESPONSE_ACKNOWLEDGED, ""));
+        }
+        log.withheldEffects.clear();
+        restartWithoutFile();
+
+        assertThat(session.distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .contains(tuple("b", true));
+    }
+
+    @Test
+    void raisesTheNumberOfAnIdThatAProcessWithEveryHomeMayHaveCancelled() throws IOException {
+        log.addEffect("w", "new:round", 1, 200, 260);
+        log.withheldEffects.put(log.effects.get(1), "unknown home");
+        log.addEffect("b", 1, 210, 270);
+        applyDistribution(new HashMap<>());
+        byte[] backup = Files.readAllBytes(stateDirectory.resolve("pump.json"));
+        log.withheldEffects.clear();
+        Event cancellation = createSession().distributeEvents().getFirst();
+        assertThat(cancellation.id()).isEqualTo("b");
+        Files.write(stateDirectory.resolve("pump.json"), backup);
+        log.withheldEffects.put(log.effects.get(1), "unknown home");
+        advanceTime(Duration.ofSeconds(1));
+
+        Event restored = createSession().distributeEvents().getLast();
+
+        assertThat(restored.id()).isEqualTo("b");
+        assertThat(restored.modificationNumber()).isGreaterThan(cancellation.modificationNumber());
+    }
+
+    @Test
+    void cancelsADeclinedWithheldEffectInTheSamePollIfAnotherOneBlocksDistributions() {
+        log.addEffect("w", 1, 90, 150);
+        log.effects.forEach(effect -> log.withheldEffects.put(effect, "unknown home"));
+        log.time = toInstant(90);
+
+        assertThat(createSession().distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .contains(tuple("a", true));
+    }
+
+    @Test
+    void cancelsNothingForAWithheldEffectThatWasIssuedAfterTheStart() {
+        log.addEffect("w", 1, 20, 30);
+        log.withheldEffects.put(log.effects.getLast(), "unknown home");
+        log.time = toInstant(20);
+
+        assertThat(session.distributeEvents()).extracting(Event::id).containsExactly("a");
+        assertThat(log.isDeclined("w")).isTrue();
+    }
+
+    /** Before the first window, every answer is lost, and each start may lack the file or one home's keys. */
+    @RepeatedTest(100)
+    void dispatchesTheUndeclinedEffectsWhateverEarlierProcessesWithheld(RepetitionInfo repetition) throws IOException {
+        Random random = new Random(repetition.getCurrentRepetition());
+        Path file = stateDirectory.resolve("pump.json");
+        byte[] backup = Files.readAllBytes(file);
+        Map<String, Event> heldEvents = new HashMap<>();
+        boolean isHomeUnknown = false;
+        for (int minute = 11; minute < 200; minute += minute < 50 ? 1 : 5) {
+            log.time = toInstant(minute);
+            int start = 60 + 5 * random.nextInt(24);
+            switch (minute < 50 ? random.nextInt(7) : -1) {
+                case 0, 1 ->
+                    log.addEffect(
+                            "e" + minute,
+                            random.nextBoolean() ? "new:round" : "home:round",
+                            1,
+                            start,
+                            start + 5 + 5 * random.nextInt(6));
+                case 2 ->
+                    log.declineEffect(
+                            log.effects.get(random.nextInt(log.effects.size())).id());
+                case 3 -> {
+                    if (random.nextBoolean()) {
+                        Files.write(file, random.nextBoolean() ? backup : new byte[0]);
+                    }
+                    isHomeUnknown = random.nextBoolean();
+                    session = createSession();
+                }
+                default -> backup = random.nextInt(4) == 0 ? Files.readAllBytes(file) : backup;
+            }
+            log.withheldEffects.clear();
+            for (CertifiedEffect effect : log.effects) {
+                if (isHomeUnknown && effect.roundId().equals("new:round")) {
+                    log.withheldEffects.put(effect, "unknown home");
+                }
+            }
+            pollUnlessUnavailable(heldEvents, minute >= 50);
+
+            Instant nextSecond = log.time.plusSeconds(1);
+            assertThat(heldEvents.values().stream()
+                            .filter(event -> !event.cancelled())
+                            .flatMap(event -> event.effects().stream())
+                            .filter(effect -> effect.overlaps(log.time, nextSecond))
+                            .map(CertifiedEffect::id))
+                    .as("seed=%d minute=%d", repetition.getCurrentRepetition(), minute)
+                    .containsExactlyInAnyOrderElementsOf(log.effects.stream()
+                            .filter(effect -> !log.isDeclined(effect.id()) && effect.overlaps(log.time, nextSecond))
+                            .map(CertifiedEffect::id)
+                            .toList());
+        }
+    }
+
+    /** Acts as a VEN that ignores omissions, and any number that is not higher than the one that it has. */
+    private void pollUnlessUnavailable(Map<String, Event> heldEvents, boolean isAnswerDelivered) {
+        List<Event> distribution;
+        try {
+            distribution = session.distributeEvents();
+        } catch (ApiException e) {
+            assertThat(e).hasMessageContaining("cannot be sent");
+            return;
+        }
+        for (Event event : distribution) {
+            Event held = heldEvents.get(event.id());
+            if (held == null || held.modificationNumber() < event.modificationNumber()) {
+                heldEvents.put(event.id(), event);
+                if (isAnswerDelivered || event.cancelled()) {
+                    recordOpt(session, event.id(), event.modificationNumber(), true);
+                }
+            }
+        }
+    }
+
+    /** Returns the VEN's events: a, which has effects a and b and whose answer was lost, and b. */
+    private Map<String, Event> withholdFirstEffectWithoutFile() throws IOException {
+        log.addEffect("b", 10, 30, 90);
+        Map<String, Event> heldEvents =
+                new HashMap<>(Map.of("a", session.distributeEvents().getFirst()));
+        log.withheldEffects.put(log.effects.getFirst(), "unknown home");
+        restartWithoutFile();
+        applyDistribution(heldEvents);
+        assertThat(heldEvents).containsOnlyKeys("a", "b");
+        return heldEvents;
     }
 
     private void sendOptOutDuringOutage(String eventId, long modificationNumber) {
