@@ -3,6 +3,7 @@ package dev.troth.node.replica;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.ledger.key.SigningKey;
+import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.ReplicaSignature;
 import java.util.List;
@@ -21,7 +22,12 @@ final class BlockSigner {
     /** Returns null if this replica is not a member in the block's epoch, or does not have that epoch's private key. */
     @Nullable
     ReplicaSignature sign(SealedBlock block) {
-        List<Member> members = block.getSigningKeySet().getMembersList();
+        return signHeader(block.getSigningKeySet(), block.getHeaderBytes());
+    }
+
+    @Nullable
+    ReplicaSignature signHeader(KeySet keySet, ByteString headerBytes) {
+        List<Member> members = keySet.getMembersList();
         for (int index = 0; index < members.size(); index++) {
             if (members.get(index).getId().equals(config.replicaId())) {
                 SigningKey key = findKey(members.get(index).getPublicKey());
@@ -29,7 +35,7 @@ final class BlockSigner {
                         ? null
                         : ReplicaSignature.newBuilder()
                                 .setMemberIndex(index)
-                                .setSignature(key.signHeader(block.getHeaderBytes()))
+                                .setSignature(key.signHeader(headerBytes))
                                 .build();
             }
         }

@@ -29,6 +29,7 @@ final class BlockTransferServer {
     private final GroupLinks links;
     private final ArchivedHistory history;
     private final ReplicatedLog log;
+    private final Certifier certifier;
     private final Map<Requester, ChunkedBlock> chunkedBlocks = new HashMap<>();
 
     private record Requester(String replicaId, TransferPurpose purpose) {}
@@ -44,10 +45,16 @@ final class BlockTransferServer {
     }
 
     /** Call {@link #serve} on {@code executor}. */
-    BlockTransferServer(SerialExecutor executor, GroupLinks links, ArchivedHistory history, ReplicatedLog log) {
+    BlockTransferServer(
+            SerialExecutor executor,
+            GroupLinks links,
+            ArchivedHistory history,
+            ReplicatedLog log,
+            Certifier certifier) {
         this.links = links;
         this.history = history;
         this.log = log;
+        this.certifier = certifier;
         executor.repeat(CHUNKED_BLOCK_RETENTION, chunkedBlocks::clear);
     }
 
@@ -69,6 +76,9 @@ final class BlockTransferServer {
             if (end < size) {
                 chunkedBlocks.put(requester, chunked);
             }
+        } else if (request.getPurpose() == TransferPurpose.TRANSFER_PURPOSE_REPAIR && response.getBlocksCount() == 0) {
+            response.addAllUncertifiedHeaders(
+                    certifier.listPendingHeaders(request.getFirstHeight(), request.getMaxBlockCount()));
         }
         links.send(
                 replicaId,

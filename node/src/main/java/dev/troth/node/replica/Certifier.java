@@ -1,5 +1,6 @@
 package dev.troth.node.replica;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.VerificationException;
@@ -10,12 +11,15 @@ import dev.troth.node.group.GroupLinks;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.BlockSignature;
 import dev.troth.proto.Certificate;
+import dev.troth.proto.KeySet;
 import dev.troth.proto.ReplicaSignature;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +37,7 @@ final class Certifier {
     private final GroupLinks links;
     private final BlockSigner signer;
     private final BiConsumer<SealedBlock, Certificate> output;
-    private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
+    private final Deque<PendingBlock> pendingBlocks = new ConcurrentLinkedDeque<>();
     private final SignatureInbox inbox;
     private final NavigableMap<Long, Certificate> offeredCertificates = new TreeMap<>();
 
@@ -67,9 +71,28 @@ final class Certifier {
     ReplicaSignature signAndBroadcast(SealedBlock block) {
         ReplicaSignature signature = signer.sign(block);
         if (signature != null) {
-            broadcast(block, signature);
+            broadcast(block.getHeight(), signature);
         }
         return signature;
+    }
+
+    /** Sends this replica's signature of a header that it has certified before. Any thread may call this. */
+    void signCertifiedHeader(long height, KeySet keySet, ByteString headerBytes) {
+        ReplicaSignature signature = signer.signHeader(keySet, headerBytes);
+        if (signature != null) {
+            broadcast(height, signature);
+        }
+    }
+
+    /** Returns consecutive headers of the blocks that wait for a certificate. Any thread may call this. */
+    List<ByteString> listPendingHeaders(long firstHeight, int maxCount) {
+        List<ByteString> headers = new ArrayList<>();
+        for (PendingBlock pending : pendingBlocks) {
+            if (headers.size() < maxCount && pending.block.getHeight() == firstHeight + headers.size()) {
+                headers.add(pending.block.getHeaderBytes());
+            }
+        }
+        return headers;
     }
 
     void onSealed(SealedBlock block, @Nullable ReplicaSignature ownSignature) {
@@ -110,17 +133,17 @@ final class Certifier {
             if (pending.ownSignature == null) {
                 pending.ownSignature = signAndBroadcast(pending.block);
             } else {
-                broadcast(pending.block, pending.ownSignature);
+                broadcast(pending.block.getHeight(), pending.ownSignature);
             }
         }
         releaseCertifiedBlocks();
     }
 
-    private void broadcast(SealedBlock block, ReplicaSignature signature) {
+    private void broadcast(long height, ReplicaSignature signature) {
         links.broadcast(
                 GroupChannel.CERTIFICATION,
                 BlockSignature.newBuilder()
-                        .setHeight(block.getHeight())
+                        .setHeight(height)
                         .setSignature(signature)
                         .build()
                         .toByteString());

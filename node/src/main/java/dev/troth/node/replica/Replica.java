@@ -205,7 +205,7 @@ public final class Replica implements ReplicaService {
 
     public void start() {
         SerialExecutor transferExecutor = environment.createExecutor("transfer");
-        BlockTransferServer transferServer = new BlockTransferServer(transferExecutor, links, history, log);
+        BlockTransferServer transferServer = new BlockTransferServer(transferExecutor, links, history, log, certifier);
         registerHandler(GroupChannel.CERTIFICATION, BlockSignature.parser(), Runnable::run, (senderId, message) -> {
             if (message.hasUnsignedUntilMillis()) {
                 stages.publish().execute(() -> overdueEffects.onReport(senderId, message));
@@ -447,7 +447,10 @@ public final class Replica implements ReplicaService {
         switch (response.getRequest().getPurpose()) {
             case TRANSFER_PURPOSE_CERTIFY -> stages.publish().execute(() -> certificates.onResponse(response));
             case TRANSFER_PURPOSE_EXECUTE -> pipeline.onFetchResponse(response);
-            case TRANSFER_PURPOSE_REPAIR -> repair.onResponse(response);
+            case TRANSFER_PURPOSE_REPAIR -> {
+                repair.onResponse(response);
+                new CertificateRecovery(history, certifier, config.getInitialKeySet()).onRepairResponse(response);
+            }
             case TRANSFER_PURPOSE_UNSPECIFIED, UNRECOGNIZED -> {}
         }
     }
