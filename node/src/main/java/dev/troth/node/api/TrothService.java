@@ -333,18 +333,23 @@ public final class TrothService {
     public CompletableFuture<BundleSource> exportRound(
             Caller caller, ExportRoundRequest request, ResponseStream<BundleChunk> output) {
         access.openStream(caller, Permission.EXPORT, REQUEST_COST, output);
-        // The export's thread can outlive a cancelled stream, so this charge ends with the thread.
-        Charge charge = new Charge(admission, caller.getTokenName(), ARCHIVE_COST);
-        CompletableFuture<BundleSource> found =
-                access.runRead(caller, Permission.EXPORT, REQUEST_COST, () -> archiveReads.exportRound(request));
-        Futures.onCompletion(found, _ -> {}, _ -> charge.release());
-        return found.thenApply(source -> stream -> {
+        return access.runRead(caller, Permission.EXPORT, REQUEST_COST, () -> archiveReads.exportRound(request))
+                .thenApply(source -> chargeExport(caller, source));
+    }
+
+    /**
+     * Takes the export's last charge: {@code ARCHIVE_COST} may exceed a shrunken pool, which then refuses any further one.
+     * The export's thread can outlive a cancelled stream, so the charge ends with the thread.
+     */
+    private BundleSource chargeExport(Caller caller, BundleSource source) {
+        Charge charge = new Charge(admission, caller.getTokenName(), ARCHIVE_COST, ApiMemory.COMMAND_RESERVE_BYTES);
+        return stream -> {
             try {
                 source.writeTo(stream);
             } finally {
                 charge.release();
             }
-        });
+        };
     }
 
     /** Needs no quorum. */

@@ -86,6 +86,20 @@ class HeapBudgetTest {
     }
 
     @Test
+    void smallestBodyPoolAdmitsEveryChunkOfTheLargestRequest() {
+        var memory = new ApiMemory();
+        heap.setChargedBytes(910L << 20);
+        memory.setMaxTotalBytes(heap.getApiBytes());
+        BodyAccount account = memory.createBodyAccount();
+
+        for (int byteCount = 0; byteCount <= ApiLimits.MAX_REQUEST_BYTES; byteCount += 16 << 10) {
+            account.addBytes(16 << 10);
+        }
+
+        assertThat(memory.getUsedBytes()).isGreaterThan(ApiLimits.MAX_REQUEST_BYTES);
+    }
+
+    @Test
     void holdsAllLimitsOfTheRulesInEightGib() {
         var largeHeap = new HeapBudget(8L << 30);
 

@@ -1,14 +1,22 @@
 package dev.troth.testkit.simulation.federation;
 
+import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.node.api.BundleSource;
 import dev.troth.node.api.Futures;
+import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.testkit.simulation.SimulatedMachine;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +65,26 @@ class SmallHeapTest extends AgentScenario {
         assertThat(call(getReplica(0), openRound("excess", 1, Duration.ofHours(1)))
                         .getId())
                 .endsWith(":excess");
+    }
+
+    @Test
+    void exportsOneBundleAtATime() throws IOException {
+        exhaustHeapOfHome();
+        SimulatedReplica leader = home.findLeader();
+        assertRefused(leader, exportRound("org-1:unknown"), ErrorCode.ERROR_CODE_UNKNOWN_ROUND);
+
+        for (int index = 0; index < 2; index++) {
+            BundleSource source = call(leader, exportRound(ROUND_ID));
+            assertRefused(leader, exportRound(ROUND_ID), ErrorCode.ERROR_CODE_OVERLOADED);
+            var bundle = new ByteArrayOutputStream();
+            source.writeTo(bundle);
+            assertThat(bundle.size()).isPositive();
+        }
+    }
+
+    private static Function<TrothService, CompletableFuture<BundleSource>> exportRound(String roundId) {
+        var request = ExportRoundRequest.newBuilder().setRoundId(roundId).build();
+        return service -> Futures.call(() -> service.exportRound(ADMIN, request, new RecordingStream<>(_ -> {})));
     }
 
     private void exhaustHeapOfHome() {
