@@ -60,6 +60,29 @@ class ReplacementTest {
         group.waitUntilCommitting(group.getMembers());
     }
 
+    /** Fails if the former member is removed first, which leaves the follower as one of two voters. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void keepsCommittingIfTheLeaderDiesWhileItReplacesAnUnreachableMember(long seed) {
+        var group = SimulatedGroup.start(seed, 3);
+        TestReplica leader = group.getLeader();
+        TestReplica replaced = group.getFollowers().getFirst();
+        TestReplica follower = group.getFollowers().getLast();
+        group.isolate(replaced);
+        group.waitUntilCommitting(List.of(leader, follower));
+        TestReplica added = group.startReplica();
+        group.isolate(replaced);
+        group.changeMembers(List.of(leader, follower, added), leader);
+        group.waitUntil(
+                "the follower logs the first change of the voters",
+                () -> follower.getStatus().voterIds().size() != 3);
+
+        leader.getMachine().losePower();
+        group.getNetwork().heal();
+
+        group.waitUntilCommitting(List.of(follower, added));
+    }
+
     private static TestReplica replaceDeadMember(SimulatedGroup group) {
         TestReplica leader = group.getLeader();
         TestReplica dead = group.getFollowers().getFirst();
