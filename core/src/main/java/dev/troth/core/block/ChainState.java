@@ -129,6 +129,10 @@ public final class ChainState {
         return outbox.getSentCount(receiver);
     }
 
+    public ByteString getChainHash(String receiver) {
+        return outbox.getChainHash(receiver);
+    }
+
     Outbox getOutbox() {
         return outbox;
     }

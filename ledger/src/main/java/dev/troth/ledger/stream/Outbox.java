@@ -59,6 +59,10 @@ public final class Outbox {
         return getHead(receiver).getMessageCount();
     }
 
+    public ByteString getChainHash(String receiver) {
+        return getHead(receiver).getChainHash();
+    }
+
     /** Appends one batch for each element of {@code outgoing}, which is ascending by receiver. */
     public Extension append(List<OutgoingMessages> outgoing, ByteString blockSaltSeed) {
         SortedMap<String, StreamHead> nextHeads = outgoing.isEmpty() ? heads : new TreeMap<>(heads);

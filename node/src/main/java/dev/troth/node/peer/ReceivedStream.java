@@ -291,7 +291,7 @@ final class ReceivedStream {
         // Each request is answered by a heartbeat, so only the periodic ones may cause another. The earlier cursor
         // keeps a replica that trails another route by milliseconds from being disputed.
         if (heartbeat.getCurrent()
-                && heartbeat.getSentCount() < subscription.heartbeatCursor
+                && (heartbeat.getSentCount() < subscription.heartbeatCursor || hasOtherMessages(heartbeat))
                 && !heartbeat.hasRequestNanos()) {
             sendDispute(subscription);
         }
@@ -392,6 +392,13 @@ final class ReceivedStream {
             sendRequest(subscription);
         }
         updateMembers();
+    }
+
+    /** A second history with an equal message count sends no slice that could be compared. */
+    private boolean hasOtherMessages(StreamHeartbeat heartbeat) {
+        return heartbeat.getSentCount() == cursor.getReceivedCount()
+                && cursor.hasLastCertificate()
+                && !cursor.getChainHash().startsWith(heartbeat.getChainHashPrefix());
     }
 
     /**

@@ -41,6 +41,8 @@ final class ServedStream implements StreamSession {
 
     /** The last cursor of a direct receiver of release 0.1.0 or 0.2.0, or -1. */
     private long olderReceiverCursor = -1;
+    /** The first key epoch whose certificate has not been requested from that receiver at an equal message count. */
+    private long nextComparedEpoch;
 
     private long sentBytes;
     private long limitBytes;
@@ -120,6 +122,13 @@ final class ServedStream implements StreamSession {
         if (sentCount < olderReceiverCursor) {
             requestCertificate(sentCount);
         } else {
+            // An equal count can be that of other messages.
+            if (sentCount > 0
+                    && sentCount == olderReceiverCursor
+                    && server.isCurrent()
+                    && nextComparedEpoch <= context.getKeySet().getEpoch()) {
+                sendHeartbeat(StreamHeartbeat.newBuilder(), sentCount - 1, nextComparedEpoch++);
+            }
             sendHeartbeat(StreamHeartbeat.newBuilder());
         }
         sendSlices();
@@ -221,6 +230,8 @@ final class ServedStream implements StreamSession {
                     .setHeartbeat(heartbeat
                             .setCurrent(server.isCurrent() && !readFailed)
                             .setSentCount(sentCount)
+                            .setChainHashPrefix(
+                                    encryptor == null ? server.getChainHashPrefix(receiver) : ByteString.EMPTY)
                             .setKeyEpoch(keyEpoch)));
         }
     }

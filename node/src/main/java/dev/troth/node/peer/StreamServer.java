@@ -1,5 +1,6 @@
 package dev.troth.node.peer;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.InboxState;
@@ -34,6 +35,7 @@ final class StreamServer {
     /** A session without renewals sends nothing, but keeps its position in case they are only delayed. */
     private static final long SUSPENSION_DELAY_MILLIS = 3 * LinkSettings.RENEWAL_INTERVAL_MILLIS;
 
+    private static final int CHAIN_HASH_PREFIX_BYTES = 8;
     private static final long MAX_PENDING_REQUEST_BYTES = 4 << 20;
     /** Beyond one connection per organization that it relays for. */
     private static final int EXTRA_CONNECTIONS_PER_ORGANIZATION = 16;
@@ -128,6 +130,10 @@ final class StreamServer {
 
     long getSentCount(String receiver) {
         return state == null ? 0 : state.getSentCount(receiver);
+    }
+
+    ByteString getChainHashPrefix(String receiver) {
+        return state == null ? ByteString.EMPTY : state.getChainHash(receiver).substring(0, CHAIN_HASH_PREFIX_BYTES);
     }
 
     long getUrgentEndSequence(String receiver) {

@@ -149,8 +149,42 @@ class RetiredKeysTest {
     @CsvSource({"false,false,20", "false,true,20", "true,false,20", "true,true,20", "true,true,1"})
     void haltsARotatedSecondHistoryBesideAPeerOfAnyRelease(
             boolean isOlderRelease, boolean hasLostRotation, int messageCount) {
+        runSecondHistory(isOlderRelease, hasLostRotation, true, messageCount);
+
+        assertThat(countHaltedReplicas()).isGreaterThanOrEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false"})
+    void haltsASecondHistoryWithAnEqualMessageCount(boolean isOlderRelease, boolean hasRotations) {
+        runSecondHistory(isOlderRelease, hasRotations, hasRotations, 5);
+
+        assertThat(countHaltedReplicas()).isGreaterThanOrEqualTo(2);
+    }
+
+    /** Passes while the fault exists: this peer's cursor equals that of a peer that has accepted the rotation. */
+    @Test
+    @Tag("known-issue")
+    void haltsAnEquallyLongRotatedHistoryBesideAnOlderPeerOnlyAtItsNextMessage() {
+        runSecondHistory(true, true, true, 5);
+        assertThat(countHaltedReplicas()).isZero();
+
+        sender.sendMessage(receiver);
+        federation.runForMillis(60_000);
+
+        assertThat(countHaltedReplicas()).isGreaterThanOrEqualTo(2);
+    }
+
+    private long countHaltedReplicas() {
+        return sender.replicas.stream()
+                .filter(replica -> !replica.haltCauses.isEmpty())
+                .count();
+    }
+
+    /** The lost history has 5 messages, and the second has {@code messageCount}. A rotation adds one. */
+    private void runSecondHistory(
+            boolean isOlderRelease, boolean hasLostRotation, boolean hasSecondRotation, int messageCount) {
         if (hasLostRotation) {
-            sender.sendMessage(receiver);
             sender.rotateKeys();
         }
         sender.sendBatch(receiver, 5, 16, true);
@@ -164,8 +198,10 @@ class RetiredKeysTest {
         federation.network.setFrameInterceptor((_, _, frame) ->
                 ScriptedFederation.parseRequest(frame).getSender().equals(sender.id) ? List.of() : List.of(frame));
         sender.start(federation.definition);
-        sender.rotateKeys();
-        sender.sendBatch(receiver, messageCount, 16, true);
+        if (hasSecondRotation) {
+            sender.rotateKeys();
+        }
+        sender.sendBatch(receiver, messageCount, 17, true);
         federation.runForMillis(1_000);
 
         if (isOlderRelease) {
@@ -174,10 +210,6 @@ class RetiredKeysTest {
             federation.network.setFrameInterceptor((_, _, frame) -> List.of(frame));
         }
         federation.runForMillis(60_000);
-
-        assertThat(sender.replicas)
-                .filteredOn(replica -> !replica.haltCauses.isEmpty())
-                .hasSizeGreaterThanOrEqualTo(2);
     }
 
     /**
