@@ -16,6 +16,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -108,16 +109,16 @@ final class ReplicaChannel {
             lastProgressNanos = getNanos();
         }
         var call = new Call<>(
-                createCall(method, options.withStreamTracerFactory(new ProgressTracers(listener))), listener);
-        call.start(token, true);
+                createCall(method, options.withStreamTracerFactory(new ProgressTracers(listener))), token, listener);
+        call.start(true);
         return call;
     }
 
     /** Starts a call that does not count as outstanding work. */
     <Q, R> Call<Q, R> startProbe(
             MethodDescriptor<Q, R> method, CallOptions options, String token, Listener<R> listener) {
-        var call = new Call<>(createCall(method, options), listener);
-        call.start(token, false);
+        var call = new Call<>(createCall(method, options), token, listener);
+        call.start(false);
         return call;
     }
 
@@ -157,6 +158,10 @@ final class ReplicaChannel {
 
     boolean hasOpenCalls() {
         return !openCalls.isEmpty();
+    }
+
+    Optional<String> findOpenCallToken() {
+        return openCalls.stream().map(call -> call.token).findAny();
     }
 
     void cancelOpenCalls(String reason) {
@@ -221,16 +226,18 @@ final class ReplicaChannel {
     /** A thread-safe {@link ClientCall} that ignores writes after its cancellation. */
     final class Call<Q, R> {
         private final ClientCall<Q, R> delegate;
+        private final String token;
         private final Listener<R> listener;
         private boolean cancelled;
         private volatile int maxRequestBytes;
 
-        private Call(ClientCall<Q, R> delegate, Listener<R> listener) {
+        private Call(ClientCall<Q, R> delegate, String token, Listener<R> listener) {
             this.delegate = delegate;
+            this.token = token;
             this.listener = listener;
         }
 
-        private synchronized void start(String token, boolean watched) {
+        private synchronized void start(boolean watched) {
             if (watched) {
                 openCalls.add(this);
             }

@@ -153,7 +153,9 @@ final class ReplicaPool implements AutoCloseable {
     }
 
     private void checkReplica(ReplicaChannel suspect) {
-        var check = new SilenceCheck(channels, suspect, token, failoverTimeout, updateBackoffFactor());
+        // The pool's token may have been revoked, and a refusal does not say whether a replica is ready.
+        String probeToken = suspect.findOpenCallToken().orElse(token);
+        var check = new SilenceCheck(channels, suspect, probeToken, failoverTimeout, updateBackoffFactor());
         pollUntil(check::pollProbes, () -> {
             try (check) {
                 ReplicaChannel replacement = check.getReplacement();

@@ -1,6 +1,8 @@
 package dev.troth.client;
 
 import com.google.protobuf.MessageLite;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListBlocksResponse;
 import dev.troth.proto.ReplicaStatus;
@@ -18,7 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** A ready replica in simulated time. Each of its connections delivers requests in order, at 400 KB/s. */
+/** A replica in simulated time. Each of its connections delivers requests in order, at 400 KB/s. */
 final class SimulatedReplica {
     private static final long NANOS_PER_BYTE = 2_500;
     private static final int HANDSHAKE_ROUND_TRIP_COUNT = 2;
@@ -28,6 +30,8 @@ final class SimulatedReplica {
     Duration pledgeDuration = Duration.ZERO;
     int remainingRefusalCount;
     int connectionCount;
+    boolean ready = true;
+    String revokedToken;
     /** A page of blocks arrives in this many parts, one a second. */
     int pagePartCount;
     /** Follows the parts of a page. With null, the response stalls. */
@@ -109,7 +113,9 @@ final class SimulatedReplica {
         private final Connection connection;
         private final MethodDescriptor<Q, R> method;
         private final CallOptions options;
+        private final Metadata trailers = new Metadata();
         private Listener<R> listener;
+        private String authorization;
         private boolean closed;
 
         UnaryCall(Connection connection, MethodDescriptor<Q, R> method, CallOptions options) {
@@ -121,6 +127,7 @@ final class SimulatedReplica {
         @Override
         public void start(Listener<R> responseListener, Metadata headers) {
             listener = responseListener;
+            authorization = headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER));
         }
 
         @Override
@@ -131,10 +138,17 @@ final class SimulatedReplica {
         }
 
         private void handleRequest(Q request) {
-            if (request instanceof ListBlocksRequest) {
+            if (authorization.equals("Bearer " + revokedToken)) {
+                trailers.put(
+                        CallErrors.ERROR_TRAILER,
+                        ApiError.newBuilder()
+                                .setCode(ErrorCode.ERROR_CODE_UNAUTHENTICATED)
+                                .build());
+                scheduler.runLater(() -> closeCall(Status.UNAUTHENTICATED), roundTripTime);
+            } else if (request instanceof ListBlocksRequest) {
                 sendPageParts(pagePartCount);
             } else if (!(request instanceof SubmitPledgeRequest pledge)) {
-                sendResponse(ReplicaStatus.newBuilder().setReady(true).build(), roundTripTime);
+                sendResponse(ReplicaStatus.newBuilder().setReady(ready).build(), roundTripTime);
             } else if (remainingRefusalCount > 0) {
                 remainingRefusalCount--;
                 scheduler.runLater(() -> closeCall(Status.UNAVAILABLE), roundTripTime);
@@ -174,7 +188,7 @@ final class SimulatedReplica {
         private void closeCall(Status status) {
             if (!closed) {
                 closed = true;
-                listener.onClose(status, new Metadata());
+                listener.onClose(status, trailers);
             }
         }
 

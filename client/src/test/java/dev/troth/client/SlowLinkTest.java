@@ -10,6 +10,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The client does not take a slow link for a failed replica. Time and connections are simulated. */
@@ -45,6 +46,36 @@ class SlowLinkTest {
         assertThat(Stream.concat(first.receivedPledges.stream(), second.receivedPledges.stream()))
                 .containsOnlyOnce(createPledge(1));
         assertThat(second.connectionCount).as("a late probe opens connections").isGreaterThan(1);
+    }
+
+    @Test
+    void leavesAReplicaThatIsNotReadyAfterTheFirstTokenIsRevoked() {
+        first.revokedToken = second.revokedToken = "secret";
+        first.ready = false;
+        first.pledgeDuration = Duration.ofSeconds(3);
+
+        try (var client = createClient(Duration.ofMillis(480))) {
+            scheduler.awaitResult(client.withToken("successor").submitPledge(createPledge(1)));
+        }
+
+        assertThat(second.receivedPledges).containsExactly(createPledge(1));
+    }
+
+    /** Passes while the fault exists: only silence starts a probe. */
+    @Test
+    @Tag("known-issue")
+    void staysAtAReplicaThatIsNotReadyWhileItAnswersAnotherCall() {
+        first.ready = false;
+        first.pledgeDuration = Duration.ofSeconds(20);
+        first.pagePartCount = 25;
+
+        try (var client = createClient(Duration.ofSeconds(6))) {
+            var _ = client.listBlocks(ListBlocksRequest.getDefaultInstance());
+            scheduler.awaitResult(client.submitPledge(createPledge(1)));
+        }
+
+        assertThat(first.receivedPledges).containsExactly(createPledge(1));
+        assertThat(second.receivedPledges).isEmpty();
     }
 
     @Test
