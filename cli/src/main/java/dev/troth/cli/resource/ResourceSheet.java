@@ -6,6 +6,7 @@ import dev.troth.core.validation.Defaults;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,12 +31,15 @@ import org.jspecify.annotations.Nullable;
 record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
     private static final int MAX_REPORTED_ERROR_COUNT = 10;
     private static final int MW_TO_KW_DIGITS = 3;
-    private static final Pattern SUM_NAME =
-            Pattern.compile("(sub|sous|grand)?total[se]?|totaal|sum|(zwischen|gesamt)?summe|gesamt(ergebnis)?");
+    private static final Pattern SUM_NAME = Pattern.compile(
+            "(sub|sous|grand)?total[set]?|(sub|eind)?totaal|(del|total)?sum(ma)?|(zwischen|gesamt)?summe"
+                    + "|gesamt(ergebnis)?|insgesamt|razem|celkem|toplam");
+    /** Words for a sum that are also names of sites. */
+    private static final Pattern AMBIGUOUS_SUM_NAME = Pattern.compile("somm[ae]|s[ou]ma|all|overall|total[km]w");
     /** Also matches what is no valid capacity: a fraction of a kW, groups of two digits, and a number with a unit or a note. */
     private static final Pattern SPLIT_CAPACITY =
             Pattern.compile("(?i)\\+?(([1-9][0-9]{0,2}|[1-9][0-9]?(,[0-9]{2})+),[0-9]{3}(\\.[0-9]+)?"
-                    + "( ?([km](w|va)[a-z]*|w))?( ?[*(][^,]*)?|[0-9]+,[0-9]+ ?[km]?w)(,|$)");
+                    + "( ?([km]w(?!h)[a-z]*|w))?( ?[*(][^,]*)?|[0-9]+,[0-9]+ ?[km]?w)(,|$)");
 
     private static final Pattern POWER_TITLE = Pattern.compile("\\D*([kmg]w|watt)\\D*");
     private static final String SECOND_HEADER_ERROR =
@@ -99,9 +103,11 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                             + ": has a name and a capacity, but is above the header; move or delete it");
                 }
             }
+            var splits = new SheetSplits(header, table.listDataRows());
             for (int index = 0; index < table.rows().size(); index++) {
                 try {
-                    parseRow(header, table.rows().get(index));
+                    parseRow(header, splits, table.rows().get(index));
+                    refuseSumOfAdjacentRows(header, table.rows(), index);
                 } catch (IllegalArgumentException e) {
                     errors.add("row " + (table.rowsAboveHeader().size() + index + 2) + ": " + e.getMessage());
                 }
@@ -139,7 +145,40 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                             .isEmpty();
         }
 
-        private void parseRow(SheetHeader header, SheetTable.Row tableRow) {
+        private void refuseSumOfAdjacentRows(SheetHeader header, List<SheetTable.Row> tableRows, int index) {
+            String name =
+                    Objects.requireNonNull(header.findCell(tableRows.get(index).cells(), Column.NAME));
+            if (!AMBIGUOUS_SUM_NAME.matcher(SheetHeader.normalize(name)).matches()) {
+                return;
+            }
+            BigDecimal capacity = readCapacityOrZero(header, tableRows.get(index));
+            for (List<SheetTable.Row> adjacentRows :
+                    List.of(tableRows.subList(0, index).reversed(), tableRows.subList(index + 1, tableRows.size()))) {
+                BigDecimal sum = BigDecimal.ZERO;
+                for (SheetTable.Row row : adjacentRows) {
+                    sum = sum.add(readCapacityOrZero(header, row));
+                    if (sum.signum() > 0 && sum.compareTo(capacity) == 0) {
+                        throw new IllegalArgumentException(
+                                "'" + name + "' is a sum of the adjacent rows; delete the row,"
+                                        + " or write the name as ORGANIZATION:" + name + " if it is a resource");
+                    }
+                }
+            }
+        }
+
+        private BigDecimal readCapacityOrZero(SheetHeader header, SheetTable.Row row) {
+            List<BigDecimal> readings = SheetNumbers.listReadings(header.getCapacityCell(row.cells()), decimalMark);
+            return readings.isEmpty() ? BigDecimal.ZERO : readings.getFirst();
+        }
+
+        private void parseRow(SheetHeader header, SheetSplits splits, SheetTable.Row tableRow) {
+            long resourceLineCount = tableRow.unquotedRows().stream()
+                    .filter(line -> looksLikeResource(header, line))
+                    .count();
+            if (resourceLineCount > 1) {
+                throw new IllegalArgumentException("has a quote that joins " + resourceLineCount
+                        + " lines with a name and a capacity into one row; remove the quotes");
+            }
             List<String> cells = tableRow.cells();
             if (cells.stream().allMatch(String::isEmpty)) {
                 return;
@@ -157,17 +196,15 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                 throw new IllegalArgumentException(SECOND_HEADER_ERROR);
             }
             header.requireAligned(cells);
-            tableRow.digitCommaIndexes().forEach(index -> refuseSplitNumber(header, cells, index));
+            tableRow.digitCommaIndexes().forEach(index -> refuseSplitNumber(header, splits, cells, index));
             String name = Objects.requireNonNull(header.findCell(cells, Column.NAME));
-            String owner = Objects.requireNonNullElse(header.findCell(cells, Column.ORGANIZATION), organizationId);
+            String owner = resolveOwner(header, cells);
             if (Identifiers.isValidId(name)) {
-                if (header.has(Column.ORGANIZATION)
-                        && !owner.isEmpty()
-                        && !owner.equals(Identifiers.getOrganizationId(name))) {
+                String ownerCell = Objects.requireNonNullElse(header.findCell(cells, Column.ORGANIZATION), "");
+                if (!ownerCell.isEmpty() && !ownerCell.equals(owner)) {
                     throw new IllegalArgumentException(
-                            "name '" + name + "' contradicts organization " + InputErrors.quote(owner));
+                            "name '" + name + "' contradicts organization " + InputErrors.quote(ownerCell));
                 }
-                owner = Identifiers.getOrganizationId(name);
                 name = Identifiers.getName(name);
             }
             if (SUM_NAME.matcher(SheetHeader.normalize(name)).matches()) {
@@ -196,7 +233,11 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
         }
 
         /** A row may omit its last cells, so one whose number was split at a comma can still fit the header. */
-        private void refuseSplitNumber(SheetHeader header, List<String> cells, int index) {
+        private void refuseSplitNumber(SheetHeader header, SheetSplits splits, List<String> cells, int index) {
+            if (header.isColumnAfter(Column.ORGANIZATION, index)
+                    && organizationId.equals(header.findCell(cells, Column.ORGANIZATION))) {
+                return; // A split would have shifted the organization out of its column.
+            }
             List<String> joined = new ArrayList<>(cells);
             String number = cells.get(index) + "," + joined.remove(index + 1);
             joined.set(index, number);
@@ -209,6 +250,11 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                             .lookingAt();
             if (index > header.getCapacityIndex()
                     || !(mayBeSplitCapacity || isValidRow(header, joined, number, decimalMark))) {
+                if ((mayBeOwnResource(header, joined) || mayHaveShiftedOwner)
+                        && !header.hasSameKnownCells(cells, joined)
+                        && (index >= header.getCapacityIndex() || hasValidCapacity(header, joined, decimalMark))) {
+                    requireSeparateCells(splits, cells, index, mayHaveShiftedOwner && mayBeOwnResource(header, joined));
+                }
                 return;
             }
             // Without thousands separators, the comma can only be a decimal mark.
@@ -219,7 +265,24 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             }
             boolean isDecimalOnly =
                     isUngrouped || SheetNumbers.listReadings(number, '.').isEmpty();
-            throw new IllegalArgumentException(InputErrors.quote(number)
+            throw createSplitError(number, isDecimalOnly);
+        }
+
+        private void requireSeparateCells(SheetSplits splits, List<String> cells, int index, boolean changesOwner) {
+            boolean mayBeGrouped = splits.mayBeGrouped(cells, index);
+            boolean mayBeDecimal = !Objects.equals(decimalMark, '.') && splits.mayBeDecimal(cells, index);
+            if (!mayBeGrouped && !mayBeDecimal) {
+                return;
+            }
+            String number = cells.get(index) + "," + cells.get(index + 1);
+            if (changesOwner || (mayBeDecimal && decimalMark != null) || !splits.areSeparateCells(cells, index)) {
+                throw createSplitError(number, !mayBeGrouped);
+            }
+            adjacentNumbers.add(number);
+        }
+
+        private IllegalArgumentException createSplitError(String number, boolean isDecimalOnly) {
+            return new IllegalArgumentException(InputErrors.quote(number)
                     + " could be one number or two cells; quote the number or the cells, separate cells with ';',"
                     + " or make the capacity the last column"
                     + (decimalMark == null && isDecimalOnly
@@ -231,16 +294,27 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                 SheetHeader header, List<String> cells, String joinedNumber, @Nullable Character mark) {
             return !SheetNumbers.listReadings(joinedNumber, mark).isEmpty()
                     && mayBeOwnResource(header, cells)
-                    && SheetNumbers.listReadings(header.getCapacityCell(cells), mark).stream()
-                            .anyMatch(capacity ->
-                                    capacity.scale() <= (header.has(Column.CAPACITY_MW) ? MW_TO_KW_DIGITS : 0));
+                    && hasValidCapacity(header, cells, mark);
+        }
+
+        private static boolean hasValidCapacity(SheetHeader header, List<String> cells, @Nullable Character mark) {
+            return SheetNumbers.listReadings(header.getCapacityCell(cells), mark).stream()
+                    .anyMatch(capacity -> capacity.scale() <= (header.has(Column.CAPACITY_MW) ? MW_TO_KW_DIGITS : 0));
+        }
+
+        /** An id in the name column takes precedence over the organization column. */
+        private String resolveOwner(SheetHeader header, List<String> cells) {
+            String name = Objects.requireNonNull(header.findCell(cells, Column.NAME));
+            return Identifiers.isValidId(name)
+                    ? Identifiers.getOrganizationId(name)
+                    : Objects.requireNonNullElse(header.findCell(cells, Column.ORGANIZATION), organizationId);
         }
 
         private boolean mayBeOwnResource(SheetHeader header, List<String> cells) {
             String owner = header.findCell(cells, Column.ORGANIZATION);
-            return (owner == null || owner.equals(organizationId))
-                    && !Objects.requireNonNull(header.findCell(cells, Column.NAME))
-                            .isEmpty()
+            String name = Objects.requireNonNull(header.findCell(cells, Column.NAME));
+            return (owner == null || resolveOwner(header, cells).equals(organizationId))
+                    && !name.isEmpty()
                     && Stream.of(Column.NAME, Column.PRODUCT, Column.ZONE)
                             .noneMatch(column -> Objects.requireNonNullElse(header.findCell(cells, column), "")
                                     .contains(","));

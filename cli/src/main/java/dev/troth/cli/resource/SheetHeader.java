@@ -1,16 +1,23 @@
 package dev.troth.cli.resource;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the header row of a resource CSV file to the columns that the import knows. */
 final class SheetHeader {
+    /** A price, a share or a count, as in "Capacity ($/kW)" and "# Agents". */
+    private static final Pattern OTHER_QUANTITY = Pattern.compile("(?i)[\\p{Sc}%]|# ?agents");
+    /** What decoding or a lossy save leaves of a character, which may have been a multiplier of the unit. */
+    private static final Pattern REPLACED_CHARACTER = Pattern.compile("[?\uFFFD]");
+
     enum Column {
         NAME("name", "resource", "resourceid", "resourcename"),
         ORGANIZATION("organization", "organisation", "organizationid", "organisationid"),
@@ -31,6 +38,9 @@ final class SheetHeader {
             String spelling = normalize(title);
             return Arrays.stream(values())
                     .filter(column -> column.spellings.contains(spelling))
+                    .filter(_ -> !OTHER_QUANTITY.matcher(title).find())
+                    .filter(column -> (column != CAPACITY_KW && column != CAPACITY_MW)
+                            || !REPLACED_CHARACTER.matcher(title).find())
                     .findFirst();
         }
     }
@@ -86,6 +96,19 @@ final class SheetHeader {
             return null;
         }
         return index < cells.size() ? cells.get(index) : "";
+    }
+
+    boolean hasSameKnownCells(List<String> cells, List<String> otherCells) {
+        return indexes.keySet().stream()
+                .allMatch(column -> Objects.equals(findCell(cells, column), findCell(otherCells, column)));
+    }
+
+    boolean isColumnAfter(Column column, int index) {
+        return indexes.getOrDefault(column, -1) > index;
+    }
+
+    int getLastKnownIndex() {
+        return Collections.max(indexes.values());
     }
 
     int getCapacityIndex() {

@@ -1,5 +1,6 @@
 package dev.troth.cli.resource;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
@@ -17,9 +18,13 @@ import org.apache.commons.csv.CSVRecord;
  * The records of an RFC 4180 file, under the separator with which it has a header.
  */
 record SheetTable(List<List<String>> rowsAboveHeader, List<String> titles, List<Row> rows) {
-    /** @param digitCommaIndexes the cells that only an unquoted comma between two digits separates from the next */
-    record Row(List<String> cells, List<Integer> digitCommaIndexes) {}
+    /**
+     * @param digitCommaIndexes the cells that only an unquoted comma between two digits separates from the next
+     * @param unquotedRows the record's lines as rows, if its quotes could be literal ones in one column of two rows
+     */
+    record Row(List<String> cells, List<Integer> digitCommaIndexes, List<List<String>> unquotedRows) {}
 
+    private static final Splitter LINE_SPLITTER = Splitter.onPattern("\r\n?|\n");
     private static final Pattern DIGITS_AROUND_COMMA = Pattern.compile("[0-9],[0-9]");
     private static final Pattern UNGROUPED_NUMBER = Pattern.compile("[1-9][0-9]{3,}(\\.[0-9]+)?");
     private static final Pattern PLAIN_NUMBER = Pattern.compile("(0|[1-9][0-9]*)(\\.[0-9]+)?");
@@ -62,10 +67,7 @@ record SheetTable(List<List<String>> rowsAboveHeader, List<String> titles, List<
      * fills the last column, this column and the next hold only plain numbers, and this one has one of four or more digits.
      */
     boolean isUngroupedColumn(int index, int columnCount) {
-        List<List<String>> dataRows = rows.stream()
-                .map(Row::cells)
-                .filter(cells -> !cells.stream().allMatch(String::isEmpty) && !SheetHeader.isHeader(cells))
-                .toList();
+        List<List<String>> dataRows = listDataRows();
         return index + 1 < columnCount
                 && dataRows.stream()
                         .allMatch(cells -> cells.size() >= columnCount
@@ -73,6 +75,13 @@ record SheetTable(List<List<String>> rowsAboveHeader, List<String> titles, List<
                                 && cells.subList(index, index + 2).stream().allMatch(PLAIN_NUMBER.asMatchPredicate()))
                 && IntStream.range(index + 2, columnCount).noneMatch(later -> hasNumbersAndText(dataRows, later))
                 && dataRows.stream().map(cells -> cells.get(index)).anyMatch(UNGROUPED_NUMBER.asMatchPredicate());
+    }
+
+    List<List<String>> listDataRows() {
+        return rows.stream()
+                .map(Row::cells)
+                .filter(cells -> !cells.stream().allMatch(String::isEmpty) && !SheetHeader.isHeader(cells))
+                .toList();
     }
 
     /** A split number shifts the later cells of its row into other columns. */
@@ -99,10 +108,28 @@ record SheetTable(List<List<String>> rowsAboveHeader, List<String> titles, List<
                     digitCommaIndexes.add(index);
                 }
             }
-            rows.add(new Row(cells, digitCommaIndexes));
+            List<List<String>> unquotedRows = mayHaveLiteralQuotes(record, separator)
+                    ? splitIgnoringQuotes(text.substring(startOffset, endOffset), separator)
+                    : List.of();
+            rows.add(new Row(cells, digitCommaIndexes, unquotedRows));
             endOffset = startOffset;
         }
         return rows.reversed();
+    }
+
+    private static boolean mayHaveLiteralQuotes(CSVRecord record, char separator) {
+        return IntStream.range(0, record.size()).anyMatch(index -> {
+            List<String> lines = LINE_SPLITTER.splitToList(record.get(index));
+            return lines.size() > 1
+                    && Splitter.on(separator).splitToList(lines.getLast()).size() == index + 1;
+        });
+    }
+
+    private static List<List<String>> splitIgnoringQuotes(String source, char separator) {
+        return source.replace("\"", "")
+                .lines()
+                .map(Splitter.on(separator).trimResults()::splitToList)
+                .toList();
     }
 
     /** Also removes no-break spaces, which cells pasted from web pages carry. */

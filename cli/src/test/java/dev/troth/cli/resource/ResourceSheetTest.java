@@ -62,6 +62,9 @@ class ResourceSheetTest {
                 "Subtotal,1|is a sum",
                 "Sum,1|is a sum",
                 "Summe,1|is a sum",
+                "Summa,1|is a sum",
+                "Totalt,1|is a sum",
+                "Somme,1|is a sum",
                 "Total,1|is a sum"
             })
     void refusesTheWholeFileForOneInvalidRow(String row, String cause) {
@@ -214,6 +217,85 @@ class ResourceSheetTest {
 
         assertThatThrownBy(() -> parse(text, null)).hasMessageContainingAll("row 2", "--decimal-mark '.'");
         assertThat(parse(text, '.').rows()).extracting(ResourceRow::capacityKw).containsExactly(250_000L, 1_000_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GBK", "Shift_JIS", "US-ASCII"})
+    void refusesACapacityTitleWithAReplacedCharacter(String charset, @TempDir Path directory) throws IOException {
+        Path file = Files.write(
+                directory.resolve("fleet.csv"), "name,Capacity (千kW)\na,40".getBytes(Charset.forName(charset)));
+
+        assertThatThrownBy(() -> ResourceSheet.read(file, "org-02", null)).hasMessageContaining("as CSV in UTF-8");
+    }
+
+    @Test
+    void ignoresColumnsOfPricesSharesAndCounts() {
+        String text = "Name,Capacity (kW),Capacity (€/kW),Capacity (% kW),# Agents\na,4000,85.5,9.5,2";
+
+        assertThat(parse(text, null).rows()).containsExactly(new ResourceRow("a", 4000, null, null, null));
+        assertThatThrownBy(() -> parse("Name,Power (kW),Capacity ($/kW)\na,40000,85", null))
+                .hasMessageContaining("has no header row");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,capacity_kw,notes\na,40,000 kW peak",
+                "name,capacity_kw,notes\na,40,500 approx",
+                "name,capacity_kw,notes\na,40,000+",
+                "name,capacity_kw,notes\na,40,000-45000",
+                "name,capacity_kw,notes\na,40,000 kWh",
+                "name,capacity_kw,notes\na,40,5 kWp",
+                "name,capacity_mw,notes\na,1,5 MWp",
+                "name,capacity_mw,notes\na,1,5*",
+                "name,capacity_mw,notes\na,2,75 (est.)",
+                "name,capacity_mw,notes\na,1,5MVA",
+                "resource_id,capacity_kw,zone,organization\norg-02:a,40,000",
+                "name,capacity_kw,energy_kwh,zone,product,agents\na,40000,80,000,north,shed",
+                "name,capacity_kw,energy_kwh,zone,product\na,4000,80,500,north",
+                "name,capacity_kw,energy_kwh,year,zone,product\na,4000,80,500,2020,north\nb,4000,900,2021,north,shed",
+                "name,capacity_kw,hours,zone,product\na,4000,1,5,north\nb,4000,2,north,shed",
+                "name,capacity_kw,energy_kwh,organization,notes\na,40000,80,000,org-02",
+                "name,capacity_kw,hours,organization,notes\na,40000,1,5,org-02",
+                "name,price,capacity_kw,notes\na,$1,200,4000"
+            })
+    void refusesASplitNumberWithAnySuffixInAnyColumn(String text) {
+        assertThatThrownBy(() -> parse(text, null)).hasMessageContainingAll("row 2", "one number or two cells");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,capacity_kw,notes\na,200,\"\nb,300,\"\n",
+                "name\tnotes\tcapacity_kw\r\na\t\"\t200\r\nb\t\"\t300",
+                "notes;name;capacity_kw\n\";a;200\nx;b;1\n\";c;300"
+            })
+    void refusesLiteralQuotesThatJoinRows(String text) {
+        assertThatThrownBy(() -> parse(text, null)).hasMessageContainingAll("row 2", "has a quote that joins");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "#Name,Capacity / kW,Zone?\na,250,north",
+                "name,capacity_kw,storage\na,250,500 kWh",
+                "name,capacity_kw,transformer\na,250,630 kVA\nb,4000,5 MVA",
+                "name,capacity_kw,address\na,250,100 Main St\nb,300,12 Dock Rd",
+                "name,capacity_kw,availability\na,250,100%",
+                "name,capacity_kw,notes\na,250,2 units",
+                "name,capacity_mw,since\na,0.25,1/5/2027\nb,3,1/5/2027\nc,3,01-Mar-27",
+                "name,capacity_kw,energy_kwh,zone\na,250,80,1",
+                "name,capacity_kw,energy_kwh,zone\na,250,80,101\nb,300,9000,102",
+                "name,capacity_kw,energy_kwh,hours,zone\na,250,1000,4,north\nb,300,1200,4",
+                "name,capacity_kw,zone,energy_kwh,notes\na,250,north,80,000",
+                "resource_id,capacity_kw,zone,organization\norg-02:a,250,101,org-02",
+                "name,capacity_kw,address\na,250,\"High St\nLondon,12345\"",
+                "notes,name,capacity_kw\n\"x\ny\",a,250",
+                "name,capacity_kw\nSomme,250\nOise,300",
+                "name,capacity_kw\na,250\norg-02:Somme,250"
+            })
+    void readsValidFilesThatResembleAmbiguousOnes(String text) {
+        assertThat(parse(text, null).rows().getFirst().capacityKw()).isEqualTo(250);
     }
 
     @Test
