@@ -243,6 +243,24 @@ class EarlyRequestTest extends Scenario {
         assertThat(getPledge("west:unconditional").getDisposition()).isEqualTo(DISPOSITION_CAPACITY_TAKEN);
     }
 
+    /** Expected failure: in either order, the pledge of 25 kW fits in the 30 kW and meets the target alone. */
+    @ParameterizedTest
+    @CsvSource({"10, 25, 0", "25, 10, 25"})
+    @Tag("known-issue")
+    void abortsIfASmallPledgeExcludesALargerSibling(long firstKw, long secondKw, long expectedCommittedKw) {
+        openRound(ROUND, createRoundTerms(15));
+        submitAccepted(ROUND, "first", createShared("west:plant", firstKw));
+        submitAccepted(ROUND, "second", createShared("west:plant", secondKw));
+        putResources(30, "west:plant");
+
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(expectedCommittedKw);
+        assertThat(getRound(ROUND).getAbortReason() == ABORT_REASON_TARGET_NOT_MET)
+                .isEqualTo(expectedCommittedKw == 0);
+        assertThat(getPledge("west:second").getDisposition()).isEqualTo(DISPOSITION_CAPACITY_TAKEN);
+    }
+
     @Test
     void abortsIfTwoPledgesRequireEachOtherAndDoNotFitTogether() {
         openRound(ROUND, createRoundTerms(20));
