@@ -3,10 +3,12 @@ import static dev.troth.client.TrothClient.await;
 import dev.troth.client.EffectFeed;
 import dev.troth.client.RoundFeed;
 import dev.troth.client.TrothClient;
+import dev.troth.proto.CapacityStep;
 import dev.troth.proto.Condition;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EnergyBalance;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Federation;
@@ -16,6 +18,7 @@ import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.Member;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Organization;
+import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Resource;
@@ -24,10 +27,12 @@ import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundUpdate;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
+import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +98,43 @@ public final class BatteryAgent {
                 GetResourceRequest.newBuilder().setName(Identifiers.getName(resourceId)).build()));
     }
 
+    /** Returns the most that {@code battery} can deliver throughout the round's window, and 0 for another product. */
+    private static long computeOfferKw(Resource battery, RoundUpdate round) {
+        if (!battery.getTerms().getProduct().equals(round.getTerms().getProduct())) {
+            return 0;
+        }
+        Window window = round.getTerms().getWindow();
+        long offerKw = Long.MAX_VALUE;
+        long scheduledMillis = 0;
+        for (CapacityStep step : battery.getTerms().getScheduleList()) {
+            long overlapMillis = computeOverlapMillis(window, step.getWindow());
+            if (overlapMillis > 0) {
+                offerKw = Math.min(offerKw, step.getCapacityKw());
+                scheduledMillis += overlapMillis;
+            }
+        }
+        if (scheduledMillis == 0 || scheduledMillis < window.getEndMillis() - window.getStartMillis()) {
+            offerKw = Math.min(offerKw, battery.getTerms().getCapacityKw());
+        }
+        for (EnergyBalance balance : battery.getEnergyBalancesList()) {
+            long overlapMillis = computeOverlapMillis(window, balance.getPeriod());
+            if (overlapMillis > 0) {
+                offerKw = BigInteger.valueOf(balance.getRemainingKwh())
+                        .multiply(BigInteger.valueOf(Duration.ofHours(1).toMillis()))
+                        .divide(BigInteger.valueOf(overlapMillis))
+                        .min(BigInteger.valueOf(offerKw))
+                        .longValueExact();
+            }
+        }
+        return offerKw;
+    }
+
+    /** The result is not positive for disjoint windows. */
+    private static long computeOverlapMillis(Window first, Window second) {
+        return Math.min(first.getEndMillis(), second.getEndMillis())
+                - Math.max(first.getStartMillis(), second.getStartMillis());
+    }
+
     private record Attempt(int failureCount, long priority, RoundUpdate round) {
         /** Sorts new rounds ahead of retries, and the newest round first. */
         static final Comparator<Attempt> ORDER =
@@ -109,6 +151,7 @@ public final class BatteryAgent {
         private final Map<String, Executor> executorsByHome = new ConcurrentHashMap<>();
         private final Set<String> openRoundIds = ConcurrentHashMap.newKeySet();
         private final Map<String, Queue<Attempt>> attemptsByHome = new ConcurrentHashMap<>();
+        private final Map<String, Attempt> skippedAttemptsByRound = new ConcurrentHashMap<>();
         private long nextPriority;
 
         Pledger(TrothClient client, Resource battery) {
@@ -118,11 +161,13 @@ public final class BatteryAgent {
 
         /** The feed starts with the open rounds, so this side of the agent stores no cursor. */
         void run() {
-            var request = ListRoundUpdatesRequest.newBuilder().setProduct(battery.getTerms().getProduct()).build();
+            // The battery's product can change during a long poll, so the feed has no filter.
+            var request = ListRoundUpdatesRequest.getDefaultInstance();
             RoundFeed feed = new RoundFeed(client, request);
             while (true) {
                 try {
                     feed.poll(FEED_WAIT, this::onUpdate);
+                    retrySkippedRounds();
                 } catch (ApiException e) {
                     System.err.println("cannot read the round feed: " + e.getMessage());
                     if (!e.getError().getRetryable()) {
@@ -130,6 +175,21 @@ public final class BatteryAgent {
                         feed = new RoundFeed(client, request);
                     }
                     LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+                }
+            }
+        }
+
+        /** A change of the battery's terms can make an open round eligible. */
+        private void retrySkippedRounds() {
+            skippedAttemptsByRound.keySet().retainAll(openRoundIds);
+            if (skippedAttemptsByRound.isEmpty()) {
+                return;
+            }
+            Resource current = fetchResource(client, battery.getId());
+            for (Attempt attempt : skippedAttemptsByRound.values()) {
+                if (computeOfferKw(current, attempt.round()) > 0) {
+                    skippedAttemptsByRound.remove(attempt.round().getId());
+                    enqueuePledge(attempt);
                 }
             }
         }
@@ -151,7 +211,7 @@ public final class BatteryAgent {
         }
 
         private void runAttempt(Attempt attempt) {
-            if (openRoundIds.contains(attempt.round().getId()) && !submitPledge(attempt.round())) {
+            if (openRoundIds.contains(attempt.round().getId()) && !submitPledge(attempt)) {
                 LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
                 enqueuePledge(new Attempt(attempt.failureCount() + 1, attempt.priority(), attempt.round()));
             }
@@ -162,23 +222,37 @@ public final class BatteryAgent {
                     homeId, _ -> Executors.newFixedThreadPool(MAX_REQUESTS_PER_HOME, Thread.ofVirtual().factory()));
         }
 
-        private SubmitPledgeRequest prepareRequest(RoundUpdate round) {
+        private SubmitPledgeRequest prepareRequest(RoundUpdate round, long offerKw) {
             byte[] identity = (battery.getId() + " " + round.getId()).getBytes(StandardCharsets.UTF_8);
             return SubmitPledgeRequest.newBuilder()
                     .setRoundId(round.getId())
                     .setName(UUID.nameUUIDFromBytes(identity).toString())
                     .setTerms(PledgeTerms.newBuilder()
                             .setResource(battery.getId())
-                            .setKw(fetchResource(client, battery.getId()).getTerms().getCapacityKw())
+                            .setKw(offerKw)
                             .setEscrow(Escrow.ESCROW_SHARED)
                             .setCondition(Condition.newBuilder().setTotalAtLeastKw(round.getTerms().getTargetKw())))
                     .build();
         }
 
         /** Returns whether the answer is definite. */
-        private boolean submitPledge(RoundUpdate round) {
+        private boolean submitPledge(Attempt attempt) {
+            RoundUpdate round = attempt.round();
             try {
-                PledgeStatus status = await(client.submitPledge(prepareRequest(round))).getStatus();
+                long offerKw = computeOfferKw(fetchResource(client, battery.getId()), round);
+                if (offerKw == 0) {
+                    skippedAttemptsByRound.put(round.getId(), attempt);
+                    return true;
+                }
+                SubmitPledgeRequest request = prepareRequest(round, offerKw);
+                Pledge pledge = await(client.submitPledge(request));
+                if (pledge.getOtherProduct()) { // The product changed between the read and the pledge.
+                    pledge = await(client.withdrawPledge(WithdrawPledgeRequest.newBuilder()
+                            .setRoundId(round.getId())
+                            .setName(request.getName())
+                            .build()));
+                }
+                PledgeStatus status = pledge.getStatus();
                 System.out.println(round.getId() + ": " + status);
                 return status != PledgeStatus.PLEDGE_STATUS_PENDING;
             } catch (ApiException e) {
@@ -241,6 +315,9 @@ public final class BatteryAgent {
                 declineIfUnanswered(effect);
                 return;
             }
+            if (hasLostCondition(effect)) {
+                return; // Its notice follows in the feed, and onNotice declines it.
+            }
             try {
                 sendResponse(effect.getId(), EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED, "");
                 scheduleDischarge(effect);
@@ -266,14 +343,30 @@ public final class BatteryAgent {
             }
         }
 
+        private Pledge fetchPledge(Effect effect) {
+            return await(client.getPledge(GetPledgeRequest.newBuilder()
+                    .setRoundId(effect.getRoundId())
+                    .setName(Identifiers.getName(effect.getId()))
+                    .build()));
+        }
+
+        /** An acknowledgement succeeds even if the condition is lost, and the notice can be many pages later. */
+        private boolean hasLostCondition(Effect effect) {
+            try {
+                return fetchPledge(effect).getConditionLost();
+            } catch (ApiException e) {
+                if (e.getError().getRetryable() || e.getError().getCode() != ErrorCode.ERROR_CODE_INTERNAL) {
+                    throw e;
+                }
+                return false; // The pledge cannot be verified, so only a notice cancels the effect.
+            }
+        }
+
         /** Tells the round that an effect was missed. An answered one is a repeat from a lost cursor. */
         private void declineIfUnanswered(Effect effect) {
-            var request = GetPledgeRequest.newBuilder()
-                    .setRoundId(effect.getRoundId())
-                    .setName(Identifiers.getName(effect.getId()));
             EffectResponse response;
             try {
-                response = await(client.getPledge(request.build())).getEffectResponse();
+                response = fetchPledge(effect).getEffectResponse();
             } catch (ApiException e) {
                 if (e.getError().getRetryable() || e.getError().getCode() != ErrorCode.ERROR_CODE_INTERNAL) {
                     throw e;

@@ -16,13 +16,13 @@ import threading
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from queue import PriorityQueue
 from typing import NamedTuple
 
 from troth import ApiError, Client, EffectFeed, Federation, RoundFeed, TrothError, VerificationError
-from troth.models import Effect, EffectNotice, PledgeTerms, Resource, RoundUpdate
+from troth.models import Effect, EffectNotice, PledgeTerms, Resource, RoundUpdate, Window
 
 RETRY_INTERVAL_SECONDS = 1.0
 FEED_WAIT_SECONDS = 10.0
@@ -30,6 +30,7 @@ FEED_WAIT_SECONDS = 10.0
 MAX_REQUESTS_PER_HOME = 4
 # The client retries OVERLOADED until its timeout, during which the request's thread serves no other round.
 PLEDGE_TIMEOUT_SECONDS = 3.0
+MILLIS_PER_HOUR = 3_600_000
 CURSOR_PATTERN = re.compile(r"[!-~]{0,256}")
 
 logger = logging.getLogger("battery_agent")
@@ -55,26 +56,45 @@ class Pledger:
         )
         self._attempts_by_home: dict[str, PriorityQueue[Attempt]] = defaultdict(PriorityQueue)
         self._priorities = itertools.count(step=-1)
-        self._open_round_ids: set[str] = set()
+        self._open_rounds: dict[str, RoundUpdate] = {}
+        self._skipped_attempts: set[Attempt] = set()
 
     def run(self) -> None:
         """The feed starts with the open rounds, so this side of the agent stores no cursor."""
-        feed = RoundFeed(self._client, {"product": self._resource["product"]})
+        # The battery's product can change during a long poll, so the feed has no filter.
+        feed = RoundFeed(self._client)
         while not self._stopped.is_set():
             try:
                 feed.poll(self._handle_update, FEED_WAIT_SECONDS)
+                self._retry_skipped_rounds()
             except ApiError as error:
                 logger.warning("cannot read the round feed: %s", error)
                 if not error.retryable:
-                    self._open_round_ids.clear()
+                    self._open_rounds.clear()
                     feed.cursor = ""
                 self._stopped.wait(RETRY_INTERVAL_SECONDS)
 
+    def _fetch_resource(self) -> Resource:
+        return self._client.get_resource(self._resource["id"].partition(":")[2])
+
+    def _retry_skipped_rounds(self) -> None:
+        """A change of the battery's terms can make an open round eligible."""
+        if not self._skipped_attempts:
+            return
+        resource = self._fetch_resource()
+        for attempt in self._skipped_attempts.copy():
+            update = self._open_rounds.get(attempt.round_id)
+            if update is None:
+                self._skipped_attempts.remove(attempt)
+            elif compute_offer_kw(resource, update) > 0:
+                self._skipped_attempts.remove(attempt)
+                self._enqueue_pledge(attempt)
+
     def _handle_update(self, update: RoundUpdate) -> None:
         if update["status"] != "OPEN":
-            self._open_round_ids.discard(update["id"])
-        elif update["id"] not in self._open_round_ids:
-            self._open_round_ids.add(update["id"])
+            self._open_rounds.pop(update["id"], None)
+        elif update["id"] not in self._open_rounds:
+            self._open_rounds[update["id"]] = update
             self._enqueue_pledge(Attempt(0, next(self._priorities), update["id"]))
 
     def _enqueue_pledge(self, attempt: Attempt) -> None:
@@ -85,19 +105,25 @@ class Pledger:
 
     def _run_next_attempt(self, home_id: str) -> None:
         attempt = self._attempts_by_home[home_id].get()
-        round_id = attempt.round_id
-        if round_id in self._open_round_ids and not self._stopped.is_set() and not self._submit_pledge(round_id):
+        update = self._open_rounds.get(attempt.round_id)
+        if update is not None and not self._stopped.is_set() and not self._submit_pledge(attempt, update):
             self._stopped.wait(RETRY_INTERVAL_SECONDS)
             self._enqueue_pledge(attempt._replace(failure_count=attempt.failure_count + 1))
 
-    def _submit_pledge(self, round_id: str) -> bool:
+    def _submit_pledge(self, attempt: Attempt, update: RoundUpdate) -> bool:
         """Returns whether the result is definite."""
-        resource_id = self._resource["id"]
+        resource_id, round_id = self._resource["id"], attempt.round_id
         name = hashlib.sha256(f"{resource_id} {round_id}".encode()).hexdigest()[:32]
         try:
-            capacity_kw = self._client.get_resource(resource_id.partition(":")[2]).get("capacity_kw", 0)
-            terms: PledgeTerms = {"resource": resource_id, "kw": capacity_kw, "escrow": "SHARED"}
-            status = self._client.submit_pledge(round_id, name, terms)["status"]
+            offer_kw = compute_offer_kw(self._fetch_resource(), update)
+            if offer_kw == 0:
+                self._skipped_attempts.add(attempt)
+                return True
+            terms: PledgeTerms = {"resource": resource_id, "kw": offer_kw, "escrow": "SHARED"}
+            pledge = self._client.submit_pledge(round_id, name, terms)
+            if pledge.get("other_product"):  # The product changed between the read and the pledge.
+                pledge = self._client.withdraw_pledge(round_id, name)
+            status = pledge["status"]
         except ApiError as error:
             logger.warning("pledge to %s: %s", round_id, error)
             return not error.retryable
@@ -140,6 +166,8 @@ class Dispatcher:
         if has_ended(effect):
             self._decline_if_unanswered(effect)
             return
+        if self._has_lost_condition(effect):
+            return  # Its notice follows in the feed, and _handle_notice declines it.
         try:
             self._client.respond_to_effect(effect["id"], "ACKNOWLEDGED")
         except ApiError as error:
@@ -149,6 +177,14 @@ class Dispatcher:
             cancel_discharge(effect["id"])
         else:
             schedule_discharge(effect)
+
+    def _has_lost_condition(self, effect: Effect) -> bool:
+        """An acknowledgement succeeds even if the condition is lost, and the notice can be many pages later."""
+        try:
+            pledge = self._client.get_pledge(effect["round_id"], effect["id"].partition(":")[2])
+        except VerificationError:
+            return False  # Only a notice cancels the effect.
+        return pledge.get("condition_lost", False)
 
     def _decline_if_unanswered(self, effect: Effect) -> None:
         """Tells the round that an effect was missed. An answered one is a repeat from a lost cursor."""
@@ -177,6 +213,31 @@ class Dispatcher:
             output.flush()
             os.fsync(output.fileno())
         temporary_file.replace(self._cursor_file)
+
+
+def compute_offer_kw(resource: Resource, update: RoundUpdate) -> int:
+    """Returns the most that `resource` can deliver throughout the round's window, and 0 for another product."""
+    if resource["product"] != update["product"]:
+        return 0
+    window = update["window"]
+    limits_kw: list[int] = []
+    unscheduled_duration = compute_overlap(window)
+    for step in resource.get("schedule", []):
+        if overlap := compute_overlap(window, step["window"]):
+            limits_kw.append(step.get("capacity_kw", 0))
+            unscheduled_duration -= overlap
+    if unscheduled_duration:
+        limits_kw.append(resource.get("capacity_kw", 0))
+    for balance in resource.get("energy_balances", []):
+        if overlap_millis := compute_overlap(window, balance["period"]) // timedelta(milliseconds=1):
+            limits_kw.append(balance.get("remaining_kwh", 0) * MILLIS_PER_HOUR // overlap_millis)
+    return min(limits_kw)
+
+
+def compute_overlap(*windows: Window) -> timedelta:
+    start = max(datetime.fromisoformat(window["start"]) for window in windows)
+    end = min(datetime.fromisoformat(window["end"]) for window in windows)
+    return max(end - start, timedelta())
 
 
 def has_ended(entry: Effect | EffectNotice) -> bool:

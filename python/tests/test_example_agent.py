@@ -23,6 +23,14 @@ agent = importlib.util.module_from_spec(spec)
 spec.loader.exec_module(agent)
 
 
+def create_opening(round_id: str, product: str = "shed") -> dict[str, Any]:
+    return {"id": round_id, "status": "OPEN", "product": product, "window": create_window(8, 10)}
+
+
+def create_window(start_hour: int, end_hour: int) -> dict[str, str]:
+    return {"start": f"2999-01-01T{start_hour:02}:00:00Z", "end": f"2999-01-01T{end_hour:02}:00:00Z"}
+
+
 def create_effect(name: str, window: dict[str, str] = CURRENT_WINDOW) -> dict[str, Any]:
     return {"id": f"own:{name}", "round_id": "home:round", "kw": 1, "window": window}
 
@@ -53,6 +61,7 @@ class ExampleAgentTest(unittest.TestCase):
         )
         self.client = mock.create_autospec(Client, instance=True)
         self.client.get_resource.return_value = {"id": "own:battery", "product": "shed", "capacity_kw": 1}
+        self.client.get_pledge.return_value = {}
         self.round_pages: queue.Queue[list[dict[str, str]]] = queue.Queue()
         self.addCleanup(self.round_pages.put, [])
         self.client.list_round_updates.side_effect = lambda *_: {"updates": self.round_pages.get(), "next_cursor": "1"}
@@ -71,7 +80,7 @@ class ExampleAgentTest(unittest.TestCase):
 
     def test_bounds_requests_to_lost_home_and_serves_others(self) -> None:
         round_ids = [*(f"lost:{index}" for index in range(5000)), "healthy:round"]
-        self.round_pages.put([{"id": round_id, "status": "OPEN"} for round_id in round_ids])
+        self.round_pages.put([create_opening(round_id) for round_id in round_ids])
         released, served = threading.Event(), threading.Event()
         self.addCleanup(released.set)
 
@@ -89,7 +98,7 @@ class ExampleAgentTest(unittest.TestCase):
 
     def test_repeats_unanswered_pledge_and_ignores_repeated_opening(self) -> None:
         self.enterContext(mock.patch.object(agent, "RETRY_INTERVAL_SECONDS", 0))
-        self.round_pages.put([{"id": "home:round", "status": "OPEN"}] * 2)
+        self.round_pages.put([create_opening("home:round")] * 2)
         statuses = ["PENDING", "PENDING", "ACCEPTED"]
         accepted = threading.Event()
 
@@ -118,14 +127,58 @@ class ExampleAgentTest(unittest.TestCase):
             function(*arguments)
 
         for index in range(100):
-            pledger._handle_update({"id": f"home:{index}", "status": "OPEN"})
+            pledger._handle_update(create_opening(f"home:{index}"))
         run_task(0)
-        self.client.get_resource.return_value = {"capacity_kw": 39}
-        pledger._handle_update({"id": "home:urgent", "status": "OPEN"})
+        self.client.get_resource.return_value = {"product": "shed", "capacity_kw": 39}
+        pledger._handle_update(create_opening("home:urgent"))
         run_task(1)
 
         round_id, _, terms = self.client.submit_pledge.call_args.args
         self.assertEqual((round_id, terms["kw"]), ("home:urgent", 39))
+
+    def create_synchronous_pledger(self) -> Any:
+        executor = self.enterContext(mock.patch.object(agent, "ThreadPoolExecutor")).return_value
+        executor.submit.side_effect = lambda function, *arguments: function(*arguments)
+        self.client.submit_pledge.return_value = {"status": "ACCEPTED"}
+        return agent.Pledger(self.client, dict(self.client.get_resource("battery")), threading.Event())
+
+    def test_follows_changed_product(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        self.client.get_resource.return_value["product"] = "charge"
+        pledger._handle_update(create_opening("home:shed"))
+        pledger._handle_update(create_opening("home:charge", "charge"))
+        self.assertEqual([call.args[0] for call in self.client.submit_pledge.call_args_list], ["home:charge"])
+
+        self.client.get_resource.return_value["product"] = "shed"
+        pledger._retry_skipped_rounds()
+        self.assertEqual(self.client.submit_pledge.call_args.args[0], "home:shed")
+
+    def test_withdraws_pledge_that_raced_with_product_change(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        self.client.submit_pledge.return_value["other_product"] = True
+        pledger._handle_update(create_opening("home:shed"))
+        self.client.withdraw_pledge.assert_called_once_with(*self.client.submit_pledge.call_args.args[:2])
+
+    def test_offers_least_capacity_in_window(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        cases: list[tuple[dict[str, Any], int]] = [
+            ({"schedule": [{"window": create_window(9, 11), "capacity_kw": 20}]}, 20),
+            ({"schedule": [{"window": create_window(9, 11), "capacity_kw": 60}]}, 40),
+            ({"schedule": [{"window": create_window(8, 10), "capacity_kw": 60}]}, 60),
+            ({"schedule": [{"window": create_window(10, 11), "capacity_kw": 0}]}, 40),
+            ({"energy_balances": [{"period": create_window(0, 23), "remaining_kwh": 31}]}, 15),
+        ]
+        for index, (limits, expected_kw) in enumerate(cases):
+            with self.subTest(limits=limits):
+                self.client.get_resource.return_value = {"product": "shed", "capacity_kw": 40, **limits}
+                pledger._handle_update(create_opening(f"home:{index}"))
+                self.assertEqual(self.client.submit_pledge.call_args.args[2]["kw"], expected_kw)
+
+    def test_never_schedules_effect_whose_condition_is_lost(self) -> None:
+        self.client.get_pledge.return_value = {"condition_lost": True}
+        pages = [create_page("1", create_effect("a")), create_page("2", create_notice("a", "CONDITION_LOST"))]
+        self.run_agent([*pages, END_OF_SCRIPT])
+        self.assertEqual(self.actions, ["cancel own:a", "DECLINED own:a"])
 
     def test_discards_corrupt_cursor(self) -> None:
         for content in (bytes(4096), b"x" * 4096, b"\xff"):

@@ -143,6 +143,7 @@ class CommandTest {
                 "rounds --organization org-01 --token-file missing.token|missing.token: no such file",
                 "rounds --organization org-01 --token-file /dev/null|--token-file=/dev/null is empty",
                 "pledge org-01:x p --resource org-02:x --power 1MW --condition {|--condition: malformed JSON",
+                "updates --organization org-01 --home org-1|is not in the federation",
                 "effects --resource org-02:typo|org-02:typo does not exist",
                 "resource import missing.csv --organization org-01|missing.csv: no such file",
                 "resource import . --organization org-01|Is a directory",

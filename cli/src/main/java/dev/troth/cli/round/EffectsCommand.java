@@ -71,7 +71,8 @@ public final class EffectsCommand extends ClientCommand {
             case NOTICE_REASON_TARGET_LOST -> "its round is below the target";
             case NOTICE_REASON_UNSPECIFIED, UNRECOGNIZED -> "reason=" + notice.getReasonValue();
         };
-        return Text.sanitize("NOTICE about %s on %s: %s; %s has %s, target %s"
+        // remaining_kw omits the declines that the home has not answered, such as the one in this notice.
+        return Text.sanitize("NOTICE about %s on %s: %s; %s has at most %s, target %s"
                 .formatted(
                         notice.getEffectId(),
                         notice.getResource(),

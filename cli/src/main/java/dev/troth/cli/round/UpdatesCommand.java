@@ -14,6 +14,7 @@ import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.RoundUpdate;
 import dev.troth.proto.RoundUpdateKind;
 import dev.troth.proto.Window;
+import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Times;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,7 @@ public final class UpdatesCommand extends ClientCommand {
 
     @Override
     protected int execute(TrothClient client) {
+        requireKnownHome(client);
         RoundFeed feed = new RoundFeed(client, createRequest());
         String printedCursor = cursor;
         boolean hasMore = true;
@@ -85,6 +87,14 @@ public final class UpdatesCommand extends ClientCommand {
         }
         getErr().println("Resume with --after=" + Text.sanitize(printedCursor));
         return ExitStatus.SUCCESS;
+    }
+
+    private void requireKnownHome(TrothClient client) {
+        if (!homeId.isEmpty()
+                && TrothClient.await(client.getFederation()).getOrganizationsList().stream()
+                        .noneMatch(organization -> organization.getId().equals(homeId))) {
+            throw InputErrors.create("--home=" + InputErrors.quote(homeId) + " is not in the federation");
+        }
     }
 
     private ListRoundUpdatesRequest createRequest() {

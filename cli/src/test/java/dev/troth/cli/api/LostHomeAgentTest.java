@@ -9,6 +9,7 @@ import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
 import io.grpc.Status;
@@ -41,7 +42,10 @@ class LostHomeAgentTest extends ScriptedAgentFixture {
 
     @Override
     public void getResource(GetResourceRequest request, StreamObserver<Resource> response) {
-        response.onNext(Resource.newBuilder().setId("own:battery").build());
+        response.onNext(Resource.newBuilder()
+                .setTerms(ResourceTerms.newBuilder().setCapacityKw(1))
+                .setId("own:battery")
+                .build());
         response.onCompleted();
     }
 

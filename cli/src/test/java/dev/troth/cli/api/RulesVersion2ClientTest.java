@@ -80,9 +80,45 @@ class RulesVersion2ClientTest {
         assertThat(commands.succeed("effects --resource " + line))
                 .containsSubsequence(
                         "delivers 300 MW", "NOTICE about " + line, "condition no longer holds", "declined");
+        assertThat(commands.succeed("effects --resource " + plant)).contains(round + " has at most 850 MW");
         assertThat(commands.succeed("effects --json --resource " + line).lines().skip(1))
                 .hasSize(2)
                 .allMatch(entry -> entry.startsWith("{\"notice\":{"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"java", "python"})
+    void agentNeverSchedulesAnEffectThatHasLostItsCondition(String language, @TempDir Path directory) throws Exception {
+        String plant = "org-01:tripped-" + language;
+        String line = "org-01:dependent-" + language;
+        commands.succeed("resource put " + plant + " --capacity 850MW");
+        commands.succeed("resource put " + line + " --capacity 300MW --product line --agent dependent-" + language);
+        String token =
+                commands.succeed("token create " + line + " --role agent").strip();
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            commands.succeed("open " + plant + " --target 800MW --deadline +10s --window +1h/1h");
+            commands.succeed("pledge %s %s --resource %s --power 850MW".formatted(plant, plant, plant));
+            commands.succeed("pledge %s %s --resource %s --power 300MW --if-resource %s=500MW"
+                    .formatted(plant, line, line, plant));
+        }
+        commands.succeed("watch " + plant);
+        waitForFeedEntry(line, "delivers 300 MW");
+        commands.succeed("respond " + plant + " decline");
+        waitForFeedEntry(line, "condition no longer holds");
+
+        Process agent = ExampleAgentTest.startAgent(
+                cluster.getFederationFile(), language, line, token, directory.resolve("cursor"));
+        try (BufferedReader output = agent.inputReader()) {
+            assertThat(readNextAction(output)).contains("effect " + line + ": cancel");
+        } finally {
+            agent.destroyForcibly().waitFor();
+        }
+    }
+
+    private static void waitForFeedEntry(String resourceId, String expectedText) throws InterruptedException {
+        while (!commands.succeed("effects --resource " + resourceId).contains(expectedText)) {
+            Thread.sleep(50);
+        }
     }
 
     @Test
