@@ -8,6 +8,7 @@
 | `80,000` in an ignored column after the capacity | Zone or organization `000` | The check ended at the capacity | Refused if it changes a known cell |
 | `40,000 kW peak`, `1,5 MWp` | 40 kW, 1 MW | The check listed suffixes | Refused with any suffix |
 | `org-01:a,40,000` with the organization omitted | 40 kW | Two functions resolved the owner differently | Refused |
+| `a,40, 000` | 40 kW | The space hid the split | Refused if the previous comma has no space |
 | A bare `"` in one column of two rows | One row | It is valid RFC 4180 | Refused if two of its lines have a name and a capacity |
 | `Summa`, `Totalt`, `Somme` | Resources | Not among the names of sums | Refused; `Somme`, also a site's name, only if it equals the sum of adjacent rows |
 

@@ -104,7 +104,11 @@ record SheetTable(List<List<String>> rowsAboveHeader, List<String> titles, List<
             List<Integer> digitCommaIndexes = new ArrayList<>();
             for (int index = 0; separator == ',' && index + 1 < cells.size(); index++) {
                 String pair = cells.get(index) + "," + cells.get(index + 1);
-                if (DIGITS_AROUND_COMMA.matcher(pair).find() && source.contains(pair)) {
+                // A space after this comma, but not after the previous one, as in "a,40, 000".
+                boolean isSpacedGroup = index > 0
+                        && source.contains(cells.get(index - 1) + "," + cells.get(index) + ", " + cells.get(index + 1))
+                        && cells.get(index + 1).matches("[0-9]{3}");
+                if (DIGITS_AROUND_COMMA.matcher(pair).find() && (source.contains(pair) || isSpacedGroup)) {
                     digitCommaIndexes.add(index);
                 }
             }

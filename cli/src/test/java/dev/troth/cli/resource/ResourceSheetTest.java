@@ -211,6 +211,14 @@ class ResourceSheetTest {
         assertThat(parse(text, null).rows()).extracting(ResourceRow::capacityKw).containsExactly(1000L, 40L);
     }
 
+    /** Expected failure: the row was typed for 1,5 hours, without its zone. */
+    @Test
+    @Tag("known-issue")
+    void readsTheDecimalsOfAnIgnoredColumnAsANumericZone() {
+        assertThat(parse("name,capacity_kw,hours,zone\na,400,1,5", null).rows())
+                .containsExactly(new ResourceRow("a", 400, null, "5", null));
+    }
+
     @Test
     void needsTheDecimalMarkForCompleteRowsInMw() {
         String text = "name,capacity_mw,energy_mwh\na,250,500\nb,1000,4000";
@@ -243,6 +251,7 @@ class ResourceSheetTest {
                 "name,capacity_kw,notes\na,40,000 kW peak",
                 "name,capacity_kw,notes\na,40,500 approx",
                 "name,capacity_kw,notes\na,40,000+",
+                "name,capacity_kw,notes\na,40, 000",
                 "name,capacity_kw,notes\na,40,000-45000",
                 "name,capacity_kw,notes\na,40,000 kWh",
                 "name,capacity_kw,notes\na,40,5 kWp",
