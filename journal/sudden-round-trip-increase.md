@@ -1,0 +1,37 @@
+# A sudden increase of a group's round trip stops writes for seconds
+
+This bug is open. A model that checked clients' histories raised the one-way delay of every link in a group of 5 from 0 to 200 ms. In 6 of 8 such steps
+the leader was lost, 3 to 13 terms passed, and writes got a retryable 503 for 3.7 to 6.8 s. The group then recovered under the same delay.
+
+## Cause
+
+`RaftTimers` lengthens its timeouts by the round trip from `RoundTripMeter`. That is the minimum of 8 samples, 500 ms apart, so that a pause
+does not count. An increase therefore shows after about 4 s. A simulated run had three phases:
+
+| Time after the step | Event |
+| --- | --- |
+| 0.4 s | The step leaves a gap of one round trip in the responses. That reaches the heartbeat timeout, so the leader steps down, about when the first slow sample can arrive |
+| Until 6.8 s | Candidates time out before their votes arrive. Voters do not wait for the result, and depose a winner. The backoff starts only with a replica's third candidacy |
+| Until 12.9 s | The new leader finds the ends of its followers' logs and commits its first entry, and a write is certified. Each exchange takes the long round trip: even under a stable leader, a write through a follower took 2.8 s |
+
+## Failed attempts
+
+Each row has 20 simulated steps to a round trip of 400 ms plus jitter, with one sequential writer at a follower.
+
+| Round trip in use | Terms | Longest gap between confirmed writes: median (range) |
+| --- | --- | --- |
+| Unchanged | 6 to 12 | 13.1 s (9.6 to 15.3) |
+| Elections use the latest sample of the slowest voter | 2 to 4 | 13.2 s (12.8 to 14.2) |
+| Elections use the median of the voters' latest samples | 2 to 3 | 13.2 s (12.8 to 13.9) |
+| Every timeout uses the latest sample | 1 | 10.6 s (10.3 to 11.4) |
+
+The first two attempts save terms but no time: the winner still has the short heartbeat timeout, and steps down again. The second also slowed
+the worst of 20 failovers after a delay spike from 88 to 335 ms.
+
+The third confirms the cause, but saves only a fifth of the gap. One sample that a pause delayed would then lengthen failure detection,
+and the timeout with which `GroupClock` bounds a hidden clock jump. None was kept.
+
+## Test
+
+`RoundTripIncreaseTest.repeatsElectionsAndFailsAWriteAfterASuddenIncrease` passes while the fault exists, and checks the recovery.
+`keepsTheLeaderAfterAGradualIncrease` reaches the same round trip in steps of 100 ms, with no election.
