@@ -15,8 +15,14 @@ Two of three disks had lost data, which exceeds the fault model. The simulation 
 hash chain back from its next intact block, or from its chain state, and signs each header that matches. So it signs only what it has certified before, whatever
 the sender claims. The sender then has a certificate, and the next repair request gets the block.
 
-**Limit.** A replica executes at most 256 blocks or 16 MiB ahead of its archive, and a repair request covers 256. If more consecutive blocks have lost every
-certificate, the chain has no intact end, and the group still waits. That also takes lost data on half or more of the disks.
+**What remains.** A model that tested the fix on real processes saw no wrong signature, and three cases that are still not repaired. Each takes a dead member and
+damage on both others. No fix was built for them.
+
+| Case | Cause | Recovery | Expected failure |
+| --- | --- | --- | --- |
+| The damaged replica has deleted the key of the block's epoch | It cannot sign, and no format lets a later certificate cover the block | None tried. Deleting its `state` directory stops it too | `waitsForTheCertificateIfTheKeyOfItsEpochIsDeleted` |
+| The block is damaged below both checkpoints | Neither replica executes it | Delete one replica's `state` directory | `doesNotRepairABlockThatIsDamagedBelowBothCheckpoints` |
+| The damaged replica lacks over 256 blocks from that one on | A replica executes at most 256 blocks or 16 MiB ahead of its archive, so the chain has no intact end | Delete its `state` directory | `waitsForTheCertificateIfOver256BlocksAreDamaged` |
 
 **Tests.** The three cases of `CertificateRecoveryTest` time out without the fix. `LinkedHeadersTest` covers forged headers. With the fix on the same
 base, seed 3768 had the same faults, repaired block 59 and passed.

@@ -4,6 +4,7 @@ import static dev.troth.ledger.archive.BlockArchive.DIRECTORY_NAME;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.BlockArchive;
@@ -13,12 +14,17 @@ import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
+import dev.troth.protocol.ApiException;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica is gone, one has damaged blocks below its checkpoint, and the third has them only in its Raft log. */
 class CertificateRecoveryTest extends TwoOrganizationScenario {
@@ -41,31 +47,19 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
         long position = getArchiveSize(storage);
         lagging.getMachine().stallThreads("archive"::equals, ofSeconds(60));
         appendBlocks(3);
-        // The first block after the longest checkpoint interval is a checkpoint.
-        simulation.runFor(ofSeconds(7));
-        appendBlocks(1);
-        simulation.runFor(ofSeconds(1));
+        appendCheckpoint();
         List<ArchivedBlock> expectedBlocks = LongStream.rangeClosed(firstHeight, participant.getCertifiedHeight())
                 .mapToObj(damaged.getHistory()::readBlock)
                 .toList();
 
-        getReplica(2).decommission();
-        List<Runnable> restarts =
-                List.of(damaged.beginOutage(SimulatedMachine::crash), lagging.beginOutage(SimulatedMachine::crash));
-        assertThat(storage.openDisk(SpareBlocks.DIRECTORY_NAME).listFiles()).isEmpty();
-        if (damagesWholeTail) {
-            try (DiskFile file = storage.openDisk(DIRECTORY_NAME).open(SEGMENT_NAME)) {
-                file.truncate(position);
-                file.sync();
+        restartWithoutThirdReplica(() -> {
+            assertThat(storage.openDisk(SpareBlocks.DIRECTORY_NAME).listFiles()).isEmpty();
+            if (damagesWholeTail) {
+                truncateArchive(storage, position);
+            } else {
+                storage.corruptByte(DIRECTORY_NAME, SEGMENT_NAME, position + 100);
             }
-        } else {
-            storage.corruptByte(DIRECTORY_NAME, SEGMENT_NAME, position + 100);
-        }
-        restarts.forEach(Runnable::run);
-        simulation.runFor(ofSeconds(2));
-        for (SimulatedReplica replica : participant.getReplicas()) {
-            var _ = send(replica, service -> service.declareDiskIntact(ADMIN, replica.signDiskIntact("one is gone")));
-        }
+        });
         waitUntilReady(participant);
         appendBlocks(1);
         simulation.runFor(ofSeconds(1));
@@ -88,6 +82,116 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
                         .isEqualTo(expected);
             }
         }
+    }
+
+    /** Passes while the fault exists. The case that keeps the keys is the control. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("known-issue")
+    void waitsForTheCertificateIfTheKeyOfItsEpochIsDeleted(boolean deletesKeys) {
+        simulation.runFor(ofSeconds(3));
+        SimulatedReplica lagging = getReplica(1);
+        SimulatedStorage storage = getReplica(0).getMachine().getStorage();
+        long intactHeight = participant.getCertifiedHeight();
+        long position = getArchiveSize(storage);
+        lagging.getMachine().stallThreads("archive"::equals, ofSeconds(60));
+        appendBlocks(1);
+        rotateKeys();
+        appendCheckpoint();
+
+        restartWithoutThirdReplica(() -> {
+            storage.corruptByte(DIRECTORY_NAME, SEGMENT_NAME, position + 100);
+            if (deletesKeys) {
+                participant.deleteOldestKeys();
+            }
+        });
+        simulation.runFor(ofSeconds(60));
+
+        assertThat(lagging.getStatus().getCommittedHeight()).isGreaterThan(intactHeight);
+        assertThat(lagging.getStatus().getCertifiedHeight())
+                .isEqualTo(deletesKeys ? intactHeight : participant.getCertifiedHeight());
+    }
+
+    /** Passes while the fault exists: neither replica executes a block below its checkpoint. */
+    @Test
+    @Tag("known-issue")
+    void doesNotRepairABlockThatIsDamagedBelowBothCheckpoints() {
+        simulation.runFor(ofSeconds(3));
+        long height = participant.getCertifiedHeight() + 1;
+        List<Runnable> faults = new ArrayList<>();
+        for (SimulatedReplica replica : participant.getReplicas().subList(0, 2)) {
+            SimulatedStorage storage = replica.getMachine().getStorage();
+            long position = getArchiveSize(storage);
+            faults.add(() -> storage.corruptByte(DIRECTORY_NAME, SEGMENT_NAME, position + 100));
+        }
+        appendBlocks(3);
+        appendCheckpoint();
+
+        restartWithoutThirdReplica(() -> faults.forEach(Runnable::run));
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            assertThatThrownBy(() -> replica.getHistory().readBlock(height)).isInstanceOf(ApiException.class);
+        }
+        simulation.runFor(ofSeconds(60));
+
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            assertThat(replica.getStatus().getCertifiedHeight()).isGreaterThan(height);
+            assertThat(replica.getStatus().getWaitReason())
+                    .contains("its archive is damaged at height=" + height + ",");
+        }
+    }
+
+    /** Passes while the fault exists: the headers that wait for a certificate reach no intact block. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 300})
+    @Tag("known-issue")
+    void waitsForTheCertificateIfOver256BlocksAreDamaged(int blockCount) {
+        simulation.runFor(ofSeconds(3));
+        SimulatedReplica lagging = getReplica(1);
+        SimulatedStorage storage = getReplica(0).getMachine().getStorage();
+        SimulatedStorage laggingStorage = lagging.getMachine().getStorage();
+        long intactHeight = participant.getCertifiedHeight();
+        long position = getArchiveSize(storage);
+        long laggingPosition = getArchiveSize(laggingStorage);
+        lagging.getMachine().stallThreads("checkpoint"::equals, ofSeconds(600));
+        appendBlocks(blockCount);
+        appendCheckpoint();
+
+        restartWithoutThirdReplica(() -> {
+            truncateArchive(storage, position);
+            laggingStorage.corruptByte(DIRECTORY_NAME, SEGMENT_NAME, laggingPosition + 100);
+        });
+        simulation.runFor(ofSeconds(60));
+
+        assertThat(lagging.getStatus().getCommittedHeight()).isGreaterThan(intactHeight);
+        assertThat(lagging.getStatus().getCertifiedHeight())
+                .isEqualTo(blockCount > 256 ? intactHeight : participant.getCertifiedHeight());
+    }
+
+    private void restartWithoutThirdReplica(Runnable damage) {
+        getReplica(2).decommission();
+        List<Runnable> restarts = participant.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList();
+        damage.run();
+        restarts.forEach(Runnable::run);
+        simulation.runFor(ofSeconds(2));
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            var _ = send(replica, service -> service.declareDiskIntact(ADMIN, replica.signDiskIntact("one is gone")));
+        }
+    }
+
+    private static void truncateArchive(SimulatedStorage storage, long position) {
+        try (DiskFile file = storage.openDisk(DIRECTORY_NAME).open(SEGMENT_NAME)) {
+            file.truncate(position);
+            file.sync();
+        }
+    }
+
+    private void appendCheckpoint() {
+        // The first block after the longest checkpoint interval is a checkpoint.
+        simulation.runFor(ofSeconds(7));
+        appendBlocks(1);
+        simulation.runFor(ofSeconds(1));
     }
 
     private void rotateKeys() {
