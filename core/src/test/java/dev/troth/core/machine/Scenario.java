@@ -45,8 +45,12 @@ abstract class Scenario {
     }
 
     Scenario(Rules initialRules, EscrowLimits limits) {
+        this(initialRules, limits, "home", "east", "west", "north");
+    }
+
+    Scenario(Rules initialRules, EscrowLimits limits, String... organizationIds) {
         this.initialRules = initialRules;
-        federation = new TestFederation(1, initialRules, limits, "home", "east", "west", "north");
+        federation = new TestFederation(1, initialRules, limits, organizationIds);
     }
 
     CommandResult putResource(String resourceId, ResourceTerms.Builder terms) {
