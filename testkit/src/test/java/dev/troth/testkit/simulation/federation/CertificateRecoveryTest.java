@@ -2,6 +2,7 @@ package dev.troth.testkit.simulation.federation;
 
 import static dev.troth.ledger.archive.BlockArchive.DIRECTORY_NAME;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -152,7 +153,7 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
         long intactHeight = participant.getCertifiedHeight();
         long position = getArchiveSize(storage);
         long laggingPosition = getArchiveSize(laggingStorage);
-        lagging.getMachine().stallThreads("checkpoint"::equals, ofSeconds(600));
+        lagging.getMachine().stallThreads("checkpoint"::equals, ofMinutes(10));
         appendBlocks(blockCount);
         appendCheckpoint();
 
