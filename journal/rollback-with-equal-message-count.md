@@ -12,6 +12,9 @@ Releases 0.1.0 and 0.2.0 ignore that field, so the sender asks them for a certif
 
 Showing a certificate in every subscription needs no field. I did not build it: each would read the archive, and retired keys halt a replica only if the dispute is repeated.
 
+A model that tested this fix found no halt if only the second history had rotated its keys. A peer of this release that has seen no rotation confirms none, so the
+sender took it for an older one that keeps up. It now tells the releases apart by `disputes_invalid_slices`.
+
 ## Cost
 
 10 bytes in each direct heartbeat. For an older peer, one heartbeat, certificate and archive read for each subscription and key epoch.
@@ -21,5 +24,5 @@ Showing a certificate in every subscription needs no field. I did not build it: 
 If the second history has retired every signer of the first, an older peer's equal cursor is also what a peer sends that has accepted the rotation. Halting then would give
 [retired keys](retired-keys-halt.md) their power back, so the sender halts only at its next message to that peer.
 
-Tests: `RetiredKeysTest.haltsASecondHistoryWithAnEqualMessageCount`, whose three cases failed without the fix, and the expected failure
+Tests: `RetiredKeysTest.haltsASecondHistoryWithAnEqualMessageCount`, whose four cases failed without their fixes, and the expected failure
 `haltsAnEquallyLongRotatedHistoryBesideAnOlderPeerOnlyAtItsNextMessage`.

@@ -78,7 +78,7 @@ final class ServedStream implements StreamSession {
         long sentCount = server.getSentCount(receiver);
         // A relay could alter the cursor.
         if (encryptor == null
-                && !request.hasSenderEpochEndFingerprint()
+                && !request.getDisputesInvalidSlices()
                 && request.getCursor() >= lastRequestSentCount
                 && request.getCursor() <= sentCount) {
             server.onReceiverCurrent(receiver);

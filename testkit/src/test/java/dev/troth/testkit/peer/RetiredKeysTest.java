@@ -155,9 +155,11 @@ class RetiredKeysTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false,false", "false,true", "true,false"})
-    void haltsASecondHistoryWithAnEqualMessageCount(boolean isOlderRelease, boolean hasRotations) {
-        runSecondHistory(isOlderRelease, hasRotations, hasRotations, 5);
+    @CsvSource({"false,false,false", "false,true,true", "false,false,true", "true,false,false"})
+    void haltsASecondHistoryWithAnEqualMessageCount(
+            boolean isOlderRelease, boolean hasLostRotation, boolean hasSecondRotation) {
+        runSecondHistory(
+                isOlderRelease, hasLostRotation, hasSecondRotation, hasLostRotation == hasSecondRotation ? 5 : 4);
 
         assertThat(countHaltedReplicas()).isGreaterThanOrEqualTo(2);
     }
