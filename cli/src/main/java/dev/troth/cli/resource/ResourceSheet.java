@@ -263,8 +263,9 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                 adjacentNumbers.add(number);
                 return;
             }
-            boolean isDecimalOnly =
-                    isUngrouped || SheetNumbers.listReadings(number, '.').isEmpty();
+            boolean isDecimalOnly = isUngrouped
+                    || (!mayBeSplitCapacity
+                            && SheetNumbers.listReadings(number, '.').isEmpty());
             throw createSplitError(number, isDecimalOnly);
         }
 

@@ -107,6 +107,10 @@ final class SheetHeader {
         return indexes.getOrDefault(column, -1) > index;
     }
 
+    String getNormalizedTitle(int index) {
+        return normalize(titles.get(index));
+    }
+
     int getLastKnownIndex() {
         return Collections.max(indexes.values());
     }

@@ -21,13 +21,23 @@ final class SheetSplits {
     private static final Pattern DECIMAL_NUMBER =
             Pattern.compile("(?i)" + PREFIX + "[0-9]+,[0-9]{1,3}" + NUMBER_END + "($|\\P{L}|[kmg]?(w|va)|h\\b)");
     private static final Pattern NUMBER_IN_KW = Pattern.compile("(?i)[0-9]+ *kw");
-    private static final Pattern ENERGY_OR_SHARE = Pattern.compile("(?i)[0-9.]+ *([kmg]?wh|%)");
+    /** An energy, a share, a voltage, a duration or a street address. Omits "min", which also abbreviates "minimum". */
+    private static final Pattern NON_POWER_VALUE =
+            Pattern.compile("(?i:[0-9.]+ *([kmg]?wh|%|(k?v|h|hrs?|hours?|minutes)$))"
+                    + "|[0-9]+ (\\p{Lu}\\p{Ll}{2,} ){1,3}(St|Street|Rd|Road|Ave|Avenue|Blvd|Lane|Drive|Way)\\b");
+
+    private static final Pattern NUMBER_WITH_NON_POWER_WORD =
+            Pattern.compile("(?i)[0-9]+[ -](?![kmg](w|va)|(w|va)\\b|watt|kilo|mega|giga)\\p{L}");
+    private static final Pattern DECIMAL_POINT_NUMBER = Pattern.compile("[0-9]+\\.[0-9]{1,2}");
+    private static final Pattern YEAR_TITLE = Pattern.compile("year|(year)?(built|installed|commissioned)|since");
+    private static final Pattern YEAR = Pattern.compile("(19|20)[0-9]{2}");
     private static final Pattern ZERO_PADDED_GROUP = Pattern.compile("0[0-9]{2}");
 
     private final SheetHeader header;
     private final List<List<String>> dataRows;
     private final Map<Integer, Boolean> uniformityByIndex = new HashMap<>();
     private final Map<Integer, Boolean> ungroupedPairByIndex = new HashMap<>();
+    private final Map<Integer, Boolean> decimalPointByIndex = new HashMap<>();
 
     SheetSplits(SheetHeader header, List<List<String>> dataRows) {
         this.header = header;
@@ -44,6 +54,7 @@ final class SheetSplits {
         boolean isWholeNumberColumn = index == header.getCapacityIndex() && header.has(Column.CAPACITY_KW);
         return matchesPair(DECIMAL_NUMBER, cells, index)
                 && !hasOtherUnit(cells, index)
+                && !isYear(cells, index)
                 && (!isWholeNumberColumn
                         || NUMBER_IN_KW.matcher(cells.get(index + 1)).lookingAt());
     }
@@ -57,7 +68,11 @@ final class SheetSplits {
             return !isZeroPadded(cells, index) && ungroupedPairByIndex.computeIfAbsent(index, this::hasUngroupedPair);
         }
         // Any two adjacent integers have the form of a decimal number, so no row could show more.
-        return index != header.getCapacityIndex();
+        if (index != header.getCapacityIndex()) {
+            return true;
+        }
+        return NUMBER_WITH_NON_POWER_WORD.matcher(cells.get(index + 1)).lookingAt()
+                && decimalPointByIndex.computeIfAbsent(index, this::hasDecimalPointPair);
     }
 
     /** A split shifts the later cells of its row, so that a column mixes numbers and text. */
@@ -83,9 +98,21 @@ final class SheetSplits {
                                 cells -> !cells.get(index + 1).isEmpty() && !matchesPair(GROUPED_NUMBER, cells, index));
     }
 
+    private boolean hasDecimalPointPair(int index) {
+        return dataRows.stream()
+                .anyMatch(
+                        cells -> DECIMAL_POINT_NUMBER.matcher(cells.get(index)).matches()
+                                && !cells.get(index + 1).isEmpty());
+    }
+
+    private boolean isYear(List<String> cells, int index) {
+        return YEAR.matcher(cells.get(index)).matches()
+                && YEAR_TITLE.matcher(header.getNormalizedTitle(index)).matches();
+    }
+
     private boolean hasOtherUnit(List<String> cells, int index) {
         return index == header.getCapacityIndex()
-                && ENERGY_OR_SHARE.matcher(cells.get(index + 1)).lookingAt();
+                && NON_POWER_VALUE.matcher(cells.get(index + 1)).lookingAt();
     }
 
     private static boolean isZeroPadded(List<String> cells, int index) {

@@ -2,6 +2,7 @@ package dev.troth.cli.resource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.ResourceTerms;
@@ -305,6 +306,58 @@ class ResourceSheetTest {
             })
     void readsValidFilesThatResembleAmbiguousOnes(String text) {
         assertThat(parse(text, null).rows().getFirst().capacityKw()).isEqualTo(250);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,capacity_kw,address\na,250,100 Main St",
+                "name,capacity_kw,address,zone\na,250,100 Main St,north\nb,4000,PO Box 7,south",
+                "name,capacity_mw,address\na,40,12 West St\nb,25,7 Elm Rd",
+                "name,capacity_mw,address\na,40,12 rue Haute\nb,2.5,7 quai Ouest",
+                "name,capacity_kw,voltage\na,500,110 kV\nb,750,400V",
+                "name,capacity_mw,voltage\na,40,33 kV",
+                "name,capacity_mw,duration\na,40,4 hours\nb,25,2h",
+                "name,capacity_mw,since\na,40,4-Mar\nb,2.5,12-Nov",
+                "name,capacity_mw,since\na,40,4 March 2021\nb,2.5,12 November 2020",
+                "name,capacity_kw,year,zone\na,4000,2019,1\nb,2500,2021,north",
+                "name,capacity_kw,Year built,units,zone\na,4000,2019,2,north\nb,2500,2021,n/a,south"
+            })
+    void readsTwoCellsIfTheFileExcludesASplitNumber(String text) {
+        assertThat(parse(text, null).rows())
+                .isEqualTo(parse(text.replace(',', ';'), null).rows());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,capacity_kw,notes\na,40,500 approx\nb,4000,checked",
+                "name,capacity_kw,notes\na,40,500 min",
+                "name,capacity_kw,notes\na,40,500 kVA",
+                "name,capacity_kw,notes\na,40,500 kW",
+                "name,capacity_kw,address\na,40,500 kW Main St",
+                "name,capacity_kw,site,notes\na,1,50,000",
+                "name,capacity_mw,notes\na,1,5 MW",
+                "name,capacity_mw,notes\na,1,5 MWp\nb,2.5,2 units",
+                "name,capacity_mw,notes\na,1,5 megawatts\nb,2.5,2 units",
+                "name,capacity_mw,notes\na,1,5 (est.)\nb,2.5,2 units",
+                "name,capacity_mw,notes\na,1,5 approx\nb,2.5,checked",
+                "name,capacity_mw,notes\na,1,5 approx\nb,2.5,",
+                "name,capacity_mw,notes\na,1,5 approx\nb,2,5 approx",
+                "name,capacity_kw,kWh/year,zone\na,4000,2019,5\nb,2500,2021,north",
+                "name,capacity_kw,units,zone\na,4000,2,101\nb,2500,4,102"
+            })
+    void suggestsOnlyRemediesThatResolveTheAmbiguity(String text) {
+        Throwable error = catchThrowable(() -> parse(text, null));
+        boolean acceptsDecimalPoint = catchThrowable(() -> parse(text, '.')) == null;
+
+        assertThat(error).hasMessageContaining("one number or two cells");
+        assertThat(error.toString().contains("--decimal-mark")).isEqualTo(acceptsDecimalPoint);
+        List<ResourceRow> expected = parse(text.replace(',', ';'), null).rows();
+        String quotedText = text.replaceAll("[^,\n]+", "\"$0\"");
+        String capacityLastText = text.replaceAll("(?m)^(\\w+)(,[^,]+)(.*)", "$1$3$2");
+        assertThat(parse(quotedText, null).rows()).isEqualTo(expected);
+        assertThat(parse(capacityLastText, null).rows()).isEqualTo(expected);
     }
 
     @Test
