@@ -10,4 +10,5 @@ poll. A pledge that races with a change of product is withdrawn. Rebuilding a fi
 
 **Test.** `AgentResourceTermsTest`, `test_example_agent.py`.
 
-**Cost.** The feed has no filter. The agent reads the resource once for each round of another product, and once a poll while it skips an open round.
+**Cost.** The feed has no filter. This fix caused two regressions, in [locked energy](example-agents-locked-energy.md) and
+[startup time](example-agents-slow-start.md), and missed [later changes of terms](example-agents-late-terms-change.md).

@@ -40,6 +40,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -59,6 +60,8 @@ import java.util.concurrent.locks.LockSupport;
 public final class BatteryAgent {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
     private static final Duration FEED_WAIT = Duration.ofSeconds(10);
+    /** No feed reports a change of the resource, so the agent polls it while a round is open. */
+    private static final Duration RESOURCE_POLL_INTERVAL = Duration.ofSeconds(1);
     /** The client retries OVERLOADED until its timeout, during which the request's thread serves no other round. */
     private static final Duration PLEDGE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -121,12 +124,25 @@ public final class BatteryAgent {
             if (overlapMillis > 0) {
                 offerKw = BigInteger.valueOf(balance.getRemainingKwh())
                         .multiply(BigInteger.valueOf(Duration.ofHours(1).toMillis()))
+                        .add(BigInteger.valueOf(computeLockedKwMillis(battery, balance.getPeriod())))
                         .divide(BigInteger.valueOf(overlapMillis))
                         .min(BigInteger.valueOf(offerKw))
                         .longValueExact();
             }
         }
         return offerKw;
+    }
+
+    /** {@code remaining_kwh} excludes this energy, but locks are temporary and do not limit a new shared pledge. */
+    private static long computeLockedKwMillis(Resource battery, Window period) {
+        return battery.getHoldersList().stream()
+                .filter(holder -> holder.getLocked() && holder.getEscrow() == Escrow.ESCROW_SHARED)
+                .mapToLong(holder -> holder.getKw() * Math.max(0, computeOverlapMillis(period, holder.getWindow())))
+                .sum();
+    }
+
+    private static List<Long> listRemainingKwh(Resource battery) {
+        return battery.getEnergyBalancesList().stream().map(EnergyBalance::getRemainingKwh).toList();
     }
 
     /** The result is not positive for disjoint windows. */
@@ -141,17 +157,22 @@ public final class BatteryAgent {
                 Comparator.comparingInt(Attempt::failureCount).thenComparingLong(Attempt::priority);
     }
 
+    /** A completed attempt and the state of the resource at its last check. {@code kw} is 0 for a skipped round. */
+    private record Offer(Attempt attempt, long kw, long resourceVersion, List<Long> remainingKwh) {}
+
     /** Pledges on threads of its own, so that no number of rounds and no unreachable home delays an effect. */
     private static final class Pledger {
         /** This bounds the retries to an unreachable home, however many of its rounds are open. */
         private static final int MAX_REQUESTS_PER_HOME = 4;
+        /** The server truncates a resource's {@code holders} to this length. */
+        private static final int MAX_LISTED_HOLDERS = 1_000;
 
         private final TrothClient client;
-        private final Resource battery;
         private final Map<String, Executor> executorsByHome = new ConcurrentHashMap<>();
         private final Set<String> openRoundIds = ConcurrentHashMap.newKeySet();
         private final Map<String, Queue<Attempt>> attemptsByHome = new ConcurrentHashMap<>();
-        private final Map<String, Attempt> skippedAttemptsByRound = new ConcurrentHashMap<>();
+        private final Map<String, Offer> offersByRound = new ConcurrentHashMap<>();
+        private volatile Resource battery;
         private long nextPriority;
 
         Pledger(TrothClient client, Resource battery) {
@@ -166,8 +187,8 @@ public final class BatteryAgent {
             RoundFeed feed = new RoundFeed(client, request);
             while (true) {
                 try {
-                    feed.poll(FEED_WAIT, this::onUpdate);
-                    retrySkippedRounds();
+                    feed.poll(openRoundIds.isEmpty() ? FEED_WAIT : RESOURCE_POLL_INTERVAL, this::onUpdate);
+                    checkOffers();
                 } catch (ApiException e) {
                     System.err.println("cannot read the round feed: " + e.getMessage());
                     if (!e.getError().getRetryable()) {
@@ -179,17 +200,29 @@ public final class BatteryAgent {
             }
         }
 
-        /** A change of the battery's terms can make an open round eligible. */
-        private void retrySkippedRounds() {
-            skippedAttemptsByRound.keySet().retainAll(openRoundIds);
-            if (skippedAttemptsByRound.isEmpty()) {
+        private void recordOffer(Attempt attempt, long offerKw, Resource resource) {
+            var offer = new Offer(attempt, offerKw, resource.getVersion(), listRemainingKwh(resource));
+            offersByRound.put(attempt.round().getId(), offer);
+        }
+
+        /** Enqueues each open round whose offer has risen, or has fallen after a change of the battery's terms. */
+        private void checkOffers() {
+            offersByRound.keySet().retainAll(openRoundIds);
+            if (offersByRound.isEmpty()) {
                 return;
             }
-            Resource current = fetchResource(client, battery.getId());
-            for (Attempt attempt : skippedAttemptsByRound.values()) {
-                if (computeOfferKw(current, attempt.round()) > 0) {
-                    skippedAttemptsByRound.remove(attempt.round().getId());
-                    enqueuePledge(attempt);
+            battery = fetchResource(client, battery.getId());
+            List<Long> remainingKwh = listRemainingKwh(battery);
+            for (Offer offer : offersByRound.values()) {
+                boolean hasNewTerms = battery.getVersion() != offer.resourceVersion();
+                if (hasNewTerms || !remainingKwh.equals(offer.remainingKwh())) {
+                    long offerKw = computeOfferKw(battery, offer.attempt().round());
+                    if (offerKw > offer.kw() || (offerKw < offer.kw() && hasNewTerms)) {
+                        offersByRound.remove(offer.attempt().round().getId());
+                        enqueuePledge(offer.attempt());
+                    } else {
+                        recordOffer(offer.attempt(), offer.kw(), battery);
+                    }
                 }
             }
         }
@@ -198,7 +231,12 @@ public final class BatteryAgent {
             if (round.getStatus() != RoundStatus.ROUND_STATUS_OPEN) {
                 openRoundIds.remove(round.getId());
             } else if (openRoundIds.add(round.getId())) {
-                enqueuePledge(new Attempt(0, nextPriority--, round));
+                var attempt = new Attempt(0, nextPriority--, round);
+                if (round.getTerms().getProduct().equals(battery.getTerms().getProduct())) {
+                    enqueuePledge(attempt);
+                } else { // If the cached product is stale, checkOffers enqueues the round after this page.
+                    recordOffer(attempt, 0, battery);
+                }
             }
         }
 
@@ -222,12 +260,17 @@ public final class BatteryAgent {
                     homeId, _ -> Executors.newFixedThreadPool(MAX_REQUESTS_PER_HOME, Thread.ofVirtual().factory()));
         }
 
-        private SubmitPledgeRequest prepareRequest(RoundUpdate round, long offerKw) {
+        private String deriveName(RoundUpdate round, int revision) {
             byte[] identity = (battery.getId() + " " + round.getId()).getBytes(StandardCharsets.UTF_8);
+            return UUID.nameUUIDFromBytes(identity) + (revision == 0 ? "" : "-" + revision);
+        }
+
+        private SubmitPledgeRequest prepareRequest(RoundUpdate round, long offerKw, int revision, String replacedId) {
             return SubmitPledgeRequest.newBuilder()
                     .setRoundId(round.getId())
-                    .setName(UUID.nameUUIDFromBytes(identity).toString())
+                    .setName(deriveName(round, revision))
                     .setTerms(PledgeTerms.newBuilder()
+                            .setReplaces(replacedId)
                             .setResource(battery.getId())
                             .setKw(offerKw)
                             .setEscrow(Escrow.ESCROW_SHARED)
@@ -238,26 +281,111 @@ public final class BatteryAgent {
         /** Returns whether the answer is definite. */
         private boolean submitPledge(Attempt attempt) {
             RoundUpdate round = attempt.round();
+            Resource resource = null;
+            long offerKw = 0;
             try {
-                long offerKw = computeOfferKw(fetchResource(client, battery.getId()), round);
-                if (offerKw == 0) {
-                    skippedAttemptsByRound.put(round.getId(), attempt);
-                    return true;
+                resource = fetchResource(client, battery.getId());
+                offerKw = selectOfferKw(resource, round);
+                if (offerKw > 0) {
+                    Pledge pledge = submitOffer(round, offerKw);
+                    if (pledge.getOtherProduct()) { // The product changed between the read and the pledge.
+                        pledge = await(client.withdrawPledge(WithdrawPledgeRequest.newBuilder()
+                                .setRoundId(round.getId())
+                                .setName(Identifiers.getName(pledge.getId()))
+                                .build()));
+                        offerKw = 0;
+                    }
+                    System.out.println(round.getId() + ": " + pledge.getStatus());
+                    if (pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING || pledge.getChangePending()) {
+                        return false;
+                    }
                 }
-                SubmitPledgeRequest request = prepareRequest(round, offerKw);
-                Pledge pledge = await(client.submitPledge(request));
-                if (pledge.getOtherProduct()) { // The product changed between the read and the pledge.
-                    pledge = await(client.withdrawPledge(WithdrawPledgeRequest.newBuilder()
-                            .setRoundId(round.getId())
-                            .setName(request.getName())
-                            .build()));
-                }
-                PledgeStatus status = pledge.getStatus();
-                System.out.println(round.getId() + ": " + status);
-                return status != PledgeStatus.PLEDGE_STATUS_PENDING;
             } catch (ApiException e) {
                 System.out.println(round.getId() + ": " + e.getMessage());
-                return !e.getError().getRetryable();
+                // A delayed attempt can bind the name first.
+                if (e.getError().getRetryable() || e.getError().getCode() == ErrorCode.ERROR_CODE_ID_CONFLICT) {
+                    return false;
+                }
+            }
+            if (resource != null) {
+                recordOffer(attempt, offerKw, resource);
+            }
+            return true;
+        }
+
+        /** A truncated {@code holders} can omit locks, so the agent then first submits the offer without energy limits. */
+        private long selectOfferKw(Resource resource, RoundUpdate round) {
+            long offerKw = computeOfferKw(resource, round);
+            if (resource.getHoldersCount() >= MAX_LISTED_HOLDERS) {
+                long powerKw = computeOfferKw(resource.toBuilder().clearEnergyBalances().build(), round);
+                try {
+                    if (powerKw > offerKw && !submitOffer(round, powerKw).hasRefusal()) {
+                        return powerKw;
+                    }
+                } catch (ApiException e) {
+                    if (e.getError().getCode() != ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY) {
+                        throw e;
+                    }
+                }
+            }
+            return offerKw;
+        }
+
+        private Pledge submitOffer(RoundUpdate round, long offerKw) {
+            try {
+                Pledge pledge = await(client.submitPledge(prepareRequest(round, offerKw, 0, "")));
+                if (pledge.getStatus() != PledgeStatus.PLEDGE_STATUS_WITHDRAWN) {
+                    return pledge;
+                }
+            } catch (ApiException e) {
+                if (e.getError().getCode() == ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY) {
+                    System.out.println(round.getId() + ": " + e.getMessage());
+                } else if (e.getError().getCode() != ErrorCode.ERROR_CODE_ID_CONFLICT) {
+                    throw e;
+                }
+            }
+            return revisePledge(round, offerKw);
+        }
+
+        /** Reads the earlier revisions, which a restart forgets, and submits the next if {@code offerKw} differs. */
+        private Pledge revisePledge(RoundUpdate round, long offerKw) {
+            Pledge last = null;
+            Pledge lastAdmitted = null;
+            int revision = 0;
+            for (Pledge pledge; (pledge = findPledge(round, revision)) != null; revision++) {
+                last = pledge;
+                if (pledge.getStatus() != PledgeStatus.PLEDGE_STATUS_REFUSED) {
+                    // The agent withdraws only a pledge of another product. An operator's withdrawal is final.
+                    boolean isOwnWithdrawal =
+                            pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN && pledge.getOtherProduct();
+                    lastAdmitted = isOwnWithdrawal ? null : pledge;
+                }
+            }
+            if (lastAdmitted != null
+                    && (lastAdmitted.getStatus() != PledgeStatus.PLEDGE_STATUS_ACCEPTED
+                            || lastAdmitted.getChangePending()
+                            || lastAdmitted.getTerms().getKw() == offerKw)) {
+                return lastAdmitted;
+            }
+            if (last != null && last.hasRefusal() && last.getTerms().getKw() == offerKw) {
+                return last;
+            }
+            String replacedId = lastAdmitted == null ? "" : lastAdmitted.getId();
+            return await(client.submitPledge(prepareRequest(round, offerKw, revision, replacedId)));
+        }
+
+        /** Returns null if {@code revision} does not exist. */
+        private Pledge findPledge(RoundUpdate round, int revision) {
+            try {
+                return await(client.getPledge(GetPledgeRequest.newBuilder()
+                        .setRoundId(round.getId())
+                        .setName(deriveName(round, revision))
+                        .build()));
+            } catch (ApiException e) {
+                if (e.getError().getCode() != ErrorCode.ERROR_CODE_NOT_FOUND) {
+                    throw e;
+                }
+                return null;
             }
         }
     }

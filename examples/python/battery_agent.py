@@ -22,14 +22,18 @@ from queue import PriorityQueue
 from typing import NamedTuple
 
 from troth import ApiError, Client, EffectFeed, Federation, RoundFeed, TrothError, VerificationError
-from troth.models import Effect, EffectNotice, PledgeTerms, Resource, RoundUpdate, Window
+from troth.models import Effect, EffectNotice, Pledge, PledgeTerms, Resource, RoundUpdate, Window
 
 RETRY_INTERVAL_SECONDS = 1.0
 FEED_WAIT_SECONDS = 10.0
+# No feed reports a change of the resource, so the agent polls it while a round is open.
+RESOURCE_POLL_SECONDS = 1.0
 # This bounds the retries to an unreachable home, however many of its rounds are open.
 MAX_REQUESTS_PER_HOME = 4
 # The client retries OVERLOADED until its timeout, during which the request's thread serves no other round.
 PLEDGE_TIMEOUT_SECONDS = 3.0
+# The server truncates a resource's `holders` to this length.
+MAX_LISTED_HOLDERS = 1000
 MILLIS_PER_HOUR = 3_600_000
 CURSOR_PATTERN = re.compile(r"[!-~]{0,256}")
 
@@ -42,6 +46,15 @@ class Attempt(NamedTuple):
     failure_count: int
     priority: int
     round_id: str
+
+
+class Offer(NamedTuple):
+    """A completed attempt and the state of the resource at its last check. `kw` is 0 for a skipped round."""
+
+    attempt: Attempt
+    kw: int
+    resource_version: int
+    remaining_kwh: list[int]
 
 
 class Pledger:
@@ -57,7 +70,7 @@ class Pledger:
         self._attempts_by_home: dict[str, PriorityQueue[Attempt]] = defaultdict(PriorityQueue)
         self._priorities = itertools.count(step=-1)
         self._open_rounds: dict[str, RoundUpdate] = {}
-        self._skipped_attempts: set[Attempt] = set()
+        self._offers_by_round: dict[str, Offer] = {}
 
     def run(self) -> None:
         """The feed starts with the open rounds, so this side of the agent stores no cursor."""
@@ -65,8 +78,8 @@ class Pledger:
         feed = RoundFeed(self._client)
         while not self._stopped.is_set():
             try:
-                feed.poll(self._handle_update, FEED_WAIT_SECONDS)
-                self._retry_skipped_rounds()
+                feed.poll(self._handle_update, RESOURCE_POLL_SECONDS if self._open_rounds else FEED_WAIT_SECONDS)
+                self._check_offers()
             except ApiError as error:
                 logger.warning("cannot read the round feed: %s", error)
                 if not error.retryable:
@@ -77,25 +90,38 @@ class Pledger:
     def _fetch_resource(self) -> Resource:
         return self._client.get_resource(self._resource["id"].partition(":")[2])
 
-    def _retry_skipped_rounds(self) -> None:
-        """A change of the battery's terms can make an open round eligible."""
-        if not self._skipped_attempts:
+    def _record_offer(self, attempt: Attempt, offer_kw: int, resource: Resource) -> None:
+        offer = Offer(attempt, offer_kw, resource.get("version", 0), list_remaining_kwh(resource))
+        self._offers_by_round[attempt.round_id] = offer
+
+    def _check_offers(self) -> None:
+        """Enqueues each open round whose offer has risen, or has fallen after a change of the battery's terms."""
+        if not self._offers_by_round:
             return
-        resource = self._fetch_resource()
-        for attempt in self._skipped_attempts.copy():
-            update = self._open_rounds.get(attempt.round_id)
+        self._resource = resource = self._fetch_resource()
+        version, remaining_kwh = resource.get("version", 0), list_remaining_kwh(resource)
+        for round_id, offer in self._offers_by_round.copy().items():
+            update = self._open_rounds.get(round_id)
             if update is None:
-                self._skipped_attempts.remove(attempt)
-            elif compute_offer_kw(resource, update) > 0:
-                self._skipped_attempts.remove(attempt)
-                self._enqueue_pledge(attempt)
+                del self._offers_by_round[round_id]
+            elif version != offer.resource_version or remaining_kwh != offer.remaining_kwh:
+                offer_kw = compute_offer_kw(resource, update)
+                if offer_kw > offer.kw or (offer_kw < offer.kw and version != offer.resource_version):
+                    del self._offers_by_round[round_id]
+                    self._enqueue_pledge(offer.attempt)
+                else:
+                    self._record_offer(offer.attempt, offer.kw, resource)
 
     def _handle_update(self, update: RoundUpdate) -> None:
         if update["status"] != "OPEN":
             self._open_rounds.pop(update["id"], None)
         elif update["id"] not in self._open_rounds:
             self._open_rounds[update["id"]] = update
-            self._enqueue_pledge(Attempt(0, next(self._priorities), update["id"]))
+            attempt = Attempt(0, next(self._priorities), update["id"])
+            if update["product"] == self._resource["product"]:
+                self._enqueue_pledge(attempt)
+            else:  # If the cached product is stale, _check_offers enqueues the round after this page.
+                self._record_offer(attempt, 0, self._resource)
 
     def _enqueue_pledge(self, attempt: Attempt) -> None:
         if not self._stopped.is_set():
@@ -112,23 +138,80 @@ class Pledger:
 
     def _submit_pledge(self, attempt: Attempt, update: RoundUpdate) -> bool:
         """Returns whether the result is definite."""
-        resource_id, round_id = self._resource["id"], attempt.round_id
-        name = hashlib.sha256(f"{resource_id} {round_id}".encode()).hexdigest()[:32]
+        round_id = attempt.round_id
+        resource: Resource | None = None
+        offer_kw = 0
         try:
-            offer_kw = compute_offer_kw(self._fetch_resource(), update)
-            if offer_kw == 0:
-                self._skipped_attempts.add(attempt)
-                return True
-            terms: PledgeTerms = {"resource": resource_id, "kw": offer_kw, "escrow": "SHARED"}
-            pledge = self._client.submit_pledge(round_id, name, terms)
-            if pledge.get("other_product"):  # The product changed between the read and the pledge.
-                pledge = self._client.withdraw_pledge(round_id, name)
-            status = pledge["status"]
+            resource = self._fetch_resource()
+            offer_kw = self._select_offer_kw(resource, update)
+            if offer_kw > 0:
+                pledge = self._submit_offer(round_id, offer_kw)
+                if pledge.get("other_product"):  # The product changed between the read and the pledge.
+                    pledge = self._client.withdraw_pledge(round_id, pledge["id"].partition(":")[2])
+                    offer_kw = 0
+                logger.info("pledge to %s is %s", round_id, pledge["status"])
+                if pledge["status"] == "PENDING" or pledge.get("change_pending"):
+                    return False
         except ApiError as error:
             logger.warning("pledge to %s: %s", round_id, error)
-            return not error.retryable
-        logger.info("pledge to %s is %s", round_id, status)
-        return status != "PENDING"
+            if error.retryable or error.code == "ID_CONFLICT":  # A delayed attempt can bind the name first.
+                return False
+        if resource is not None:
+            self._record_offer(attempt, offer_kw, resource)
+        return True
+
+    def _select_offer_kw(self, resource: Resource, update: RoundUpdate) -> int:
+        """A truncated `holders` can omit locks, so the agent then first submits the offer without energy limits."""
+        offer_kw = compute_offer_kw(resource, update)
+        if len(resource.get("holders", [])) >= MAX_LISTED_HOLDERS:
+            power_kw = compute_offer_kw({**resource, "energy_balances": []}, update)
+            try:
+                if power_kw > offer_kw and self._submit_offer(update["id"], power_kw)["status"] != "REFUSED":
+                    return power_kw
+            except ApiError as error:
+                if error.code != "INSUFFICIENT_CAPACITY":
+                    raise
+        return offer_kw
+
+    def _derive_name(self, round_id: str, revision: int) -> str:
+        name = hashlib.sha256(f"{self._resource['id']} {round_id}".encode()).hexdigest()[:32]
+        return f"{name}-{revision}" if revision else name
+
+    def _submit_offer(self, round_id: str, offer_kw: int) -> Pledge:
+        terms: PledgeTerms = {"resource": self._resource["id"], "kw": offer_kw, "escrow": "SHARED"}
+        try:
+            pledge = self._client.submit_pledge(round_id, self._derive_name(round_id, 0), terms)
+            if pledge["status"] != "WITHDRAWN":
+                return pledge
+        except ApiError as error:
+            if error.code not in ("ID_CONFLICT", "INSUFFICIENT_CAPACITY"):
+                raise
+            if error.code == "INSUFFICIENT_CAPACITY":
+                logger.warning("pledge to %s: %s", round_id, error)
+        return self._revise_pledge(round_id, terms)
+
+    def _revise_pledge(self, round_id: str, terms: PledgeTerms) -> Pledge:
+        """Reads the earlier revisions, which a restart forgets, and submits `terms` as the next one if it differs."""
+        revisions: list[Pledge] = []
+        while pledge := self._find_pledge(round_id, len(revisions)):
+            revisions.append(pledge)
+        latest = next((pledge for pledge in reversed(revisions) if pledge["status"] != "REFUSED"), None)
+        # The agent withdraws only a pledge of another product. Any other withdrawal is an operator's, and is final.
+        if latest is not None and not (latest["status"] == "WITHDRAWN" and latest.get("other_product")):
+            if latest["status"] != "ACCEPTED" or latest.get("change_pending") or latest["kw"] == terms["kw"]:
+                return latest
+            terms = {**terms, "replaces": latest["id"]}
+        if revisions and revisions[-1]["status"] == "REFUSED" and revisions[-1].get("kw") == terms["kw"]:
+            return revisions[-1]
+        return self._client.submit_pledge(round_id, self._derive_name(round_id, len(revisions)), terms)
+
+    def _find_pledge(self, round_id: str, revision: int) -> Pledge | None:
+        try:
+            return self._client.get_pledge(round_id, self._derive_name(round_id, revision))
+        except ApiError as error:
+            if error.code != "NOT_FOUND":
+                raise
+            return None
 
 
 class Dispatcher:
@@ -230,8 +313,22 @@ def compute_offer_kw(resource: Resource, update: RoundUpdate) -> int:
         limits_kw.append(resource.get("capacity_kw", 0))
     for balance in resource.get("energy_balances", []):
         if overlap_millis := compute_overlap(window, balance["period"]) // timedelta(milliseconds=1):
-            limits_kw.append(balance.get("remaining_kwh", 0) * MILLIS_PER_HOUR // overlap_millis)
+            locked_kw_millis = compute_locked_kw_millis(resource, balance["period"])
+            limits_kw.append((balance.get("remaining_kwh", 0) * MILLIS_PER_HOUR + locked_kw_millis) // overlap_millis)
     return min(limits_kw)
+
+
+def compute_locked_kw_millis(resource: Resource, period: Window) -> int:
+    """`remaining_kwh` excludes this energy, but locks are temporary and do not limit a new shared pledge."""
+    return sum(
+        holder["kw"] * (compute_overlap(period, holder["window"]) // timedelta(milliseconds=1))
+        for holder in resource.get("holders", [])
+        if holder.get("locked") and holder.get("escrow") == "SHARED"
+    )
+
+
+def list_remaining_kwh(resource: Resource) -> list[int]:
+    return [balance.get("remaining_kwh", 0) for balance in resource.get("energy_balances", [])]
 
 
 def compute_overlap(*windows: Window) -> timedelta:

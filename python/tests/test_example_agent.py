@@ -144,20 +144,86 @@ class ExampleAgentTest(unittest.TestCase):
 
     def test_follows_changed_product(self) -> None:
         pledger = self.create_synchronous_pledger()
-        self.client.get_resource.return_value["product"] = "charge"
+        self.client.get_resource.return_value.update(product="charge", version=2)
         pledger._handle_update(create_opening("home:shed"))
         pledger._handle_update(create_opening("home:charge", "charge"))
+        pledger._check_offers()
         self.assertEqual([call.args[0] for call in self.client.submit_pledge.call_args_list], ["home:charge"])
 
-        self.client.get_resource.return_value["product"] = "shed"
-        pledger._retry_skipped_rounds()
+        self.client.get_resource.return_value.update(product="shed", version=3)
+        pledger._check_offers()
         self.assertEqual(self.client.submit_pledge.call_args.args[0], "home:shed")
 
     def test_withdraws_pledge_that_raced_with_product_change(self) -> None:
         pledger = self.create_synchronous_pledger()
-        self.client.submit_pledge.return_value["other_product"] = True
+        accepted = {"status": "ACCEPTED", "other_product": True}
+        self.client.submit_pledge.side_effect = lambda _, name, __: {**accepted, "id": f"own:{name}"}
+        self.client.withdraw_pledge.return_value = {"status": "WITHDRAWN"}
         pledger._handle_update(create_opening("home:shed"))
         self.client.withdraw_pledge.assert_called_once_with(*self.client.submit_pledge.call_args.args[:2])
+
+    def test_reads_no_resource_for_round_of_another_product(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        self.client.get_resource.reset_mock()
+        pledger._handle_update(create_opening("home:charge", "charge"))
+        self.client.get_resource.assert_not_called()
+
+    def test_shortens_poll_while_round_is_open(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        page = {"updates": [create_opening("home:charge", "charge")], "next_cursor": "1"}
+        self.client.list_round_updates.side_effect = [page, EOFError]
+        self.assertRaises(EOFError, pledger.run)
+        self.assertEqual(self.client.list_round_updates.call_args.args[2], 1)
+
+    def test_offers_energy_that_another_round_has_locked(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        holder = {"kw": 20, "window": create_window(0, 2), "escrow": "SHARED"}
+        self.client.get_resource.return_value.update(
+            capacity_kw=40,
+            energy_balances=[{"period": create_window(1, 23), "remaining_kwh": 10}],
+            holders=[holder, {**holder, "locked": True}, {**holder, "locked": True, "escrow": "FIRM"}],
+        )
+        pledger._handle_update(create_opening("home:round"))
+        self.assertEqual(self.client.submit_pledge.call_args.args[2]["kw"], 15)
+
+    def test_tries_full_power_if_holders_are_truncated(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        balance = {"period": create_window(1, 23), "remaining_kwh": 10}
+        self.client.get_resource.return_value.update(capacity_kw=40, energy_balances=[balance], holders=[{}] * 1000)
+        pledger._handle_update(create_opening("home:round"))
+        self.assertEqual({call.args[2]["kw"] for call in self.client.submit_pledge.call_args_list}, {40})
+
+    def test_raises_offer_after_energy_is_released(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        balance = {"period": create_window(1, 23), "remaining_kwh": 10}
+        self.client.get_resource.return_value.update(capacity_kw=40, energy_balances=[balance])
+        pledger._handle_update(create_opening("home:round"))
+        for remaining_kwh in (10, 4, 30):
+            balance["remaining_kwh"] = remaining_kwh
+            pledger._check_offers()
+        self.assertEqual([call.args[2]["kw"] for call in self.client.submit_pledge.call_args_list], [5, 15])
+
+    def test_continues_from_revisions_of_earlier_run(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        accepted = {"id": "own:a", "status": "ACCEPTED", "kw": 50}
+        withdrawn, refused = {**accepted, "status": "WITHDRAWN"}, {"status": "REFUSED", "kw": 60}
+        cases: list[tuple[list[dict[str, Any]], list[str | None]]] = [
+            ([withdrawn, accepted, refused], ["own:a"]),
+            ([refused], [None]),
+            ([{**withdrawn, "other_product": True}], [None]),
+            ([withdrawn], []),
+            ([withdrawn, {**accepted, "kw": 39}], []),
+            ([{**accepted, "change_pending": True}], []),
+            ([{**accepted, "status": "PENDING"}], []),
+            ([{**refused, "kw": 39}], []),
+        ]
+        for revisions, expected_replaced_ids in cases:
+            with self.subTest(revisions=revisions):
+                self.client.submit_pledge.reset_mock()
+                self.client.get_pledge.side_effect = [*revisions, ApiError("NOT_FOUND", "no pledge", retryable=False)]
+                pledger._revise_pledge("home:round", {"kw": 39})
+                calls = self.client.submit_pledge.call_args_list
+                self.assertEqual([call.args[2].get("replaces") for call in calls], expected_replaced_ids)
 
     def test_offers_least_capacity_in_window(self) -> None:
         pledger = self.create_synchronous_pledger()

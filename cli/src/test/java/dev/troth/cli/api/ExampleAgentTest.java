@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
+import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EscrowHolder;
+import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
@@ -45,11 +48,7 @@ class ExampleAgentTest {
     static void issueEffects(Cluster sharedCluster) {
         cluster = sharedCluster;
         adminToken = cluster.getOrganization(HOME).adminToken();
-        try (TrothClient client = TrothClient.newBuilder()
-                .setUrls(cluster.getOrganization(HOME).getUrls())
-                .setCaFile(cluster.getCaFile())
-                .setToken(adminToken)
-                .build()) {
+        try (TrothClient client = createAdminClient()) {
             await(client.putResource(PutResourceRequest.newBuilder()
                     .setName(RESOURCE_NAME)
                     .setTerms(ResourceTerms.newBuilder().setCapacityKw(10).setProduct(RESOURCE_NAME))
@@ -97,6 +96,78 @@ class ExampleAgentTest {
 
         assertThat(agent.inputReader().lines().toList()).anyMatch(line -> line.contains("token"));
         assertThat(agent.waitFor()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"java", "python"})
+    void replacesPledgeAfterScheduleChangeAndRestart(String language, @TempDir Path directory) throws Exception {
+        String name = "revision-" + language;
+        long deadlineMillis = System.currentTimeMillis() + 86_400_000;
+        Window window = Window.newBuilder()
+                .setStartMillis(deadlineMillis)
+                .setEndMillis(deadlineMillis + 3_600_000)
+                .build();
+        try (TrothClient client = createAdminClient()) {
+            await(client.openRound(OpenRoundRequest.newBuilder()
+                    .setName(name)
+                    .setTerms(RoundTerms.newBuilder()
+                            .setTargetKw(1)
+                            .setProduct(name)
+                            .setDeadlineMillis(deadlineMillis)
+                            .setWindow(window))
+                    .build()));
+            var put = PutResourceRequest.newBuilder().setName(name);
+            var step =
+                    put.getTermsBuilder().setProduct(name).addScheduleBuilder().setWindow(window);
+            // Each run of the agent starts with the first capacity, and gets the second after it has pledged.
+            for (List<Integer> capacitiesKw : List.of(List.of(50, 39), List.of(50, 60))) {
+                step.setCapacityKw(capacitiesKw.getFirst());
+                put.setIfVersion(await(client.putResource(put.build())).getVersion());
+                Process agent = startAgent(
+                        cluster.getFederationFile(),
+                        language,
+                        HOME + ":" + name,
+                        adminToken,
+                        directory.resolve("cursor"));
+                try {
+                    awaitOnlyPledge(client, agent, name, capacitiesKw.getFirst());
+                    step.setCapacityKw(capacitiesKw.getLast());
+                    put.setIfVersion(await(client.putResource(put.build())).getVersion());
+                    awaitOnlyPledge(client, agent, name, capacitiesKw.getLast());
+                } finally {
+                    agent.destroyForcibly().waitFor();
+                }
+            }
+            await(client.cancelRound(CancelRoundRequest.newBuilder()
+                    .setRoundId(HOME + ":" + name)
+                    .build()));
+        }
+    }
+
+    /** {@link #startAgent} ends {@code agent} after a timeout, which bounds the wait. */
+    private static void awaitOnlyPledge(TrothClient client, Process agent, String resourceName, long expectedKw)
+            throws InterruptedException {
+        var request = GetResourceRequest.newBuilder().setName(resourceName).build();
+        while (true) {
+            List<EscrowHolder> holders = await(client.getResource(request)).getHoldersList();
+            if (holders.size() == 1
+                    && holders.getFirst().getKw() == expectedKw
+                    && !holders.getFirst().getPending()) {
+                return;
+            }
+            assertThat(agent.isAlive())
+                    .as("expectedKw=%d, holders=%s", expectedKw, holders)
+                    .isTrue();
+            Thread.sleep(50);
+        }
+    }
+
+    private static TrothClient createAdminClient() {
+        return TrothClient.newBuilder()
+                .setUrls(cluster.getOrganization(HOME).getUrls())
+                .setCaFile(cluster.getCaFile())
+                .setToken(adminToken)
+                .build();
     }
 
     /** The window starts at the round's deadline. */
