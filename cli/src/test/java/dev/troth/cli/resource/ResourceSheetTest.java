@@ -212,6 +212,15 @@ class ResourceSheetTest {
         assertThat(parse(text, null).rows()).extracting(ResourceRow::capacityKw).containsExactly(1000L, 40L);
     }
 
+    /** Expected failure: the last row was typed for 1,5 MW, without its last cell. */
+    @Test
+    @Tag("known-issue")
+    void readsTheIntegerPartOfATypedNumberInAFileWithDecimalPoints() {
+        String text = "name,capacity_mw,notes\nb,2.5,2 units\nc,1,5 approx";
+
+        assertThat(parse(text, null).rows()).extracting(ResourceRow::capacityKw).containsExactly(2500L, 1000L);
+    }
+
     /** Expected failure: the row was typed for 1,5 hours, without its zone. */
     @Test
     @Tag("known-issue")
