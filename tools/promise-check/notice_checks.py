@@ -24,6 +24,31 @@ def is_refusal_justified(history: History, entry: dict) -> bool:
     return get_error_code(entry) == "INVALID_STATE" and (is_early or is_expired)
 
 
+def may_be_overdue(history: History, pledge_id: str) -> bool:
+    """Replicas decline an issued effect that they certified after its window. Nobody can have seen it within the window."""
+    round_id = next((each["round_id"] for each in history.effects if each["id"] == pledge_id), None)
+    if round_id is None:
+        return False
+    observation_times = [
+        each["received_at"]
+        for each in history.get_successes("follow_feed", "read_feed", "filter_feed")
+        if any(effect["id"] == pledge_id for effect in each["response"]["effects"])
+    ]
+    observation_times += [
+        each["received_at"]
+        for each in history.get_successes(*PLEDGE_OPERATIONS, *RESPONSE_OPERATIONS)
+        if each["pledge"] == pledge_id and each["response"].get("effect_issued")
+    ]
+    # A round settles only after the owner has certified the effect.
+    observation_times += [
+        each["received_at"]
+        for each in history.get_successes("read_round")
+        if each["round"] == round_id and each["response"].get("settled")
+    ]
+    end_seconds = parse_millis(history.round_terms[round_id]["window"]["end"]) / 1000
+    return min(observation_times) >= end_seconds - CLOCK_TOLERANCE_SECONDS
+
+
 def check_declines(history: History) -> Iterator[str]:
     """A decline is allowed from the deadline on and is final. If it is in time, the pledge is left out."""
     issued_ids = {effect["id"] for effect in history.effects}
@@ -42,7 +67,9 @@ def check_declines(history: History) -> Iterator[str]:
     for pledge_id, listed in history.listed_pledges.items():
         response = history.get_effect_response(pledge_id)
         was_requested = any(each["status"] in (200, *UNKNOWN_RESULT_STATUSES) for each in history.declines[pledge_id])
-        if "DECLINED" in (response, listed.get("disposition")) and not was_requested:
+        if "DECLINED" in (response, listed.get("disposition")) and not (
+            was_requested or may_be_overdue(history, pledge_id)
+        ):
             yield f"{pledge_id} is DECLINED without a request"
         if response in UNDELIVERED_RESPONSES and listed.get("effect_response") != response:
             yield f"{pledge_id} is {response}, but its home has effect_response={listed.get('effect_response')}"

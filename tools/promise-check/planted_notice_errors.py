@@ -93,6 +93,18 @@ def accept_decline_before_deadline(entry: dict) -> None:
 
 @plant_error(
     notice_checks.check_declines,
+    is_issued_decline,
+    lambda history, outcome: all(
+        len(history.declines[each["id"]]) <= 1 and not notice_checks.may_be_overdue(history, each["id"])
+        for each in outcome["pledges"]
+    ),
+)
+def decline_timely_effect_without_request(entry: dict) -> None:
+    entry["operation"] = "read_pledge"
+
+
+@plant_error(
+    notice_checks.check_declines,
     lambda entry: entry.get("final") and entry["response"].get("disposition") == "DECLINED",
 )
 def forget_decline(entry: dict) -> None:
