@@ -43,6 +43,7 @@ import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse;
@@ -122,7 +123,12 @@ class GrpcApiTest {
         int pledgeCount = 20_000; // More than the flow control window.
         List<Integer> numbers = IntStream.range(0, pledgeCount).boxed().toList();
         while (!numbers.isEmpty()) {
-            numbers = streamPledges(roundId, numbers);
+            try {
+                numbers = streamPledges(roundId, numbers);
+            } catch (StatusException exception) {
+                // A replica that is starved of CPU loses its lease on the tokens. The whole stream is then repeated.
+                assertThat(exception).hasMessageContainingAll("UNAVAILABLE", "read of the tokens did not end within");
+            }
         }
     }
 
