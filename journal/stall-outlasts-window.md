@@ -27,6 +27,13 @@ false notices failed when one report sufficed, when a restarted replica reported
 On real processes, a debugger held the executing thread. Both notices came when two or three replicas stalled until 2 s after the window, and three until 48 s after.
 None came when any one replica stalled, or when all three resumed 3 s before its end.
 
+**The promise check.** `PromiseCheckTest` then failed once on 2 cores with "is DECLINED without a request". That record is lost, but the round's window
+ended 0.3 s after its deadline, and such a round can finalize if only its home has pledged. A model reproduced the message in two 70 s runs with paused
+organizations. The nodes logged 21 declines: 17 were reported as unrequested, and a client had also requested the other 4. `check_declines` now accepts such a
+decline unless a response or the bundle shows the effect certified more than 1 s, the clock tolerance, before the window's end. A decline could also land
+between the recorder's final reads: one that a client injected there gave 8 false violations. The recorder now flushes the streams and repeats those reads, up
+to 5 passes, until no decline was added meanwhile. The same injection then gave none.
+
 **Still open.** Without that proof, nothing is declined until the agent does so, as [sdk.md](../docs/sdk.md) tells it to.
 
 - A replica that is dead, or has restarted since the commit, may have signed in time. `OverdueEffectTest.givesNoNoticeIfTheStalledReplicasRestartAfterTheWindow`

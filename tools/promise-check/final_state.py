@@ -6,6 +6,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import compress
 from urllib.parse import quote
 
 from identifiers import get_organization_id, get_pledge_path
@@ -14,6 +15,7 @@ from round_feed_reads import read_round_feed
 from wire import encode_base64
 
 REPEATED_NAMES_PER_REPLICA = 200
+MAX_READ_PASSES = 5
 
 
 def run_in_parallel(function, items, thread_count=32):
@@ -24,7 +26,8 @@ def run_in_parallel(function, items, thread_count=32):
 def read_final_state(workload):
     """Returns the ids of the settled rounds."""
     client = workload.client
-    settlement_expires_at = time.time() + client.retry_timeout_seconds
+    # By replica or resource id. A repeated pass continues each feed where the previous one ended.
+    feed_cursors: dict[tuple[str, str] | str, str] = {}
 
     def is_settled_or_absent(entry):
         return entry["response"].get("settled") or entry["status"] == 404 or time.time() > settlement_expires_at
@@ -48,21 +51,23 @@ def read_final_state(workload):
 
     def read_feed(replica):
         organization_id, replica_id = replica
-        previous_cursor, cursor = None, ""
+        previous_cursor, cursor = None, feed_cursors.get(replica, "")
         while cursor != previous_cursor:
             previous_cursor = cursor
             _, cursor = workload.read_feed_page(
                 client.call, "read_feed", organization_id, cursor, replica_id=replica_id
             )
+        feed_cursors[replica] = cursor
 
     def read_filtered_feed(resource_id):
         organization_id = get_organization_id(resource_id)
-        previous_cursor, cursor = None, ""
+        previous_cursor, cursor = None, feed_cursors.get(resource_id, "")
         while cursor != previous_cursor:
             previous_cursor = cursor
             path = f"/v1/effects?resource={resource_id}&limit=50" + (f"&after={cursor}" if cursor else "")
             page = client.call("filter_feed", organization_id, "GET", path, resource=resource_id)["response"]
             cursor = page.get("next_cursor", cursor)
+        feed_cursors[resource_id] = cursor
 
     def parse_round_page(content):
         """Drops the rounds of other clients, such as a benchmark."""
@@ -89,22 +94,31 @@ def read_final_state(workload):
         arguments = ("export_round", get_organization_id(round_id), "GET", f"/v1/rounds/{round_id}/bundle")
         client.call(*arguments, parse_content=lambda content: {"bundle": encode_base64(content)}, round=round_id)
 
-    round_ids = list(workload.audiences)
-    settled_flags = run_in_parallel(wait_until_settled, round_ids)
-    settled_round_ids = [round_id for round_id, is_settled in zip(round_ids, settled_flags, strict=True) if is_settled]
     organizations = client.cluster.organizations.values()
     replicas = [(each.id, replica_id) for each in organizations for replica_id in each.replica_urls]
     resource_ids = list(workload.resource_terms)
-    run_in_parallel(read_round, round_ids)
-    run_in_parallel(read_pledge, list(workload.pledge_rounds))
+    # Replicas can decline an overdue effect at any time after its window, so the reads that show declines are
+    # consistent only if none was added from before the flush until after the last of them.
+    declined_ids = workload.notice_rounds.read_declined_ids()
+    for _ in range(MAX_READ_PASSES):
+        workload.notice_rounds.flush_streams()
+        round_ids = list(workload.audiences)
+        settlement_expires_at = time.time() + client.retry_timeout_seconds
+        settled_round_ids = list(compress(round_ids, run_in_parallel(wait_until_settled, round_ids)))
+        run_in_parallel(read_round, round_ids)
+        run_in_parallel(read_pledge, list(workload.pledge_rounds))
+        run_in_parallel(read_feed, replicas)
+        run_in_parallel(read_filtered_feed, resource_ids)
+        run_in_parallel(export_round, settled_round_ids)
+        previous_ids, declined_ids = declined_ids, workload.notice_rounds.read_declined_ids()
+        if declined_ids <= previous_ids:
+            break
+        print(f"Declined during the final reads: {sorted(declined_ids - previous_ids)}", flush=True)
     run_in_parallel(partial(workload.read_resource, client.call, final=True), resource_ids)
     run_in_parallel(workload.notice_rounds.put_and_read_budget, workload.organization_ids)
-    run_in_parallel(read_feed, replicas)
-    run_in_parallel(read_filtered_feed, resource_ids)
     run_in_parallel(partial(read_round_feed, workload), replicas)
     run_in_parallel(list_rounds, replicas)
     run_in_parallel(repeat_name_at, replicas * REPEATED_NAMES_PER_REPLICA)
-    run_in_parallel(export_round, settled_round_ids)
     run_in_parallel(read_status, replicas)
     return settled_round_ids
 

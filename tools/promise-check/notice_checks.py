@@ -13,6 +13,7 @@ from oracle import get_total_kw, solve_conditions
 from views import CLOCK_TOLERANCE_SECONDS, parse_millis, select_fields
 
 UNDELIVERED_RESPONSES = ("DECLINED", "EXPIRED")
+OVERDUE_DECLINE_VERSION = 3
 
 
 def is_refusal_justified(history: History, entry: dict) -> bool:
@@ -24,10 +25,21 @@ def is_refusal_justified(history: History, entry: dict) -> bool:
     return get_error_code(entry) == "INVALID_STATE" and (is_early or is_expired)
 
 
+def list_report_times(events: list[dict], pledge_id: str) -> list[float]:
+    """Returns the home's block times of the owner's reports that it applied the effect's outcome or activation."""
+    numbers = {number for number, each in bundles.get_pledge_ids(events).items() if each == pledge_id}
+    if numbers.isdisjoint(bundles.get_deferred_numbers(events)):
+        owner_id = get_organization_id(pledge_id)
+        reports = [each for each in events if "applied" in each and each["cause"]["sender"] == owner_id]
+    else:
+        reports = [each for each in events if numbers & set(bundles.list_numbers([each], "activation_applied"))]
+    return [each["time_millis"] / 1000 for each in reports]
+
+
 def may_be_overdue(history: History, pledge_id: str) -> bool:
     """Replicas decline an issued effect that they certified after its window. Nobody can have seen it within the window."""
     round_id = next((each["round_id"] for each in history.effects if each["id"] == pledge_id), None)
-    if round_id is None:
+    if history.outcomes.get(round_id, {}).get("rules_version", 1) < OVERDUE_DECLINE_VERSION:
         return False
     observation_times = [
         each["received_at"]
@@ -45,6 +57,9 @@ def may_be_overdue(history: History, pledge_id: str) -> bool:
         for each in history.get_successes("read_round")
         if each["round"] == round_id and each["response"].get("settled")
     ]
+    # A home applies another organization's messages only with their certificate, but its own before that.
+    if round_id in history.valid_bundles and get_organization_id(pledge_id) != get_organization_id(round_id):
+        observation_times += list_report_times(history.valid_bundles[round_id], pledge_id)
     end_seconds = parse_millis(history.round_terms[round_id]["window"]["end"]) / 1000
     return min(observation_times) >= end_seconds - CLOCK_TOLERANCE_SECONDS
 

@@ -1,5 +1,6 @@
 """Rounds whose windows pass during the run, and whose pledges are declined at any stage. It judges no response."""
 
+import itertools
 import random
 import secrets
 import time
@@ -15,6 +16,7 @@ QUARTER_HOUR_SECONDS = 900
 WINDOW_SECONDS = [0.003, 0.03, 0.06, 0.12, 0.3, 8, 8, 8, 8, 8]
 # Relative to the deadline: too early, while the round closes, and after its outcome.
 DECLINE_INTERVALS_SECONDS = [(-2.5, -1.5), (-0.02, 0.08), (0, 0.3), (1.2, 4)]
+MAX_FLUSH_ATTEMPTS = 3
 
 
 class NoticeRounds:
@@ -24,6 +26,8 @@ class NoticeRounds:
         self.organization_ids = workload.organization_ids
         self.operator_tokens = {each: secrets.token_hex(24) for each in self.organization_ids}
         self.first_quarter_hour = int(time.time()) // QUARTER_HOUR_SECONDS - 1
+        self.round_ids: set[str] = set()
+        self.flush_indexes = itertools.count()
 
     def get_resource_id(self, organization_id: str) -> str:
         return f"{organization_id}:{self.workload.prefix}-brief"
@@ -47,6 +51,7 @@ class NoticeRounds:
             "window": {"start": format_time(generator.choice([start, max(start, end - 4)])), "end": format_time(end)},
             "grace": generator.choice(["PT0.001S", "PT0.2S", "PT3S"]),
         }
+        self.round_ids.add(round_id)
         if not workload.open_round(round_id, terms):
             return
         for organization_id in self.organization_ids:
@@ -95,15 +100,32 @@ class NoticeRounds:
         workload.put_resource(self.client.call, "move_budget", resource_id, terms)
         workload.read_resource(self.client.call, resource_id)
 
+    def read_declined_ids(self) -> set[str]:
+        """Returns the declined pledges among those whose window can end during the run."""
+        declined_ids = set()
+        for pledge_id, round_id in self.workload.pledge_rounds.items():
+            if round_id in self.round_ids:
+                entry = self.workload.call_as_agent(self.client.call, "read_pledge", "GET", round_id, pledge_id)
+                if entry["response"].get("effect_response") == "DECLINED":
+                    declined_ids.add(pledge_id)
+        return declined_ids
+
     def flush_streams(self) -> None:
         """Runs a last round at each home. Streams are ordered, so it follows every earlier decline and its notices."""
-        workload, deadline = self.workload, choose_deadline()
-        name = f"{workload.prefix}-last-round"
+        for _ in range(MAX_FLUSH_ATTEMPTS):
+            if self.open_last_rounds(f"{self.workload.prefix}-last-round-{next(self.flush_indexes)}"):
+                return
+
+    def open_last_rounds(self, name: str) -> bool:
+        """Returns whether each home accepted a pledge of each organization. A refused pledge may use no stream."""
+        workload, deadline, statuses = self.workload, choose_deadline(), set()
         window = {"start": format_time(deadline), "end": format_time(deadline + 60)}
         for home_id in self.organization_ids:
-            workload.open_round(
-                f"{home_id}:{name}", {"target_kw": UNIT_KW, "deadline": format_time(deadline), "window": window}
-            )
+            round_id = f"{home_id}:{name}"
+            self.round_ids.add(round_id)
+            workload.open_round(round_id, {"target_kw": UNIT_KW, "deadline": format_time(deadline), "window": window})
             for organization_id in self.organization_ids:
                 pledge = {"resource": self.get_resource_id(organization_id), "escrow": "FIRM", "kw": UNIT_KW}
-                workload.submit_pledge(f"{home_id}:{name}", deadline, f"{organization_id}:{name}-{home_id}", pledge)
+                answer = workload.submit_pledge(round_id, deadline, f"{organization_id}:{name}-{home_id}", pledge)
+                statuses.add(answer["status"])
+        return statuses == {200}

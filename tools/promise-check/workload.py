@@ -92,7 +92,6 @@ class Workload:
             is_finished.set()
         for follower in followers:
             follower.result()
-        self.notice_rounds.flush_streams()
 
     def spawn_task(self, function, *arguments):
         self._futures.append(self._executor.submit(function, *arguments))
