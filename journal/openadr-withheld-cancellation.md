@@ -16,15 +16,15 @@ That sent the cancellation. But the adapter cannot tell a first start from a los
 cancellation until the id cannot become current again, or until the event would duplicate an effect that is due. Cancelling at once would make the
 usual remedy, a restart with a corrected file, use a cancelled id again.
 
-Those two tests gave the adapter exactly the inputs of this fault, so no fix can pass them. They now start the adapter before the effect is
-issued, and keep all of their assertions.
+Those two tests gave the adapter exactly the inputs of this fault, so no fix can pass them. Each now has two cases. If the effect is
+issued after the start, the assertions are unchanged. If it exists at the start, exactly one more event is expected: its cancellation.
 
 **Found on the way.** The model that fixed it compared the controller's dispatch with the log in random histories, which showed three more faults.
 
 | Fault | Fix | Test in `VenSessionTest` |
 | --- | --- | --- |
 | An id that was sent while a home was unknown was only omitted after a lost file. The replay guessed the missing homes from the answers. | It replays a chain without each set of its homes. With more than 4, it tries each single home and the former guess. | `cancelsAnEventThatWasSentWithoutOneHomeAfterFileIsLost` |
-| With an old state file and an old federation file, a cancelled id returned below its cancellation's number. | It is treated as an id that is used again. | `raisesTheNumberOfAnIdThatAProcessWithEveryHomeMayHaveCancelled` |
+| With an old state file and an old federation file, a cancelled id returned below its cancellation's number. | Its number is raised. Also declining it without an answer was [a regression](openadr-restart-decline.md). | `raisesTheNumberOfAnIdThatAProcessWithEveryHomeMayHaveCancelled` |
 | A decline's cancellation was one poll late if another withheld effect caused 503. | The adapter checks again after each decline. | `cancelsADeclinedWithheldEffectInTheSamePollIfAnotherOneBlocksDistributions` |
 
 **Tests.** In `VenSessionTest`: `cancelsAnUnansweredWithheldEffectThatIsDeclinedAfterFileIsLost`,

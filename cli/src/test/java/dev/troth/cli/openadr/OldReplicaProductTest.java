@@ -3,6 +3,7 @@ package dev.troth.cli.openadr;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.client.TrothClient;
+import dev.troth.openadr.dispatch.Event;
 import dev.troth.openadr.dispatch.SignalFormat;
 import dev.troth.openadr.dispatch.VenSession;
 import dev.troth.proto.Effect;
@@ -36,14 +37,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OldReplicaProductTest {
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void declinesADueEffectOfDoubtfulProductAndKeepsServing(@TempDir Path stateDirectory) throws Exception {
+    void declinesADueEffectOfDoubtfulProductAndKeepsServing(boolean existsAtStart, @TempDir Path stateDirectory)
+            throws Exception {
         X509Bundle identity = new CertificateBuilder()
                 .subject("CN=replica")
                 .addSanIpAddress("127.0.0.1")
@@ -65,13 +69,22 @@ class OldReplicaProductTest {
                 .build()) {
             var format = new SignalFormat("absorb", "positive", Set.of());
             var session = new VenSession(client, "org-01:battery", format, stateDirectory);
-            // An effect that precedes the first read may have been sent, and would get a cancellation.
-            session.completePendingWork();
+            if (!existsAtStart) {
+                session.completePendingWork();
+            }
             replica.hasEffect = true;
+            // An effect that precedes the first read may have been sent.
+            List<String> cancelledIds = existsAtStart ? List.of("org-01:p1") : List.of();
 
-            assertThat(session.distributeEvents()).isEmpty();
+            assertThat(session.distributeEvents())
+                    .allMatch(Event::cancelled)
+                    .extracting(Event::id)
+                    .isEqualTo(cancelledIds);
             assertThat(replica.pledge.getEffectResponse()).isEqualTo(EffectResponse.EFFECT_RESPONSE_DECLINED);
-            assertThat(session.distributeEvents()).isEmpty();
+            assertThat(session.distributeEvents())
+                    .allMatch(Event::cancelled)
+                    .extracting(Event::id)
+                    .isEqualTo(cancelledIds);
         } finally {
             server.shutdownNow().awaitTermination();
         }

@@ -336,6 +336,23 @@ class OpenAdrTest {
     }
 
     @Test
+    void keepsAnEventWhenAnOverlappingEffectOfAnotherProductPrecedesTheStartAndIsDeclined() throws Exception {
+        issueLineEffect("dual");
+        await(admin.prepareResourceUpdate("dual", terms -> terms.setProduct("shed"))
+                .thenCompose(admin::putResource));
+        issueEffect("dual-shed", "dual", 0);
+        startServer("dual", "");
+        assertThat(ven.requestEvents("dual").listTexts("eventID")).containsExactly(toId("dual-shed"));
+
+        declineEffect("dual");
+
+        // A process with the other product may have sent the declined effect.
+        var distribution = ven.requestEvents("dual");
+        assertThat(distribution.listTexts("eventID")).containsExactly(toId("dual"), toId("dual-shed"));
+        assertThat(distribution.listTexts("eventStatus")).containsExactly("cancelled", "far");
+    }
+
+    @Test
     void sendsAnEffectWhoseProductIsNotItsRounds() throws Exception {
         issueLineEffect("feeder");
 

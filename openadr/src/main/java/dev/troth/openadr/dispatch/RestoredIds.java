@@ -3,6 +3,7 @@ package dev.troth.openadr.dispatch;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -18,6 +19,8 @@ final class RestoredIds {
     }
 
     private final Map<String, Attempts> attemptsById = new HashMap<>();
+    /** Ids that were cancelled only if the state file is old. They are neither stored nor reported by {@link #isIgnored}. */
+    private final Set<String> uncertainIds = new HashSet<>();
 
     Set<String> listIds() {
         return Set.copyOf(attemptsById.keySet());
@@ -31,7 +34,16 @@ final class RestoredIds {
         eventIds.forEach(id -> attemptsById.putIfAbsent(id, Attempts.NONE));
     }
 
+    void addUncertainId(String eventId) {
+        uncertainIds.add(eventId);
+    }
+
+    boolean mayBeRestored(String eventId) {
+        return containsId(eventId) || uncertainIds.contains(eventId);
+    }
+
     void recordAnswer(String eventId) {
+        uncertainIds.remove(eventId);
         attemptsById.remove(eventId);
     }
 

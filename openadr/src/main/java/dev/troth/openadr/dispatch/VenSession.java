@@ -295,7 +295,7 @@ public final class VenSession {
     private synchronized boolean isUnstoredRepeat(Opt opt, Event current) {
         return (exceedsSentNumber(opt) || !current.getEnd().isAfter(now))
                 && !numbers.isCreated(current.id())
-                && !restoredIds.containsId(current.id())
+                && !restoredIds.mayBeRestored(current.id())
                 && opt.modificationNumber()
                         >= current.effects().getLast().decidedAt().getEpochSecond()
                 && opt.modificationNumber() <= now.getEpochSecond()
@@ -350,7 +350,7 @@ public final class VenSession {
         String id = opt.eventId();
         boolean isSuperseded = lastDistribution.containsKey(id) && !derivedIds.contains(id) && !exceedsSentNumber(opt);
         boolean mayHaveBeenCancelled = !current.id().equals(id)
-                || (restoredIds.containsId(id)
+                || (restoredIds.mayBeRestored(id)
                         && current.effects().getFirst().end().isAfter(now));
         return !isSuperseded
                 && !numbers.isCreated(id)
@@ -576,8 +576,16 @@ public final class VenSession {
             Set<String> replacedIds = new HashSet<>(currentEvents.keySet());
             EventSchedule.computeEvents(log.getReplaySnapshot(Instant.MAX), now)
                     .forEach(event -> replacedIds.remove(event.id()));
-            restoredIds.addIds(replacedIds);
-            replacedIds.forEach(numbers::markNumberStale);
+            for (String id : replacedIds) {
+                Event sent = lastDistribution.get(id);
+                if (sent != null && !sent.cancelled() && !derivedIds.contains(id)) {
+                    // By the file, the VEN runs this event, so a late answer must not decline it.
+                    restoredIds.addUncertainId(id);
+                } else {
+                    restoredIds.addIds(List.of(id));
+                }
+                numbers.markNumberStale(id);
+            }
             hasRestoredReplacedIds = true;
         }
         List<Event> cancellations = withheldEvents.removeDueCancellations(log, snapshot, currentEvents.keySet(), now);
@@ -684,7 +692,7 @@ public final class VenSession {
                 sent.effects().stream().allMatch(effect -> !effect.end().isAfter(now) || log.isAnswered(effect.id()));
         return numbers.numberRepeat(
                 sent,
-                isAnswered && !restoredIds.containsId(sent.id()) && !unconfirmedOptOuts.containsEffectOf(sent),
+                isAnswered && !restoredIds.mayBeRestored(sent.id()) && !unconfirmedOptOuts.containsEffectOf(sent),
                 now);
     }
 

@@ -1204,6 +1204,82 @@ class VenSessionTest {
         assertThat(restored.modificationNumber()).isGreaterThan(cancellation.modificationNumber());
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 1", "false, 2", "true, 1", "true, 2"})
+    void keepsASentEventThatOverlapsAWithheldEffectWithoutAnAnswerAfterRestart(
+            boolean hasOtherProduct, int restartCount) {
+        log.addEffect("w", "new:round", 1, 230, 270);
+        log.withheldEffects.put(log.effects.getLast(), hasOtherProduct ? "another product" : "unknown home");
+        if (hasOtherProduct) {
+            log.otherProductIds.add("w");
+            log.declineEffect("w");
+        }
+        log.addEffect("b", 1, 210, 270);
+        applyDistribution(new HashMap<>());
+        log.time = toInstant(211);
+        for (int restart = 0; restart < restartCount; restart++) {
+            session = createSession();
+            assertThat(session.pollEvents()).isPresent();
+        }
+
+        assertThat(exhaustAttempts()).extracting(Event::id, Event::cancelled).contains(tuple("b", false));
+        assertThat(log.responses).containsEntry("b", EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    @Test
+    void declinesAnIgnoredIdThatAProcessWithEveryHomeCancelledAfterFileIsLost() throws IOException {
+        var _ = cancelEventAndRestoreBothFiles();
+        restartWithoutFile();
+
+        assertThat(exhaustAttempts()).allMatch(Event::cancelled);
+        assertThat(log.isDeclined("b")).isTrue();
+    }
+
+    /** Expected failure: the VEN ignores id b after its cancellation, so the effect should be declined. */
+    @Test
+    @Tag("known-issue")
+    void keepsAnIgnoredIdAcknowledgedIfOldStateAndFederationFilesAreRestored() throws IOException {
+        var _ = cancelEventAndRestoreBothFiles();
+
+        assertThat(exhaustAttempts()).extracting(Event::id, Event::cancelled).contains(tuple("b", false));
+        assertThat(log.responses).containsEntry("b", EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    @Test
+    void logsNoOptOutToACancellationIfOldStateAndFederationFilesAreRestored() throws IOException {
+        Event cancellation = cancelEventAndRestoreBothFiles();
+
+        recordOpt(session, "b", cancellation.modificationNumber(), false);
+
+        assertThat(log.responses).containsEntry("b", EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    /** Returns the cancellation of the acknowledged event b, which the restored state file lists as sent. */
+    private Event cancelEventAndRestoreBothFiles() throws IOException {
+        log.addEffect("w", "new:round", 1, 230, 270);
+        log.withheldEffects.put(log.effects.get(1), "unknown home");
+        log.addEffect("b", 1, 210, 270);
+        applyDistribution(new HashMap<>());
+        byte[] backup = Files.readAllBytes(stateDirectory.resolve("pump.json"));
+        log.withheldEffects.clear();
+        Event cancellation = createSession().distributeEvents().getFirst();
+        assertThat(cancellation).extracting(Event::id, Event::cancelled).containsExactly("b", true);
+        Files.write(stateDirectory.resolve("pump.json"), backup);
+        log.withheldEffects.put(log.effects.get(1), "unknown home");
+        log.time = toInstant(211);
+        session = createSession();
+        return cancellation;
+    }
+
+    /** Polls without answering until every attempt for a restored id has expired. Returns the next distribution. */
+    private List<Event> exhaustAttempts() {
+        for (int attempt = 0; attempt < RestoredIds.MAX_ATTEMPT_COUNT; attempt++) {
+            assertThat(session.distributeEvents()).isNotEmpty();
+            advanceTime(VenSession.RESEND_INTERVAL);
+        }
+        return session.distributeEvents();
+    }
+
     @Test
     void cancelsADeclinedWithheldEffectInTheSamePollIfAnotherOneBlocksDistributions() {
         log.addEffect("w", 1, 90, 150);
