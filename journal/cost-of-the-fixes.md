@@ -54,3 +54,25 @@ The same method, with 32a9aaa. In place of the stampede, each run killed one lea
 | Failover: service resumes, ms | 100, 93, 85 | 111, 92, 110 |
 
 In each pair the steady median rose by 5 to 9 ms, and CPU by 2 to 12%. The host was contended during the first run of 0.2.0. The history checker passed every run.
+
+## All fixes
+
+The first method again, with badea35. It has every fix of 0.3.0 on these paths.
+
+| | 0.2.0 | badea35 |
+| --- | --- | --- |
+| Steady: acknowledgement p50, ms | 15.9, 14.0, 14.3 | 25.2, 22.4, 24.0 |
+| Steady: acknowledgement p99, ms | 35.9, 35.7, 38.9 | 57.6, 50.9, 53.2 |
+| Steady: deadline to effect p99, ms | 36.8, 31.2, 43.7 | 63.3, 58.6, 41.3 |
+| Steady: CPU s per 1,000 pledges | 17.4, 16.9, 16.9 | 19.5, 18.7, 19.0 |
+| Stampede: acknowledgement p99, ms | 40.7, 30.2, 32.1 | 51.9, 42.7, 45.2 |
+| Stampede: deadline to effect p99, ms | 61.2, 50.0, 52.2 | 51.2, 55.8, 61.3 |
+| Stampede: late pledges of 3,000 | 6, 3, 4 | 6, 3, 7 |
+| Stampede: CPU s per 1,000 pledges | 8.0, 7.1, 7.4 | 7.7, 7.4, 7.2 |
+
+In each pair the steady median rose by 8 to 10 ms, its p99 by 14 to 22 ms, and steady CPU by 10 to 12%. The stampede's p99 rose by 11 to 13 ms.
+
+## Elections and routes
+
+0.2.0 and edb469d ran `bench steady --grid --seconds 30` alternately, three times each, while a script read every replica's status twice a second. No run had
+an election, and no stream moved to a relay or a proxy. The status does not show a move between two direct routes, and polling can miss a brief change.
