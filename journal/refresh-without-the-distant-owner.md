@@ -1,4 +1,4 @@
-# A vote before the last refresh made every effect of a round expire
+# A vote before the last refresh makes every effect of a round expire (open)
 
 **Found by** a model that read the [previous fix](refresh-waits-for-unneeded-answer.md). Reproduced on the state machines, not on real processes.
 
@@ -8,7 +8,7 @@
 **Cause.** Since the previous fix, the home asked the nearby owner alone while it awaited the distant one. Such a `Confirm` cuts the
 lifetime of answers to 2 s, and can count as the last refresh.
 
-**Fix.** The home starts no refresh while it awaits its slowest organization and the others are not sufficient. That delays their `Confirm` until it answers.
+**Attempt (28562d5).** The home started no refresh while it awaited its slowest organization and the others were not sufficient.
 
 | Variant | Failures in 120 runs: both round trips, 30 vote times, with and without a paused unneeded owner |
 | --- | --- |
@@ -16,9 +16,21 @@ lifetime of answers to 2 s, and can count as the last refresh.
 | Previous fix reverted | 10, and every run with a paused owner at 2.5 and 3.5 s |
 | An answer lasts 1.5 of its own round trips | 12 |
 | No refresh while any needed owner is awaited | 2, and new failures at 2.5 s when a needed nearby owner returns late |
-| This fix | 2 |
+| This attempt | 2 |
 
-**Open.** One vote time at 4.5 s still fails, and without a paused owner it does so with the previous fix reverted too. It is not traced. By reading, the
-delayed last refresh asks the distant owner again when its answer can no longer arrive in time.
+**Undone.** A model that tested the attempt on real processes found it worse beside a paused distant owner, whose missing answer then blocked every refresh.
+Each figure is one run's count of finalized rounds, of 40, whose needed effects were not issued. The machine was busy.
 
-**Test.** `LastRefreshTest.issuesEveryEffect`, and `expiresEveryEffectAfterAVoteShortlyBeforeTheLastRefresh` for the open case.
+| Round trips | Before | The attempt | The attempt, only until the answer is overdue |
+| --- | --- | --- | --- |
+| 3 and 2.5 s, the slower owner paused for 22 s | 0, 3 | 15, 19 | 3 |
+| 3 s and a nearby owner, the slower paused for 22 s | 17, 14 | 21, 26 | 21 |
+| 3 and 2.5 s | 2 | 1 | |
+| 3 s and a nearby owner | 2 | 8 | |
+
+On the state machines it was better in 103 of 5,669 cases with round trips up to 4.5 s, and worse in 26. Up to 1 s it was worse in 1 of 7,743, and never better.
+So I undid it. The last two rows show that 3 s is enough without a pause or a vote: in the traced round, the last refresh took 4.5 s.
+
+A lead is untraced: at 1 s, an unneeded pledge that requires a paused owner expired all effects on the state machines, and in one run on real processes.
+
+**Test.** `LastRefreshTest.expiresEveryEffectAfterAVoteShortlyBeforeTheLastRefresh` is the expected failure.

@@ -60,14 +60,6 @@ final class ConfirmationRules {
         if (confirmations == null || !RoundTimers.isRefreshPeriod(round, blockRules, nowMillis)) {
             return null;
         }
-        if (confirmations.isAwaitingSlowest()) {
-            // A Confirm to nearer owners alone would shorten the awaited answer's lifetime and count as the last
-            // refresh.
-            BitSet carrying = round.getClosing().solveSubset(round.getVotes().getReady());
-            if (!isSufficient(round, carrying, removeOwing(round, carrying))) {
-                return null;
-            }
-        }
         long lastRefreshMillis = RoundTimers.getLastRefreshMillis(round);
         long freshUntilMillis = nowMillis >= lastRefreshMillis && confirmations.getRequestMillis() < lastRefreshMillis
                 ? Math.max(nowMillis, RoundTimers.getSharedVoteCutoffMillis(round, blockRules))

@@ -97,12 +97,6 @@ final class Confirmations {
         return !awaited.isEmpty();
     }
 
-    /** Returns whether an awaited organization has the longest round trip of those that are not silent. */
-    boolean isAwaitingSlowest() {
-        long slowestMillis = getSlowestRoundTripMillis();
-        return awaited.stream().anyMatch(index -> roundTripMillis[index] == slowestMillis);
-    }
-
     boolean owesAnswer(int index) {
         return awaited.get(index) || silent.get(index);
     }
