@@ -74,6 +74,13 @@ final class ModificationNumbers {
         return derived.withModificationNumber(number);
     }
 
+    /** {@code derived} has the content of {@code sent}, so an answer to the number of {@code sent} still counts. */
+    Event raiseStaleNumber(Event derived, Event sent, Instant now) {
+        Event raised = numberChange(derived, sent, now);
+        versionsById.put(sent.id(), new Version(sent.modificationNumber(), raised.modificationNumber(), now));
+        return raised;
+    }
+
     /** Some VENs answer each number only once, so only a new number recovers an answer that was lost. */
     Event numberRepeat(Event sent, boolean isAnswered, Instant now) {
         Version version = versionsById.computeIfAbsent(

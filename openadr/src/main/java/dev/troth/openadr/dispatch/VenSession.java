@@ -685,8 +685,11 @@ public final class VenSession {
         Event sent = lastDistribution.get(derived.id());
         boolean mayHaveOtherFormat =
                 !sentFormat.equals(format) && (!sentFormat.equals(SignalFormat.UNKNOWN) || hasAnsweredEffect(derived));
-        if (sent == null || !sent.hasContentOf(derived) || mayHaveOtherFormat || numbers.hasStaleNumber(sent.id())) {
+        if (sent == null || !sent.hasContentOf(derived) || mayHaveOtherFormat) {
             return numbers.numberChange(derived, sent, now);
+        }
+        if (numbers.hasStaleNumber(sent.id())) {
+            return numbers.raiseStaleNumber(derived, sent, now);
         }
         boolean isAnswered =
                 sent.effects().stream().allMatch(effect -> !effect.end().isAfter(now) || log.isAnswered(effect.id()));

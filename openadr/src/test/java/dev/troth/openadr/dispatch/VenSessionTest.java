@@ -1227,6 +1227,21 @@ class VenSessionTest {
     }
 
     @Test
+    void logsAnOptOutToTheNumberBeforeARestartIfTheEventOverlapsAWithheldEffect() {
+        log.addEffect("w", "new:round", 1, 230, 270);
+        log.withheldEffects.put(log.effects.getLast(), "unknown home");
+        log.addEffect("b", 1, 210, 270);
+        applyDistribution(new HashMap<>());
+        log.time = toInstant(211);
+        session = createSession();
+        assertThat(session.pollEvents()).isPresent();
+
+        recordOpt(session, "b", 0, false);
+
+        assertThat(log.isDeclined("b")).isTrue();
+    }
+
+    @Test
     void declinesAnIgnoredIdThatAProcessWithEveryHomeCancelledAfterFileIsLost() throws IOException {
         var _ = cancelEventAndRestoreBothFiles();
         restartWithoutFile();
