@@ -1234,9 +1234,13 @@ class VenSessionTest {
         applyDistribution(new HashMap<>());
         log.time = toInstant(211);
         session = createSession();
-        assertThat(session.pollEvents()).isPresent();
+        long heldNumber = session.distributeEvents().getLast().modificationNumber();
+        recordOpt(session, "b", heldNumber, true);
+        log.time = toInstant(212);
+        session = createSession();
+        assertThat(session.distributeEvents().getLast().modificationNumber()).isGreaterThan(heldNumber);
 
-        recordOpt(session, "b", 0, false);
+        recordOpt(session, "b", heldNumber, false);
 
         assertThat(log.isDeclined("b")).isTrue();
     }
