@@ -106,6 +106,9 @@ public final class EventDescriptions {
                 "reported the effect of "
                         + getPledgeId.apply(event.getEffectReported().getNumber()) + " as "
                         + formatEnum(event.getEffectReported().getResponse());
+            case GRANTS_REQUESTED -> "requested grants";
+            case GRANTS_REPORTED -> "reported grants";
+            case READINESS_CHANGED -> event.getReadinessChanged().getReady() ? "became ready" : "was no longer ready";
             case ASKED_EARLY ->
                 "asked before the deadline for votes on "
                         + listPledges(event.getAskedEarly().getNumbersList())

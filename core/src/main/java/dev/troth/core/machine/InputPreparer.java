@@ -77,7 +77,7 @@ final class InputPreparer {
 
     static boolean isAddressedToHome(StreamMessage message) {
         return switch (message.getKindCase()) {
-            case OFFER, WITHDRAW, VOTES, RECALL, APPLIED, EFFECT_REPORT, CONFIRMED, ACTIVATED -> true;
+            case OFFER, WITHDRAW, VOTES, RECALL, APPLIED, EFFECT_REPORT, CONFIRMED, ACTIVATED, GRANT_REPORTS -> true;
             case ANNOUNCE,
                     PLEDGE_ANSWER,
                     WITHDRAW_ANSWER,
@@ -89,7 +89,10 @@ final class InputPreparer {
                     ACTIVATE,
                     CONFIRM,
                     NOTICE,
+                    GRANT_REQUESTS,
                     CONTROL,
+                    PROBE,
+                    PROBE_ANSWER,
                     KIND_NOT_SET -> false;
         };
     }

@@ -28,6 +28,9 @@ public enum Feature {
     /** The home takes the decline of a withdrawn pledge, so a decline is sent directly behind a pending change. */
     DECLINES_BEHIND_CHANGES(3),
 
+    /** Owners grant kW and the home selects the pledges. Probes replace Confirm, and there are no votes or locks. */
+    GRANT_CLOSING(4),
+
     // These follow the version of the block, in a round of any version. A sender uses their fields only if the
     // receiver has certified that version too.
 

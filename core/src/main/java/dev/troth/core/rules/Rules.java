@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 public enum Rules {
     VERSION_1(1),
     VERSION_2(2),
-    VERSION_3(3);
+    VERSION_3(3),
+    VERSION_4(4);
 
-    public static final Rules NEWEST = VERSION_3;
+    public static final Rules NEWEST = VERSION_4;
 
     private final int version;
 
