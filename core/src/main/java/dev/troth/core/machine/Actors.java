@@ -8,6 +8,7 @@ import dev.troth.core.escrow.Participation;
 import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.Resources;
 import dev.troth.core.organization.OrganizationHost;
+import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.round.RoundHost;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.RowSource;
@@ -23,6 +24,7 @@ final class Actors {
     final String organizationId;
     final EventLog log = new EventLog();
     final Streams streams;
+    final PeerProbes probes;
     final OrganizationHost organization;
     final RoundHost rounds;
     final ParticipationHost participations;
@@ -34,11 +36,13 @@ final class Actors {
         streams = new Streams(
                 organizationId, Rules.decode(machineRow.getInitialRulesVersion()), machineRow.getStreamsList());
         organization = new OrganizationHost(organizationRow, store, log, streams);
+        probes = new PeerProbes(organizationId, log, streams, machineRow.getProbesList());
         rounds = new RoundHost(
                 organizationId,
                 store,
                 log,
                 streams,
+                probes,
                 Limits.MAX_ROUND_BYTES_PER_HOME,
                 Limits.MAX_OFFER_BYTES_PER_HOME,
                 machineRow.getRoundTripsList());

@@ -98,6 +98,7 @@ final class Dispatcher {
             exchangeLocalMessages();
         } else {
             fireRoundTimers(discontinuityMillis, cancelledPledgeCount);
+            actors.rounds.probeDuringBacklog(actors.organization.getOrganizationIds());
         }
         actors.escrow.pruneCommitments();
     }
@@ -140,6 +141,11 @@ final class Dispatcher {
         try {
             if (InputPreparer.isAddressedToHome(message)) {
                 actors.rounds.handleMessage(inbound);
+            } else if (message.hasProbe()) {
+                actors.probes.answerProbe(inbound);
+            } else if (message.hasProbeAnswer()) {
+                actors.probes.recordAnswer(inbound);
+                actors.rounds.handleProbeAnswer(inbound);
             } else if (message.hasAnnounce()) {
                 actors.participations.handleAnnounce(
                         inbound,

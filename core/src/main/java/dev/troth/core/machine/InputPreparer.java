@@ -142,7 +142,7 @@ final class InputPreparer {
         if (message.getSerializedSize() != byteCount) {
             return "the message has an unknown field or a non-minimal encoding";
         }
-        if (inbound.roundId().isEmpty() && !message.hasControl()) {
+        if (inbound.roundId().isEmpty() && !message.hasControl() && !message.hasProbe() && !message.hasProbeAnswer()) {
             return "round_name is not a valid name";
         }
         ApiError error = switch (message.getKindCase()) {

@@ -210,6 +210,7 @@ public final class StateMachine {
                 .setDecidedRoundCount(actors.participations.getDecidedCount())
                 .addAllStreams(actors.streams.toRows())
                 .addAllRoundTrips(actors.rounds.captureRoundTrips())
+                .addAllProbes(actors.probes.toRows())
                 .build();
         List<RowSource> sources = new ArrayList<>();
         sources.add(output -> output.accept(Table.MACHINE.encodeRow(row, "")));

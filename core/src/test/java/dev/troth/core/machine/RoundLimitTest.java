@@ -19,6 +19,7 @@ import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.Resources;
+import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.round.RoundHost;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.EncodedRow;
@@ -185,8 +186,16 @@ class RoundLimitTest {
 
     private RoundHost loadHost(Rules rules, long maxRoundBytes) {
         log.beginBlock(1, START, rules, ByteString.EMPTY);
+        Streams streams = new Streams("home", rules, List.of());
         return new RoundHost(
-                "home", store, log, new Streams("home", rules, List.of()), maxRoundBytes, Long.MAX_VALUE, List.of());
+                "home",
+                store,
+                log,
+                streams,
+                new PeerProbes("home", log, streams, List.of()),
+                maxRoundBytes,
+                Long.MAX_VALUE,
+                List.of());
     }
 
     private static CommandResult openRound(RoundHost host, String name) {

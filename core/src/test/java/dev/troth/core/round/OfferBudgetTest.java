@@ -7,6 +7,7 @@ import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Streams;
+import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
@@ -101,11 +102,13 @@ class OfferBudgetTest {
 
     private RoundHost loadHost(Rules blockRules) {
         log.beginBlock(1, 1, blockRules, ByteString.EMPTY);
+        Streams streams = new Streams("home", Rules.VERSION_1, List.of());
         return new RoundHost(
                 "home",
                 store,
                 log,
-                new Streams("home", Rules.VERSION_1, List.of()),
+                streams,
+                new PeerProbes("home", log, streams, List.of()),
                 Long.MAX_VALUE,
                 MAX_BYTES,
                 List.of());

@@ -1,0 +1,161 @@
+package dev.troth.core.probe;
+
+import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.actor.Streams;
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.proto.PeerFreshness;
+import dev.troth.proto.PeerProbesRow;
+import dev.troth.proto.Probe;
+import dev.troth.proto.ProbeAnswer;
+import dev.troth.proto.StreamMessage;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Sends this organization's probes, answers those of its peers, and records their answers. All rounds share it. */
+public final class PeerProbes implements Freshness {
+    private static final long INITIAL_ROUND_TRIP_MILLIS = 500;
+
+    /** Bounds the row of a peer whose round trip is so long that it does not become overdue. */
+    private static final int MAX_UNANSWERED_COUNT = 4_096;
+
+    /** The fields are those of {@link PeerProbesRow}. */
+    private static final class Peer {
+        final PeerProbesRow.Builder row;
+        final Deque<Long> unansweredMillis;
+
+        Peer(PeerProbesRow stored) {
+            row = stored.toBuilder().clearUnansweredMillis();
+            unansweredMillis = new ArrayDeque<>(stored.getUnansweredMillisList());
+        }
+
+        long getRoundTripMillis() {
+            return Math.min(row.getLastRoundTripMillis(), row.getPreviousRoundTripMillis());
+        }
+
+        void addRoundTrip(long requestMillis, long nowMillis) {
+            if (requestMillis < row.getLastRoundTripEndMillis()) {
+                // Round trips that overlap can contain the same outage, so they count as one.
+                row.setLastRoundTripMillis(Math.min(row.getLastRoundTripMillis(), nowMillis - requestMillis));
+            } else {
+                row.setPreviousRoundTripMillis(row.getLastRoundTripMillis())
+                        .setLastRoundTripMillis(nowMillis - requestMillis)
+                        .setLastRoundTripEndMillis(nowMillis);
+            }
+        }
+    }
+
+    private final String organizationId;
+    private final EventLog log;
+    private final Streams streams;
+    private final Map<String, Peer> peers = new TreeMap<>();
+
+    public PeerProbes(String organizationId, EventLog log, Streams streams, List<PeerProbesRow> rows) {
+        this.organizationId = organizationId;
+        this.log = log;
+        this.streams = streams;
+        rows.forEach(row -> peers.put(row.getPeerId(), new Peer(row)));
+    }
+
+    /** Does nothing if {@code peerId} is this organization, is overdue, or was probed at this block time. */
+    public void requestProbe(String peerId) {
+        long nowMillis = log.getTimeMillis();
+        if (peerId.equals(organizationId) || getOverdueMillis(peerId) <= nowMillis) {
+            return;
+        }
+        Peer peer = peers.computeIfAbsent(
+                peerId,
+                _ -> new Peer(PeerProbesRow.newBuilder()
+                        .setPeerId(peerId)
+                        .setLastRoundTripMillis(INITIAL_ROUND_TRIP_MILLIS)
+                        .setPreviousRoundTripMillis(INITIAL_ROUND_TRIP_MILLIS)
+                        .build()));
+        long lastMillis =
+                peer.unansweredMillis.isEmpty() ? peer.row.getAnsweredMillis() : peer.unansweredMillis.getLast();
+        if (lastMillis < nowMillis && peer.unansweredMillis.size() < MAX_UNANSWERED_COUNT) {
+            peer.unansweredMillis.addLast(nowMillis);
+            streams.send(
+                    peerId,
+                    "",
+                    StreamMessage.newBuilder()
+                            .setProbe(Probe.newBuilder().setTimeMillis(nowMillis))
+                            .build());
+        }
+    }
+
+    public void answerProbe(InboundMessage inbound) {
+        ProbeAnswer.Builder answer = ProbeAnswer.newBuilder()
+                .setRequestTimeMillis(inbound.message().getProbe().getTimeMillis());
+        streams.send(
+                inbound.sender(),
+                "",
+                StreamMessage.newBuilder().setProbeAnswer(answer).build());
+    }
+
+    /** An answer also stands for those to earlier probes. */
+    public void recordAnswer(InboundMessage inbound) throws InvalidMessageException {
+        long requestMillis = inbound.message().getProbeAnswer().getRequestTimeMillis();
+        Peer peer = peers.get(inbound.sender());
+        if (peer == null || !peer.unansweredMillis.contains(requestMillis)) {
+            throw new InvalidMessageException(
+                    "request_time_millis=" + requestMillis + " is not the time of an unanswered Probe");
+        }
+        while (!peer.unansweredMillis.isEmpty() && peer.unansweredMillis.getFirst() <= requestMillis) {
+            peer.unansweredMillis.removeFirst();
+        }
+        peer.addRoundTrip(requestMillis, log.getTimeMillis());
+        peer.row
+                .setAnsweredMillis(requestMillis)
+                .setAnswerSequence(inbound.sequence())
+                .setAnswerHeight(log.getHeight());
+    }
+
+    /** Returns from when {@code peerId} is overdue unless it answers, or {@link TimerQueue#NEVER} if it owes no answer. */
+    public long getOverdueMillis(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer == null || peer.unansweredMillis.isEmpty()
+                ? TimerQueue.NEVER
+                : peer.unansweredMillis.getFirst() + peer.getRoundTripMillis() + TOLERANCE_MILLIS + 1;
+    }
+
+    @Override
+    public String getHomeId() {
+        return organizationId;
+    }
+
+    @Override
+    public long getTimeMillis() {
+        return log.getTimeMillis();
+    }
+
+    @Override
+    public @Nullable PeerFreshness findEvidence(String peerId) {
+        Peer peer = peers.get(peerId);
+        boolean isOverdue = getOverdueMillis(peerId) <= log.getTimeMillis();
+        if (peer == null || (peer.row.getAnsweredMillis() == 0 && !isOverdue)) {
+            return null;
+        }
+        return PeerFreshness.newBuilder()
+                .setOrganizationId(peerId)
+                .setRequestTimeMillis(peer.row.getAnsweredMillis())
+                .setRoundTripMillis(peer.getRoundTripMillis())
+                .setAnswerSequence(peer.row.getAnswerSequence())
+                .setAnswerHeight(peer.row.getAnswerHeight())
+                .setOverdue(isOverdue)
+                .build();
+    }
+
+    public List<PeerProbesRow> toRows() {
+        return peers.values().stream()
+                .map(peer -> peer.row
+                        .clone()
+                        .addAllUnansweredMillis(peer.unansweredMillis)
+                        .build())
+                .toList();
+    }
+}
