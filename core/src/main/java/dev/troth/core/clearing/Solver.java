@@ -52,6 +52,15 @@ public final class Solver {
         return totalKw;
     }
 
+    /** Returns the number of pledges and condition nodes, to which the cost of {@link #solve} is proportional. */
+    public long getSize() {
+        return graph.getSize();
+    }
+
+    public long getPledgedKw(int index) {
+        return graph.getPledgedKw(index);
+    }
+
     /** Returns the pledged kW of one pledge, or 0 if its product is not the round's. */
     public long getCountedKw(int index) {
         return graph.addsToTotal(index) ? graph.getPledgedKw(index) : 0;

@@ -1,0 +1,124 @@
+package dev.troth.core.closing;
+
+import dev.troth.core.clearing.Solver;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Selects pledges whose conditions hold together and whose claims fit given limits. A claim is the round's shared pledges
+ * on one resource. Results are logged and replayed, so a change to the order or to the limits of the search needs a new
+ * rules version. Immutable; no method changes or retains a bit set.
+ */
+public final class Selector {
+    public static final int NO_CLAIM = -1;
+
+    /**
+     * The result of {@link #select}.
+     *
+     * @param members a set whose conditions hold and whose claims fit, even if it misses the target. If it meets the
+     *     target and the search was not limited, no superset has those properties
+     * @param meetsTarget whether the carrying members meet the target without the other members
+     * @param isSearchLimited whether the search ended at its node limit, so that a valid or larger set may exist
+     * @param stepCount the work done, in visits of a pledge or a condition node
+     */
+    public record Result(BitSet members, boolean meetsTarget, boolean isSearchLimited, long stepCount) {}
+
+    private final Solver solver;
+    private final long targetKw;
+    private final int claimCount;
+    private final IntUnaryOperator claimIndexByPledge;
+    private final IntToLongFunction priceByPledge;
+
+    /**
+     * @param claimIndexByPledge returns {@link #NO_CLAIM} for a firm pledge
+     * @param priceByPledge called only for the pledges of claims that exceed their limit
+     */
+    public Selector(
+            Solver solver,
+            long targetKw,
+            int claimCount,
+            IntUnaryOperator claimIndexByPledge,
+            IntToLongFunction priceByPledge) {
+        this.solver = solver;
+        this.targetKw = targetKw;
+        this.claimCount = claimCount;
+        this.claimIndexByPledge = claimIndexByPledge;
+        this.priceByPledge = priceByPledge;
+    }
+
+    /**
+     * Selects a subset of {@code active}. Among pledges that do not fit together, it prefers the cheaper, then the earlier.
+     *
+     * @param carrying the pledges that may count toward the target
+     */
+    public Result select(BitSet active, IntToLongFunction limitKwByClaim, BitSet carrying) {
+        BitSet members = solveFitting(active, limitKwByClaim);
+        int[] contested = listContested(members, limitKwByClaim);
+        if (contested.length == 0) {
+            return new Result(members, meetsTarget(members, carrying), false, solver.getSize());
+        }
+        return new ContestedSearch(this, solver, contested, limitKwByClaim, carrying).search(members);
+    }
+
+    /** Solves the pledges of {@code active} that alone fit their claim's limit. Every selection is a subset of the result. */
+    public BitSet solveFitting(BitSet active, IntToLongFunction limitKwByClaim) {
+        var fitting = (BitSet) active.clone();
+        for (int index = active.nextSetBit(0); index >= 0 && claimCount > 0; index = active.nextSetBit(index + 1)) {
+            int claimIndex = getClaimIndex(index);
+            if (claimIndex != NO_CLAIM && solver.getPledgedKw(index) > limitKwByClaim.applyAsLong(claimIndex)) {
+                fitting.clear(index);
+            }
+        }
+        return solver.solve(fitting);
+    }
+
+    /** Returns the pledged kW of {@code members}, by claim. */
+    public long[] sumClaims(BitSet members) {
+        long[] totalsKw = new long[claimCount];
+        for (int index = members.nextSetBit(0); index >= 0 && claimCount > 0; index = members.nextSetBit(index + 1)) {
+            int claimIndex = getClaimIndex(index);
+            if (claimIndex != NO_CLAIM) {
+                totalsKw[claimIndex] += solver.getPledgedKw(index);
+            }
+        }
+        return totalsKw;
+    }
+
+    int getClaimIndex(int pledgeIndex) {
+        return claimIndexByPledge.applyAsInt(pledgeIndex);
+    }
+
+    long getTargetKw() {
+        return targetKw;
+    }
+
+    boolean meetsTarget(BitSet solved, BitSet carrying) {
+        return solver.getTotalKw(solveCarrying(solved, carrying)) >= targetKw;
+    }
+
+    BitSet solveCarrying(BitSet solved, BitSet carrying) {
+        var carried = (BitSet) solved.clone();
+        carried.and(carrying);
+        return carried.equals(solved) ? carried : solver.solve(carried);
+    }
+
+    /** Returns the members whose claim exceeds its limit, by price and index. */
+    private int[] listContested(BitSet members, IntToLongFunction limitKwByClaim) {
+        if (claimCount == 0) {
+            return new int[0];
+        }
+        record PricedPledge(int index, long price) {}
+        long[] totalsKw = sumClaims(members);
+        return members.stream()
+                .filter(index -> {
+                    int claimIndex = getClaimIndex(index);
+                    return claimIndex != NO_CLAIM && totalsKw[claimIndex] > limitKwByClaim.applyAsLong(claimIndex);
+                })
+                .mapToObj(index -> new PricedPledge(index, priceByPledge.applyAsLong(index)))
+                .sorted(Comparator.comparingLong(PricedPledge::price).thenComparingInt(PricedPledge::index))
+                .mapToInt(PricedPledge::index)
+                .toArray();
+    }
+}
